@@ -1,0 +1,39 @@
+# Adds every directory below `parent` that has a CMakeLists.txt.
+function(quorate_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the current directory as the library quorate_<directory>, linked to the arguments.
+# Its include path holds only a link to the directory itself, so including a header of a module
+# that is not a dependency fails to compile. main.cc, tests, benchmarks and fuzzers are excluded.
+function(quorate_add_module)
+  get_filename_component(name ${CMAKE_CURRENT_SOURCE_DIR} NAME)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "(/main|_test|_benchmark|_fuzzer)\\.cc$")
+  set(include_directory ${PROJECT_BINARY_DIR}/module_include/${name})
+  file(MAKE_DIRECTORY ${include_directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${name} SYMBOLIC)
+  if(sources)
+    add_library(quorate_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(quorate_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(quorate_${name} ${scope} ${include_directory})
+  target_link_libraries(quorate_${name} ${scope} ${ARGN})
+endfunction()
+
+# Builds the current directory's *_test.cc files as <directory>_test, linked to the arguments.
+function(quorate_add_tests)
+  get_filename_component(name ${CMAKE_CURRENT_SOURCE_DIR} NAME)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *_test.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 1200)
+endfunction()

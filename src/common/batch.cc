@@ -1,0 +1,75 @@
+#include "common/batch.h"
+
+#include <xxhash.h>
+
+#include "common/assert.h"
+#include "common/codec.h"
+
+namespace quorate {
+namespace {
+
+// Layout, little-endian: checksum:8 size:4 version:1 kind:1 epoch:8 first_sequence_number:8
+// entry_count:4 timestamp:8 payload. The checksum is XXH3 of everything after it.
+constexpr std::uint8_t format_version = 1;
+constexpr std::size_t checksum_size = sizeof(std::uint64_t);
+
+std::uint64_t compute_checksum(std::string_view batch_bytes) {
+  return XXH3_64bits(batch_bytes.data() + checksum_size, batch_bytes.size() - checksum_size);
+}
+
+}  // namespace
+
+Batch::Batch(const BatchHeader& header, std::string_view payload) : header_(header) {
+  const std::size_t size = header_size + payload.size();
+  QUORATE_ASSERT(size <= max_size && header.entry_count > 0, "size={} entry_count={}", size,
+                 header.entry_count);
+  std::string bytes;
+  bytes.reserve(size);
+  bytes.resize(checksum_size);
+  Encoder encoder(bytes);
+  encoder.write_fixed(static_cast<std::uint32_t>(size));
+  encoder.write_fixed(format_version);
+  encoder.write_fixed(static_cast<std::uint8_t>(header.kind));
+  encoder.write_fixed(header.epoch.value);
+  encoder.write_fixed(header.first_sequence_number.value);
+  encoder.write_fixed(header.entry_count);
+  encoder.write_fixed(std::int64_t{header.timestamp.time_since_epoch().count()});
+  encoder.write_raw(payload);
+  const std::uint64_t checksum = compute_checksum(bytes);
+  std::memcpy(bytes.data(), &checksum, checksum_size);
+  bytes_ = SharedBytes(std::move(bytes));
+}
+
+std::size_t Batch::read_declared_size(std::string_view bytes) {
+  return Decoder(bytes.substr(checksum_size)).read_fixed<std::uint32_t>();
+}
+
+std::optional<Batch> Batch::parse_prefix(const SharedBytes& bytes) {
+  if (bytes.size() < header_size) {
+    return std::nullopt;
+  }
+  Decoder decoder(bytes);
+  const auto checksum = decoder.read_fixed<std::uint64_t>();
+  const auto size = decoder.read_fixed<std::uint32_t>();
+  if (size < header_size || size > bytes.size()) {
+    return std::nullopt;
+  }
+  Batch batch;
+  batch.bytes_ = bytes.share_subview(bytes.get_view().substr(0, size));
+  if (checksum != compute_checksum(batch.bytes_.get_view()) ||
+      decoder.read_fixed<std::uint8_t>() != format_version) {
+    return std::nullopt;
+  }
+  BatchHeader& header = batch.header_;
+  header.kind = static_cast<BatchKind>(decoder.read_fixed<std::uint8_t>());
+  header.epoch.value = decoder.read_fixed<std::uint64_t>();
+  header.first_sequence_number.value = decoder.read_fixed<std::uint64_t>();
+  header.entry_count = decoder.read_fixed<std::uint32_t>();
+  header.timestamp = WallTime(Duration(decoder.read_fixed<std::int64_t>()));
+  if (header.kind > BatchKind::view || header.entry_count == 0) {
+    return std::nullopt;
+  }
+  return batch;
+}
+
+}  // namespace quorate

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/identifiers.h"
+#include "common/shared_bytes.h"
+#include "common/time.h"
+
+namespace quorate {
+
+enum class BatchKind : std::uint8_t {
+  data,  // entry_count entries, opaque below `replication`
+  view,  // one view entry
+};
+
+struct BatchHeader {
+  BatchKind kind = BatchKind::data;
+  Epoch epoch;
+  SequenceNumber first_sequence_number;
+  std::uint32_t entry_count = 1;
+  // The cluster's clock. Never decreases along the log.
+  WallTime timestamp;
+};
+
+// Consecutive entries of one epoch: the unit that is ordered, sent, logged, acknowledged, truncated
+// and applied. The sequencer encodes a batch once; the same checksummed bytes are on every wire
+// and in every log, so batch boundaries are identical on all nodes. Copies share the buffer.
+class Batch {
+ public:
+  static constexpr std::size_t header_size = 42;
+  static constexpr std::size_t max_size = std::size_t{1} << 28U;
+
+  Batch() = default;
+  Batch(const BatchHeader& header, std::string_view payload);
+
+  // Returns the batch at the start of `bytes`, sharing the buffer, or nullopt if `bytes` is
+  // truncated or fails the checksum.
+  static std::optional<Batch> parse_prefix(const SharedBytes& bytes);
+  // Returns the unverified total size that a header declares.
+  // Precondition: bytes.size() >= header_size.
+  static std::size_t read_declared_size(std::string_view bytes);
+
+  [[nodiscard]] const BatchHeader& get_header() const { return header_; }
+  [[nodiscard]] const SharedBytes& get_bytes() const { return bytes_; }
+  [[nodiscard]] std::string_view get_payload() const {
+    return bytes_.get_view().substr(header_size);
+  }
+  [[nodiscard]] LogPosition get_last_position() const {
+    return {header_.epoch, header_.first_sequence_number + (header_.entry_count - 1)};
+  }
+
+ private:
+  BatchHeader header_;
+  SharedBytes bytes_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include "common/time.h"
+
+namespace quorate {
+
+using Task = absl::AnyInvocable<void()>;
+
+// Runs tasks one at a time, in posting order, never inside the posting call. Thread-safe.
+// A burst of posts costs at most one thread wake-up. Tasks pending at shutdown are destroyed.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+  virtual void post(Task task) = 0;
+  virtual void post_after(Duration delay, Task task) = 0;
+};
+
+}  // namespace quorate
