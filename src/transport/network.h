@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/functional/any_invocable.h>
+
+#include "common/identifiers.h"
+#include "common/shared_bytes.h"
+
+namespace quorate {
+
+enum class Channel : std::uint8_t {
+  // Small cumulative messages. Unordered; never delayed by data or by an earlier lost message.
+  control,
+  // Submissions and ordered batches, in order per sender.
+  stream,
+  // State-transfer chunks, in order per sender, on connections of their own.
+  transfer,
+};
+
+// Limit on one message of the stream or transfer channel.
+inline constexpr std::size_t max_message_byte_count = (std::size_t{256} + 16) << 20U;
+// Limit on one message of the control channel.
+inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} << 10U;
+
+struct PeerAddress {
+  NodeId id;
+  std::string name;
+  std::string site;
+  std::string address;  // host:port
+
+  friend bool operator==(const PeerAddress&, const PeerAddress&) = default;
+};
+
+// Best-effort messaging between authenticated nodes. Messages are never corrupted, but may be lost:
+// queues are bounded, and drop messages when full or when the destination is unreachable.
+// Every method is called, and the receiver is invoked, on the protocol thread's executor.
+class Network {
+ public:
+  using Receiver = absl::AnyInvocable<void(NodeId sender, SharedBytes message)>;
+
+  virtual ~Network() = default;
+
+  // Never blocks and never invokes the receiver. Ignores unknown destinations and the local node.
+  // One call with several destinations is cheaper than several calls.
+  virtual void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) = 0;
+  // Replaces the set of nodes that may exchange messages with this one. May include the local node.
+  virtual void set_peers(std::vector<PeerAddress> peers) = 0;
+  virtual void set_receiver(Receiver receiver) = 0;
+  // Bytes that send() accepted for `destination` and that have not been transmitted yet.
+  [[nodiscard]] virtual std::size_t get_queued_byte_count(NodeId destination,
+                                                          Channel channel) const = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "common/executor.h"
+#include "transport/admin.h"
+#include "transport/network.h"
+#include "transport/tls_credentials.h"
+
+namespace quorate {
+
+struct PeerNetworkOptions {
+  std::string cluster_name;
+  // The node listens on local_node.address, for TCP and for UDP.
+  PeerAddress local_node;
+  // Must hold the node certificate of local_node.name in cluster_name.
+  std::shared_ptr<TlsCredentials> credentials;
+  // Invoked on the protocol thread's executor.
+  AdminHandler admin_handler;
+};
+
+// Counters run from process start.
+struct LinkStatistics {
+  NodeId peer;
+  std::string peer_name;
+  // Messages currently reach the peer, directly or through relay_name.
+  bool is_connected = false;
+  std::string relay_name;  // Empty if the route is direct.
+  std::optional<Duration> round_trip_time;
+  std::uint64_t sent_byte_count = 0;
+  std::uint64_t received_byte_count = 0;
+  std::uint64_t dropped_message_count = 0;
+  std::uint64_t retransmitted_packet_count = 0;
+  // Why the latest connection attempt failed; empty once one succeeds.
+  std::string last_error;
+};
+
+// The production Network: mutually authenticated, encrypted links, served by a thread of its own.
+class PeerNetwork : public Network {
+ public:
+  // Binds the peer address. May be called on any thread. `protocol_executor` must outlive the
+  // result. Destroy the result on that executor's thread or after that thread has stopped.
+  static absl::StatusOr<std::unique_ptr<PeerNetwork>> start(PeerNetworkOptions options,
+                                                            Executor& protocol_executor);
+
+  // One element per peer. Thread-safe.
+  [[nodiscard]] virtual std::vector<LinkStatistics> get_link_statistics() const = 0;
+};
+
+}  // namespace quorate
