@@ -1,0 +1,28 @@
+find_package(absl REQUIRED)
+find_library(PG_QUERY_LIBRARY libpg_query.a REQUIRED)
+find_path(FAST_FLOAT_INCLUDE_DIRECTORY fast_float/fast_float.h REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(spdlog REQUIRED)
+pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
+
+quorate_add_module(
+  quorate_common
+  $<TARGET_NAME_IF_EXISTS:quorate_transaction>
+  ${PG_QUERY_LIBRARY}
+  absl::btree
+  absl::flat_hash_map
+  absl::flat_hash_set
+  absl::function_ref
+  absl::hash
+  absl::inlined_vector
+  absl::int128
+  absl::random_random
+  absl::strings
+  absl::time
+  Boost::headers
+  nlohmann_json::nlohmann_json
+  OpenSSL::Crypto
+  PkgConfig::RE2
+  spdlog::spdlog)
