@@ -1,0 +1,112 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include "common/batch.h"
+#include "log/file_system.h"
+
+namespace quorate {
+
+struct LogOptions {
+  // A segment is closed once it holds this many bytes. Bounds the time that open() takes.
+  std::uint64_t segment_size = std::uint64_t{64} << 20U;
+};
+
+enum class LogCondition : std::uint8_t {
+  empty,    // write_metadata() has never completed in this directory
+  intact,   // everything synced is present; a torn tail has been removed
+  damaged,  // synced entries or the metadata are lost; the log holds what remains contiguous
+  copied,   // the files are not the ones that were written: a copy or a restored backup
+};
+
+struct LogRecovery {
+  // Anything but `intact` is reported by every open() until write_metadata() completes, so a crash
+  // cannot hide it before the caller has stored a new incarnation.
+  LogCondition condition = LogCondition::empty;
+  // For `damaged` and `copied`: the file and what is wrong with it.
+  std::string description;
+  // The argument of the last write_metadata(); empty if there was none or it is lost.
+  std::string metadata;
+};
+
+struct LogState {
+  // The position just before the first retained batch.
+  LogPosition base_position;
+  // Equals base_position if no batch is retained. Includes unsynced batches.
+  LogPosition last_position;
+  // The first retained entry of each epoch after base_position, ascending.
+  std::vector<LogPosition> epoch_starts;
+  // The last view batch through last_position, even if evicted; none from before a reset().
+  std::optional<Batch> last_view_batch;
+};
+
+// The write-ahead log and recent-change cache: batches in checksummed segment files, and one small
+// metadata blob. Every call is synchronous. The format is in docs/formats/log.md.
+//
+// append, sync, truncate_after, reset and write_metadata belong to one writer thread. After one of
+// them fails, the disk's state is unknown, and all of them return that error until the log is
+// reopened. A full disk is ResourceExhausted. Every other method is thread-safe.
+class Log {
+ public:
+  static constexpr std::size_t max_metadata_size = std::size_t{1} << 20U;
+
+  // Recovers the log in `file_system`, which must outlive it. Reads only the first segment's header
+  // and the last segment. Everything that it finds is durable on return. Fails only for an I/O
+  // error or an unsupported format version; damage is reported by get_recovery().
+  static absl::StatusOr<std::unique_ptr<Log>> open(FileSystem& file_system,
+                                                   const LogOptions& options = {});
+  ~Log();
+
+  // What open() found.
+  [[nodiscard]] const LogRecovery& get_recovery() const;
+  [[nodiscard]] LogState get_state() const;
+  [[nodiscard]] LogPosition get_base_position() const;
+  // The bytes of retained segments.
+  [[nodiscard]] std::uint64_t get_size() const;
+  [[nodiscard]] absl::StatusOr<DiskSpace> get_disk_space() const;
+
+  // The batches are readable on return, and durable after sync().
+  // Precondition: they continue last_position without a gap, and epochs do not decrease.
+  absl::Status append(std::span<const Batch> batches);
+  absl::Status sync();
+  // Removes every entry after `sequence_number`. The removal and all remaining entries are durable
+  // on return. Precondition: it is the base or the last entry of a retained batch.
+  absl::Status truncate_after(SequenceNumber sequence_number);
+  // Atomically and durably discards all batches. Keeps the metadata.
+  absl::Status reset(LogPosition base_position);
+  // Atomic and durable. Does not sync batches. Precondition: at most max_metadata_size bytes.
+  absl::Status write_metadata(std::string_view metadata);
+
+  // Returns whole, checksum-verified batches from first_sequence_number on: at least one, and
+  // otherwise at most max_bytes. May stop early at the end of a segment. Errors:
+  //   NotFound         evicted: first_sequence_number is at or before the base
+  //   OutOfRange       first_sequence_number is after the last entry
+  //   InvalidArgument  no batch starts at first_sequence_number
+  //   Aborted          truncate_after() or reset() ran meanwhile
+  //   DataLoss         corrupt; the message names the file and offset
+  absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number,
+                                   std::size_t max_bytes) const;
+
+  // Removes the oldest segments while the log exceeds retention_bytes, but no entry from
+  // first_required_sequence_number on. Also preallocates the next segment and drops old ones from
+  // the page cache. Call it from one background thread, a few times a second: the writer does not
+  // wait for this work.
+  absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required_sequence_number);
+
+ private:
+  class Implementation;
+  explicit Log(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace quorate
