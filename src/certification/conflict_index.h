@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/identifiers.h"
+#include "common/time.h"
+
+namespace quorate {
+
+enum class VerdictKind : std::uint8_t {
+  commit,
+  conflict,
+  // The index cannot decide. The origin validates its reads at a newer snapshot and resubmits.
+  snapshot_too_old,
+};
+
+struct Verdict {
+  VerdictKind kind = VerdictKind::commit;
+  // For a conflict: the key, and the commit that wrote it. Both are empty if a row expired.
+  std::string conflicting_key;
+  SequenceNumber winning_sequence_number;
+
+  void serialize(auto& archive) { archive(kind, conflicting_key, winning_sequence_number); }
+};
+
+// The keys written by the commits after a horizon. The horizon advances to keep memory within the
+// bound, in constant time. Verdicts are exact. Performs no I/O. Not thread-safe.
+class ConflictIndex {
+ public:
+  // The caller records every commit after `horizon`, in order, before it certifies.
+  ConflictIndex(SequenceNumber horizon, std::size_t memory_limit);
+  ConflictIndex(ConflictIndex&&) noexcept;
+  ConflictIndex& operator=(ConflictIndex&&) noexcept;
+  ~ConflictIndex();
+
+  // Decides on the two parts of a WriteSet that would be ordered next, in a batch stamped with
+  // `timestamp`. Throws DecodeError on malformed input; after a `commit` verdict, record() and
+  // storage accept `mutations`.
+  [[nodiscard]] Verdict certify(std::string_view read_set, std::string_view mutations,
+                                WallTime timestamp) const;
+  // Copies the keys. Precondition: sequence_number exceeds every earlier one and the horizon.
+  void record(std::string_view mutations, SequenceNumber sequence_number);
+
+  // Snapshots before this sequence number are too old.
+  [[nodiscard]] SequenceNumber get_horizon() const;
+  [[nodiscard]] std::size_t get_memory_usage() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include "common/identifiers.h"
+#include "common/mutation.h"
+#include "common/time.h"
+
+namespace quorate {
+
+enum class ScanDirection : std::uint8_t { forward, reverse };
+
+struct RowVersion {
+  // The commit that last wrote the row. Zero: the row is absent.
+  SequenceNumber sequence_number;
+  WallTime expiry = no_expiry;
+
+  [[nodiscard]] bool is_present() const { return static_cast<bool>(sequence_number); }
+  friend bool operator==(const RowVersion&, const RowVersion&) = default;
+};
+
+struct StoredRow {
+  std::string_view key;
+  std::string_view value;
+  RowVersion version;
+};
+
+// Not thread-safe. Must not outlive its snapshot.
+class RowIterator {
+ public:
+  virtual ~RowIterator() = default;
+  // Returns the next row, valid until the next call, or null at the end and after an error.
+  virtual const StoredRow* read_next() = 0;
+  // Check after read_next() returns null.
+  [[nodiscard]] virtual absl::Status get_status() const = 0;
+};
+
+// The state after one log position, without the rows that have expired at its timestamp.
+// Immutable and thread-safe. Must not outlive its storage.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  [[nodiscard]] virtual SequenceNumber get_sequence_number() const = 0;
+  [[nodiscard]] virtual WallTime get_timestamp() const = 0;
+  // Snapshots with equal catalog versions hold equal rows under catalog_key_prefix.
+  // Nullopt: those rows include changes that may yet be lost, and must not be cached.
+  [[nodiscard]] virtual std::optional<SequenceNumber> get_catalog_version() const = 0;
+
+  // Assigns to `*value`, unless it is null or the row is absent.
+  [[nodiscard]] virtual absl::StatusOr<RowVersion> get(std::string_view key,
+                                                       std::string* value) const = 0;
+  // Copies the bounds of `range`.
+  [[nodiscard]] virtual std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                          ScanDirection direction) const = 0;
+};
+
+struct DataChecksum {
+  std::uint64_t hash = 0;
+  std::uint64_t row_count = 0;
+
+  friend bool operator==(const DataChecksum&, const DataChecksum&) = default;
+  void serialize(auto& archive) { archive(hash, row_count); }
+};
+
+// Reads every row. Covers keys, values, versions and deadlines, and is equal for all storage
+// implementations at one log position. The checksums of disjoint ranges add up, field by field.
+absl::StatusOr<DataChecksum> compute_checksum(const Snapshot& snapshot, KeyRange range = {});
+
+}  // namespace quorate

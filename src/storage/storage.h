@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include "common/identifiers.h"
+#include "common/mutation.h"
+#include "common/time.h"
+#include "storage/snapshot.h"
+
+namespace quorate {
+
+// One committed transaction. `mutations` has the encoding of common/mutation.h.
+struct CommittedMutations {
+  SequenceNumber sequence_number;
+  std::string_view mutations;
+};
+
+// Stored atomically with the data that results from the log through `position`.
+struct StorageState {
+  LogPosition position;
+  WallTime timestamp;
+  // Opaque to storage and not part of the checksum.
+  std::string metadata;
+
+  friend bool operator==(const StorageState&, const StorageState&) = default;
+  void serialize(auto& archive) { archive(position, timestamp, metadata); }
+};
+
+struct CheckpointFile {
+  std::string name;
+  std::uint64_t size = 0;
+
+  friend bool operator==(const CheckpointFile&, const CheckpointFile&) = default;
+  void serialize(auto& archive) { archive(name, size); }
+};
+
+// A checkpoint is transferred as one byte stream: its files, concatenated in this order.
+struct CheckpointManifest {
+  // Distinguishes checkpoints whose bytes may differ.
+  std::uint64_t checkpoint_id = 0;
+  StorageState state;
+  std::vector<CheckpointFile> files;
+
+  [[nodiscard]] std::uint64_t get_total_size() const {
+    std::uint64_t total_size = 0;
+    for (const CheckpointFile& file : files) {
+      total_size += file.size;
+    }
+    return total_size;
+  }
+  friend bool operator==(const CheckpointManifest&, const CheckpointManifest&) = default;
+  void serialize(auto& archive) { archive(checkpoint_id, state, files); }
+};
+
+// An immutable copy of the storage. Its disk space is released on destruction. Thread-safe.
+class Checkpoint {
+ public:
+  virtual ~Checkpoint() = default;
+  [[nodiscard]] virtual const CheckpointManifest& get_manifest() const = 0;
+  // Returns 1 to max_size bytes of the stream. Precondition: offset < get_total_size().
+  [[nodiscard]] virtual absl::StatusOr<std::string> read_chunk(std::uint64_t offset,
+                                                               std::size_t max_size) const = 0;
+};
+
+struct StorageStatistics {
+  std::uint64_t disk_byte_count = 0;
+  std::uint64_t memory_byte_count = 0;
+  std::uint64_t unflushed_byte_count = 0;
+  std::uint64_t pending_compaction_byte_count = 0;
+  // Total time that apply() waited for flushes or compactions.
+  Duration stall_duration{0};
+};
+
+// The replicated key-value state. Every method is synchronous.
+//
+// apply(), install_staged_checkpoint() and discard_all() belong to one thread at a time, the
+// applier. The staging methods also belong to one thread at a time, which may be another one, and
+// do not overlap install_staged_checkpoint(). Everything else is thread-safe. After an error from
+// an applier method, the node must stop.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Applies `commits`, which may be empty and ascend by sequence number, and publishes a snapshot
+  // at state.position before it returns. Blocks while unflushed data exceeds its bound. Larger
+  // spans cost less per commit.
+  virtual absl::Status apply(std::span<const CommittedMutations> commits,
+                             const StorageState& state) = 0;
+
+  // The latest published snapshot. Never null, and cheap.
+  [[nodiscard]] virtual std::shared_ptr<const Snapshot> get_snapshot() const = 0;
+  // All zero for an empty storage. Right after opening, it is the recovered state.
+  [[nodiscard]] virtual StorageState get_applied_state() const = 0;
+  // A restart recovers at least this position, so the log is needed only after it. Cheap.
+  [[nodiscard]] virtual LogPosition get_flushed_position() const = 0;
+  // Starts to flush what has been applied, and returns at once. Storage also flushes by itself.
+  virtual void request_flush() = 0;
+  // Blocks until what has been applied is flushed.
+  virtual absl::Status flush() = 0;
+  [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
+
+  // The checkpoint is at or after the position applied before the call. Blocks for a flush.
+  virtual absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() = 0;
+  // Prepares to receive the stream of `manifest` and returns the offset to continue from: what was
+  // already staged for an equal manifest, or else 0. Does not affect the current data.
+  virtual absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) = 0;
+  // Appends to the staged stream. Fails unless `offset` equals the staged size.
+  virtual absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) = 0;
+  // Verifies the complete staged checkpoint and replaces all data with it, atomically and durably.
+  // DataLoss means that verification failed: the staged bytes are gone, the current data is intact
+  // and the node may continue. Earlier snapshots stay readable.
+  virtual absl::Status install_staged_checkpoint() = 0;
+  // Durably returns to the empty state. Staged bytes are kept; earlier snapshots stay readable.
+  virtual absl::Status discard_all() = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "common/identifiers.h"
+
+namespace quorate {
+
+// The transaction cannot continue. Nothing was written, except after CommitOutcomeUnknownError.
+class TransactionError : public std::runtime_error {
+ public:
+  // `sqlstate` is a string literal.
+  TransactionError(const char* sqlstate, const std::string& message)
+      : std::runtime_error(message), sqlstate_(sqlstate) {}
+
+  [[nodiscard]] std::string_view get_sqlstate() const { return sqlstate_; }
+
+ private:
+  const char* sqlstate_;
+};
+
+// Lost certification. The winner is already visible to the next transaction on this node.
+class ConflictError : public TransactionError {
+ public:
+  ConflictError(std::string conflicting_key, SequenceNumber winner, SequenceNumber snapshot)
+      : TransactionError("40001", "could not serialize access due to concurrent update"),
+        key(std::move(conflicting_key)),
+        winning_sequence_number(winner),
+        snapshot_sequence_number(snapshot) {}
+
+  // Empty if a row that the transaction read has expired.
+  std::string key;
+  // Zero if unknown.
+  SequenceNumber winning_sequence_number;
+  SequenceNumber snapshot_sequence_number;
+};
+
+class NotPrimaryError : public TransactionError {
+ public:
+  NotPrimaryError()
+      : TransactionError("25006", "cannot write on a node outside the primary component") {}
+};
+
+class NotSyncedError : public TransactionError {
+ public:
+  NotSyncedError() : TransactionError("57P03", "the node is not synced with the cluster") {}
+};
+
+class CommitOutcomeUnknownError : public TransactionError {
+ public:
+  CommitOutcomeUnknownError()
+      : TransactionError("08007",
+                         "the node left the primary component before the commit outcome was "
+                         "known") {}
+};
+
+// A key or the write-set exceeds its documented size limit.
+class TransactionLimitError : public TransactionError {
+ public:
+  explicit TransactionLimitError(const std::string& message) : TransactionError("54000", message) {}
+};
+
+class OverloadedError : public TransactionError {
+ public:
+  OverloadedError() : TransactionError("53000", "the node's queue of pending commits is full") {}
+};
+
+class StorageReadError : public TransactionError {
+ public:
+  explicit StorageReadError(const std::string& message) : TransactionError("58030", message) {}
+};
+
+}  // namespace quorate

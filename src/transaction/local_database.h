@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+
+#include "common/time.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate {
+
+// A single node in memory, without log, network or files, for unit tests and fuzzers. It certifies
+// and forwards like a cluster. Usable from plain threads and from fibers.
+class LocalDatabase {
+ public:
+  LocalDatabase();
+  ~LocalDatabase();
+
+  [[nodiscard]] TransactionManager& get_transaction_manager();
+  // Moves the log's clock, which otherwise follows the system clock, ahead by `duration`.
+  void advance_clock(Duration duration);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/identifiers.h"
+#include "common/mutation.h"
+#include "common/time.h"
+#include "storage/snapshot.h"
+#include "transaction/errors.h"
+
+namespace quorate {
+
+enum class IsolationLevel : std::uint8_t { serializable, snapshot };
+
+// Decides which concurrent commits make this transaction abort.
+enum class ReadIntent : std::uint8_t {
+  // Certified only when serializable.
+  plain,
+  // Certified at every level: unique checks, FOR UPDATE, the search for referencing rows.
+  certified,
+  // For foreign-key references, at every level: if the row is found, only its removal conflicts.
+  // Same as `certified` for an absent row and for scans.
+  existence,
+  uncertified,
+};
+
+// Which of the transaction's own writes a read sees.
+enum class Visibility : std::uint8_t {
+  statement_start,  // those before the current statement: scans
+  latest,           // all: constraint checks
+};
+
+struct ReadMode {
+  ReadIntent intent = ReadIntent::plain;
+  Visibility visibility = Visibility::statement_start;
+};
+
+// A point in the transaction's sequence of writes.
+struct WritePosition {
+  std::uint32_t write_count = 0;
+};
+
+// The least key that is greater than every key that starts with `prefix`.
+[[nodiscard]] std::string get_prefix_end(std::string_view prefix);
+
+// Iterates a key range. Only the part of the range that next() has passed is certified. Writes
+// made after it was opened are invisible to it, and do not invalidate it. It may be destroyed
+// after its transaction, but not used after that or after commit().
+class Cursor {
+ public:
+  struct State;
+
+  explicit Cursor(std::unique_ptr<State> state);
+  Cursor(Cursor&&) noexcept;
+  Cursor& operator=(Cursor&&) noexcept;
+  ~Cursor();
+
+  // Moves to the first row, then to each following one. Returns false at the end.
+  [[nodiscard]] bool next();
+  // Valid until the next call of next().
+  [[nodiscard]] std::string_view get_key() const { return key_; }
+  [[nodiscard]] std::string_view get_value() const { return value_; }
+
+ private:
+  std::unique_ptr<State> state_;
+  std::string_view key_;
+  std::string_view value_;
+};
+
+// Reads one snapshot and buffers its writes until commit(). Destruction rolls back. Methods throw
+// subclasses of TransactionError. Those marked "Waits" suspend the calling fiber, or block the
+// thread if there is none. Not thread-safe. common/mutation.h defines valid keys.
+class Transaction {
+ public:
+  struct State;
+
+  // Use TransactionManager::begin().
+  explicit Transaction(std::unique_ptr<State> state);
+  Transaction(Transaction&&) noexcept;
+  Transaction& operator=(Transaction&&) noexcept;
+  ~Transaction();
+
+  // Assigns to `value` and returns true if the row exists.
+  [[nodiscard]] bool get(std::string_view key, std::string& value, ReadMode mode = {});
+  [[nodiscard]] bool contains(std::string_view key, ReadMode mode = {});
+  // Copies the bounds of `range`.
+  [[nodiscard]] Cursor scan(KeyRange range, ScanDirection direction = ScanDirection::forward,
+                            ReadMode mode = {});
+  [[nodiscard]] Cursor scan_prefix(std::string_view prefix,
+                                   ScanDirection direction = ScanDirection::forward,
+                                   ReadMode mode = {});
+  // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
+  void certify_key(std::string_view key);
+  void certify_range(KeyRange range);
+
+  // Written keys are certified at every level. Both arguments are copied.
+  void put(std::string_view key, std::string_view value, WallTime expiry = no_expiry);
+  void remove(std::string_view key);
+  // Removes `range` at commit, after all other writes, in constant time. For dropped tables and
+  // indexes: the caller ensures, through a certified schema key, that no later transaction uses the
+  // range. This transaction's reads do not observe the removal.
+  void discard_range(KeyRange range);
+
+  // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
+  WritePosition begin_statement();
+  // Returns to the visibility of an earlier statement, to continue a suspended portal.
+  void resume_statement(WritePosition statement_start);
+  [[nodiscard]] bool is_written_by_current_statement(std::string_view key) const;
+
+  [[nodiscard]] WritePosition create_savepoint() const;
+  // Undoes the later writes; WritePosition{} undoes all. Reads stay certified.
+  void roll_back_to(WritePosition savepoint);
+
+  // Call when a write statement or FOR UPDATE starts: commit() then certifies the reads even if
+  // nothing was written. Throws NotPrimaryError outside the primary component.
+  void require_certification();
+  // Waits. Call before reporting a constraint violation, outside any catch block. Throws
+  // ConflictError if a certified read is stale, which makes the violation doubtful.
+  void confirm_reads();
+  // Waits until the commit is stable and visible on this node, and returns its sequence number.
+  // Returns zero at once if there is nothing to certify. The transaction is finished either way.
+  SequenceNumber commit();
+
+  // Equal values mean equal rows under catalog_key_prefix. Nullopt, as after this transaction wrote
+  // such a key, means that the rows must be read and must not enter a shared cache. Costs no read.
+  [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const;
+  [[nodiscard]] SequenceNumber get_snapshot_sequence_number() const;
+  // The log's clock at the snapshot, which decides expiry.
+  [[nodiscard]] WallTime get_snapshot_timestamp() const;
+  [[nodiscard]] bool has_writes() const;
+  [[nodiscard]] std::size_t get_written_byte_count() const;
+  // True if commit() is likely to lose because a written key is contended. An implicit transaction
+  // should then use TransactionManager::forward_to_sequencer() instead.
+  [[nodiscard]] bool has_written_hot_key() const;
+  // True within ForwardedRequestHandler::execute().
+  [[nodiscard]] bool is_forwarded() const;
+
+ private:
+  friend class TransactionManager;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "transaction/transaction.h"
+
+namespace quorate {
+
+class Replica;
+class Storage;
+
+struct TransactionOptions {
+  IsolationLevel isolation_level = IsolationLevel::serializable;
+  // The snapshot includes every commit acknowledged, on any node, before begin() was called.
+  bool is_linearizable = false;
+  // Permits reading the last consistent prefix outside the primary component.
+  bool allows_stale_reads = false;
+};
+
+// Executes forwarded implicit transactions on the sequencer.
+class ForwardedRequestHandler {
+ public:
+  virtual ~ForwardedRequestHandler() = default;
+  // Runs `request` in the serializable `transaction` and returns the bytes for the origin. The
+  // caller commits; to report an SQL error, call roll_back_to({}) and encode the error. Nullopt or
+  // an exception declines the request. Called on one thread without a fiber, possibly several
+  // times for one request. Must not wait, so a request that needs another commit is declined.
+  virtual std::optional<std::string> execute(Transaction& transaction,
+                                             std::string_view request) = 0;
+};
+
+struct TransactionStatistics {
+  std::uint64_t commit_count = 0;
+  std::uint64_t conflict_count = 0;
+  std::uint64_t revalidation_count = 0;
+  std::uint64_t forwarded_count = 0;
+  // Forwarded requests that this node executed as the sequencer.
+  std::uint64_t rerun_count = 0;
+};
+
+struct KeyConflictCount {
+  std::string key;
+  std::uint64_t conflict_count = 0;
+};
+
+// One per node. Thread-safe. Must outlive its transactions.
+class TransactionManager {
+ public:
+  struct State;
+
+  // Both must outlive the manager.
+  TransactionManager(Replica& replica, Storage& storage);
+  ~TransactionManager();
+
+  // Takes the snapshot, so call it at the first statement rather than at BEGIN. Waits if
+  // linearizable. Throws NotSyncedError.
+  [[nodiscard]] Transaction begin(const TransactionOptions& options = {});
+
+  // Waits. Has the sequencer's handler execute `request`, and returns its result once the entry is
+  // stable and visible on this node. Nullopt: the request was declined and had no effect, so run it
+  // locally again. Throws like Transaction::commit(), but never ConflictError.
+  [[nodiscard]] std::optional<std::string> forward_to_sequencer(std::string request);
+  // Without a handler, every request is declined. Passing null waits for a running execute().
+  void set_forwarded_request_handler(ForwardedRequestHandler* handler);
+
+  [[nodiscard]] TransactionStatistics get_statistics() const;
+  // Approximate counts of the conflicts that this node's transactions lost, highest first.
+  [[nodiscard]] std::vector<KeyConflictCount> get_most_conflicting_keys() const;
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate
