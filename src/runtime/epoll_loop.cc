@@ -1,0 +1,145 @@
+#include "runtime/epoll_loop.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <utility>
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include "common/assert.h"
+#include "runtime/thread_name.h"
+
+namespace quorate {
+namespace {
+
+thread_local const EpollLoop* current_loop = nullptr;
+
+}  // namespace
+
+EpollLoop::EpollLoop(std::string thread_name)
+    : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  // Edge-triggered: every write is reported, so the counter is never read.
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+  QUORATE_ASSERT(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, wake_descriptor_, &event) == 0,
+                 "cannot create the event loop of thread_name={}: errno={}", thread_name, errno);
+  thread_ = std::thread([this, name = std::move(thread_name)] {
+    set_thread_name(name);
+    current_loop = this;
+    run_loop();
+  });
+}
+
+EpollLoop::~EpollLoop() {
+  stop();
+  // A task's destructor may post another task.
+  while (!pending_tasks_.empty() || !delayed_tasks_.empty()) {
+    std::exchange(pending_tasks_, {}).clear();
+    std::exchange(delayed_tasks_, {}).clear();
+  }
+  close(wake_descriptor_);
+  close(epoll_descriptor_);
+}
+
+void EpollLoop::post(Task task) {
+  std::unique_lock lock(mutex_);
+  pending_tasks_.push_back(std::move(task));
+  wake_and_unlock(lock);
+}
+
+void EpollLoop::post_after(Duration delay, Task task) {
+  const MonotonicTime deadline = SystemClock().get_monotonic_time() + delay;
+  std::unique_lock lock(mutex_);
+  const auto position = delayed_tasks_.emplace(deadline, std::move(task));
+  if (position == delayed_tasks_.begin()) {
+    wake_and_unlock(lock);
+  }
+}
+
+bool EpollLoop::watch_descriptor(int descriptor, std::uint32_t events,
+                                 DescriptorHandler& handler) const {
+  epoll_event event{.events = events, .data = {.ptr = &handler}};
+  return epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+void EpollLoop::stop() {
+  if (!thread_.joinable()) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  wake_and_unlock(lock);
+  thread_.join();
+}
+
+bool EpollLoop::is_current_thread() const {
+  return current_loop == this;
+}
+
+void EpollLoop::wake_and_unlock(std::unique_lock<std::mutex>& lock) {
+  const bool was_waiting = std::exchange(is_waiting_, false);
+  const int wake_descriptor = wake_descriptor_;
+  lock.unlock();
+  if (was_waiting) {
+    eventfd_write(wake_descriptor, 1);
+  }
+}
+
+// Returns the timeout for epoll_wait() in milliseconds.
+int EpollLoop::prepare_wait() {
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_ || !pending_tasks_.empty()) {
+    return 0;
+  }
+  is_waiting_ = true;
+  if (delayed_tasks_.empty()) {
+    return -1;
+  }
+  const auto delay = std::chrono::ceil<std::chrono::milliseconds>(
+      delayed_tasks_.begin()->first - SystemClock().get_monotonic_time());
+  return static_cast<int>(std::clamp<std::int64_t>(delay.count(), 0, 3'600'000));
+}
+
+// Returns false once the loop is stopping.
+bool EpollLoop::take_ready_tasks(std::vector<Task>& tasks) {
+  const std::lock_guard lock(mutex_);
+  is_waiting_ = false;
+  if (is_stopping_) {
+    return false;
+  }
+  tasks.swap(pending_tasks_);
+  if (!delayed_tasks_.empty()) {
+    const MonotonicTime current_time = SystemClock().get_monotonic_time();
+    while (!delayed_tasks_.empty() && delayed_tasks_.begin()->first <= current_time) {
+      tasks.push_back(std::move(delayed_tasks_.extract(delayed_tasks_.begin()).mapped()));
+    }
+  }
+  return true;
+}
+
+void EpollLoop::run_loop() {
+  std::array<epoll_event, 128> events{};
+  std::vector<Task> tasks;
+  while (true) {
+    const int event_count =
+        epoll_wait(epoll_descriptor_, events.data(), events.size(), prepare_wait());
+    if (!take_ready_tasks(tasks)) {
+      return;
+    }
+    // Handlers run first: a task may destroy a handler that has an event in this array.
+    for (int index = 0; index < event_count; ++index) {
+      if (auto* handler = static_cast<DescriptorHandler*>(events[index].data.ptr)) {
+        handler->handle_events(events[index].events);
+      }
+    }
+    for (Task& task : tasks) {
+      std::exchange(task, nullptr)();
+    }
+    tasks.clear();
+  }
+}
+
+}  // namespace quorate

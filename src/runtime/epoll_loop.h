@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "common/executor.h"
+
+namespace quorate {
+
+class DescriptorHandler {
+ public:
+  virtual ~DescriptorHandler() = default;
+  // `events` is a mask of EPOLLIN, EPOLLOUT and so on.
+  virtual void handle_events(std::uint32_t events) = 0;
+};
+
+// A named thread that runs tasks and reports the readiness of descriptors. Unlike Asio, it costs
+// no system call and no allocation per wait, and it never reads speculatively. Delays are rounded
+// up to milliseconds. Tasks must not throw.
+class EpollLoop : public Executor {
+ public:
+  // Starts the thread.
+  explicit EpollLoop(std::string thread_name);
+  ~EpollLoop() override;
+  EpollLoop(const EpollLoop&) = delete;
+  EpollLoop& operator=(const EpollLoop&) = delete;
+
+  void post(Task task) final;
+  void post_after(Duration delay, Task task) final;
+
+  // Reports `events` until the descriptor is closed. Returns false if the kernel refuses.
+  // Events already fetched may still arrive after the close, so destroy `handler` in a task.
+  [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events,
+                                      DescriptorHandler& handler) const;
+
+  // Joins the thread after the running task. Pending and later tasks never run; the destructor
+  // destroys them. Idempotent. Precondition: !is_current_thread().
+  void stop();
+  [[nodiscard]] bool is_current_thread() const;
+
+ private:
+  void run_loop();
+  int prepare_wait();
+  bool take_ready_tasks(std::vector<Task>& tasks);
+  void wake_and_unlock(std::unique_lock<std::mutex>& lock);
+
+  int epoll_descriptor_;
+  int wake_descriptor_;
+  std::mutex mutex_;
+  std::vector<Task> pending_tasks_;
+  std::multimap<MonotonicTime, Task> delayed_tasks_;
+  bool is_waiting_ = false;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,289 @@
+#include "runtime/fiber.h"
+
+#include <cerrno>
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <system_error>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include <cxxabi.h>
+#include <pthread.h>
+#include <sys/mman.h>
+
+// The public boost::context::fiber announces switches to sanitizers only when Boost itself is
+// built with ucontext, so this file uses the underlying switch and announces them itself.
+#include <boost/context/detail/fcontext.hpp>
+
+#include "common/assert.h"
+
+#if defined(__has_feature)
+#define QUORATE_HAS_FEATURE(feature) __has_feature(feature)
+#else
+#define QUORATE_HAS_FEATURE(feature) 0
+#endif
+#if QUORATE_HAS_FEATURE(address_sanitizer) || defined(__SANITIZE_ADDRESS__)
+#define QUORATE_ADDRESS_SANITIZER
+#include <sanitizer/asan_interface.h>
+#endif
+#if QUORATE_HAS_FEATURE(thread_sanitizer) || defined(__SANITIZE_THREAD__)
+#define QUORATE_THREAD_SANITIZER
+#include <sanitizer/tsan_interface.h>
+#endif
+
+namespace quorate {
+namespace {
+
+namespace context = boost::context::detail;
+
+constexpr std::size_t guard_size = std::size_t{64} << 10U;
+constexpr std::size_t max_pooled_fiber_count = 2048;
+constexpr int calls_per_clock_check = 32;
+constexpr Duration time_slice{250};
+
+// The Itanium C++ ABI's per-thread __cxa_eh_globals.
+struct ExceptionState {
+  void* caught_exceptions = nullptr;
+  unsigned int uncaught_exception_count = 0;
+};
+
+void swap_exception_state(ExceptionState& state) {
+  void* thread_state = abi::__cxa_get_globals();
+  const ExceptionState previous_state = state;
+  std::memcpy(&state, thread_state, sizeof(state));
+  std::memcpy(thread_state, &previous_state, sizeof(state));
+}
+
+constinit thread_local Fiber* current_fiber = nullptr;
+// Zero until the first clock check after a resume, so that short runs never read the clock.
+constinit thread_local MonotonicTime time_slice_start{};
+
+}  // namespace
+
+// A stack and a context that runs one body after another.
+class Fiber {
+ public:
+  explicit Fiber(std::size_t creation_index) {
+    void* mapping = mmap(nullptr, guard_size + fiber_stack_size, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+    if (mapping == MAP_FAILED || mprotect(mapping, guard_size, PROT_NONE) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot allocate a fiber stack");
+    }
+    stack_bottom_ = static_cast<char*>(mapping) + guard_size;
+    madvise(stack_bottom_, fiber_stack_size, MADV_NOHUGEPAGE);
+    // Different offsets keep the stacks' hottest lines out of the same cache sets.
+    const std::size_t usable_size = fiber_stack_size - (creation_index % 16) * 192;
+    context_ = context::make_fcontext(stack_bottom_ + usable_size, usable_size, run_bodies);
+#ifdef QUORATE_THREAD_SANITIZER
+    sanitizer_fiber_ = __tsan_create_fiber(0);
+#endif
+  }
+  ~Fiber() {
+#ifdef QUORATE_THREAD_SANITIZER
+    __tsan_destroy_fiber(sanitizer_fiber_);
+#endif
+#ifdef QUORATE_ADDRESS_SANITIZER
+    __asan_unpoison_memory_region(stack_bottom_, fiber_stack_size);
+#endif
+    munmap(stack_bottom_ - guard_size, guard_size + fiber_stack_size);
+  }
+  Fiber(const Fiber&) = delete;
+  Fiber& operator=(const Fiber&) = delete;
+
+  void assign_body(Executor& executor, Task body) {
+    executor_ = &executor;
+    body_ = std::move(body);
+    is_finished_ = false;
+  }
+
+  void switch_in() {
+    Fiber* const previous_fiber = std::exchange(current_fiber, this);
+    time_slice_start = {};
+    fiber_internal::calls_until_clock_check = calls_per_clock_check;
+    swap_exception_state(exception_state_);
+#ifdef QUORATE_ADDRESS_SANITIZER
+    void* fake_stack = nullptr;
+    __sanitizer_start_switch_fiber(&fake_stack, stack_bottom_, fiber_stack_size);
+#endif
+#ifdef QUORATE_THREAD_SANITIZER
+    sanitizer_caller_ = __tsan_get_current_fiber();
+    __tsan_switch_to_fiber(sanitizer_fiber_, 0);
+#endif
+    context_ = context::jump_fcontext(context_, this).fctx;
+#ifdef QUORATE_ADDRESS_SANITIZER
+    __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
+#endif
+    swap_exception_state(exception_state_);
+    current_fiber = previous_fiber;
+  }
+
+  void switch_out() {
+    void* fake_stack = nullptr;
+#ifdef QUORATE_ADDRESS_SANITIZER
+    __sanitizer_start_switch_fiber(&fake_stack, caller_stack_bottom_, caller_stack_size_);
+#endif
+#ifdef QUORATE_THREAD_SANITIZER
+    __tsan_switch_to_fiber(sanitizer_caller_, 0);
+#endif
+    finish_switch_in(context::jump_fcontext(caller_context_, nullptr), fake_stack);
+  }
+
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] Executor& get_executor() const { return *executor_; }
+  [[nodiscard]] const char* get_stack_bottom() const { return stack_bottom_; }
+
+ private:
+  [[noreturn]] static void run_bodies(context::transfer_t transfer) noexcept {
+    Fiber& fiber = *static_cast<Fiber*>(transfer.data);
+    fiber.finish_switch_in(transfer, nullptr);
+    while (true) {
+      fiber.body_();
+      fiber.body_ = nullptr;
+      fiber.is_finished_ = true;
+      fiber.switch_out();
+    }
+  }
+
+  void finish_switch_in(context::transfer_t transfer, [[maybe_unused]] void* fake_stack) {
+#ifdef QUORATE_ADDRESS_SANITIZER
+    __sanitizer_finish_switch_fiber(fake_stack, &caller_stack_bottom_, &caller_stack_size_);
+#endif
+    caller_context_ = transfer.fctx;
+  }
+
+  char* stack_bottom_ = nullptr;
+  context::fcontext_t context_ = nullptr;
+  context::fcontext_t caller_context_ = nullptr;
+  Executor* executor_ = nullptr;
+  Task body_;
+  ExceptionState exception_state_;
+  bool is_finished_ = true;
+#ifdef QUORATE_ADDRESS_SANITIZER
+  const void* caller_stack_bottom_ = nullptr;
+  std::size_t caller_stack_size_ = 0;
+#endif
+#ifdef QUORATE_THREAD_SANITIZER
+  void* sanitizer_fiber_ = nullptr;
+  void* sanitizer_caller_ = nullptr;
+#endif
+};
+
+namespace {
+
+// Last in, first out: the most recently used stack is the most likely to be cached.
+class FiberPool {
+ public:
+  Fiber& acquire_fiber() {
+    if (idle_fibers_.empty()) {
+      return *new Fiber(created_count_++);
+    }
+    Fiber* fiber = idle_fibers_.back().release();
+    idle_fibers_.pop_back();
+    return *fiber;
+  }
+  void release_fiber(Fiber& fiber) {
+    std::unique_ptr<Fiber> owner(&fiber);
+    if (idle_fibers_.size() < max_pooled_fiber_count) {
+      idle_fibers_.push_back(std::move(owner));
+    }
+  }
+
+ private:
+  std::vector<std::unique_ptr<Fiber>> idle_fibers_;
+  std::size_t created_count_ = 0;
+};
+
+thread_local FiberPool fiber_pool;
+
+const char* find_thread_stack_bottom() {
+  pthread_attr_t attributes;
+  void* bottom = nullptr;
+  std::size_t size = 0;
+  if (pthread_getattr_np(pthread_self(), &attributes) == 0) {
+    pthread_attr_getstack(&attributes, &bottom, &size);
+    pthread_attr_destroy(&attributes);
+  }
+  return static_cast<const char*>(bottom);
+}
+
+}  // namespace
+
+void run_in_fiber(Executor& executor, Task body) {
+  Fiber& fiber = fiber_pool.acquire_fiber();
+  fiber.assign_body(executor, std::move(body));
+  resume_fiber(fiber);
+}
+
+void spawn_fiber(Executor& executor, Task body) {
+  executor.post(
+      [&executor, body = std::move(body)]() mutable { run_in_fiber(executor, std::move(body)); });
+}
+
+Fiber* get_current_fiber() {
+  return current_fiber;
+}
+
+Executor& get_fiber_executor(Fiber& fiber) {
+  return fiber.get_executor();
+}
+
+void suspend_fiber() {
+  QUORATE_ASSERT(current_fiber != nullptr, "suspend_fiber() called outside a fiber");
+  current_fiber->switch_out();
+}
+
+void resume_fiber(Fiber& fiber) {
+  fiber.switch_in();
+  if (fiber.is_finished()) {
+    fiber_pool.release_fiber(fiber);
+  }
+}
+
+void sleep_for(Duration duration) {
+  Fiber* fiber = current_fiber;
+  if (fiber == nullptr) {
+    std::this_thread::sleep_for(duration);
+    return;
+  }
+  fiber->get_executor().post_after(duration, [fiber] { resume_fiber(*fiber); });
+  fiber->switch_out();
+}
+
+void yield_fiber() {
+  if (Fiber* fiber = current_fiber) {
+    fiber->get_executor().post([fiber] { resume_fiber(*fiber); });
+    fiber->switch_out();
+  }
+}
+
+namespace fiber_internal {
+
+constinit thread_local int calls_until_clock_check = calls_per_clock_check;
+
+void check_time_slice() {
+  calls_until_clock_check = calls_per_clock_check;
+  if (current_fiber == nullptr) {
+    return;
+  }
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  if (time_slice_start == MonotonicTime{}) {
+    time_slice_start = current_time;
+  } else if (current_time - time_slice_start >= time_slice) {
+    yield_fiber();
+  }
+}
+
+}  // namespace fiber_internal
+
+std::size_t get_remaining_stack_size() {
+  const auto* frame = static_cast<const char*>(__builtin_frame_address(0));
+  if (current_fiber != nullptr) {
+    return static_cast<std::size_t>(frame - current_fiber->get_stack_bottom());
+  }
+  static thread_local const char* const thread_stack_bottom = find_thread_stack_bottom();
+  return static_cast<std::size_t>(frame - thread_stack_bottom);
+}
+
+}  // namespace quorate

@@ -1,0 +1,53 @@
+#pragma once
+
+// Stackful fibers. A fiber stays on the thread that started it. Never suspend with a mutex held.
+// Suspending inside a catch block or a destructor is safe: each fiber has its own exception state.
+
+#include <cstddef>
+
+#include "common/executor.h"
+
+namespace quorate {
+
+// Address space per fiber, followed by a guard region. Only touched pages use memory.
+inline constexpr std::size_t fiber_stack_size = std::size_t{2} << 20U;
+
+class Fiber;
+
+// Runs `body` on a pooled stack until it finishes or first suspends; it resumes as a task of
+// `executor`. `body` must not throw. A fiber that is suspended when `executor` stops is leaked.
+// Precondition: called on the thread of `executor`.
+void run_in_fiber(Executor& executor, Task body);
+// As run_in_fiber(), from any thread.
+void spawn_fiber(Executor& executor, Task body);
+
+// Returns nullptr outside a fiber.
+[[nodiscard]] Fiber* get_current_fiber();
+[[nodiscard]] Executor& get_fiber_executor(Fiber& fiber);
+// Suspends the current fiber until exactly one call of resume_fiber(). Prefer OneShotEvent.
+void suspend_fiber();
+// Runs `fiber` until it finishes or suspends again. Precondition: called on its thread.
+void resume_fiber(Fiber& fiber);
+
+// Suspends the current fiber, or blocks the thread outside a fiber.
+void sleep_for(Duration duration);
+// Lets the thread's other ready work run. Does nothing outside a fiber.
+void yield_fiber();
+
+namespace fiber_internal {
+extern constinit thread_local int calls_until_clock_check;
+void check_time_slice();
+}  // namespace fiber_internal
+
+// Yields if the current fiber has run for about 250 us since it last resumed. Costs one decrement
+// on most calls, so call it once per row.
+inline void yield_if_time_slice_expired() {
+  if (--fiber_internal::calls_until_clock_check <= 0) [[unlikely]] {
+    fiber_internal::check_time_slice();
+  }
+}
+
+// Returns the unused bytes of the current fiber's or thread's stack, for recursion limits.
+[[nodiscard]] std::size_t get_remaining_stack_size();
+
+}  // namespace quorate
