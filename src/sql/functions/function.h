@@ -1,0 +1,129 @@
+#pragma once
+
+// What a function, operator or aggregate is, before and after overload resolution.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/types/cast.h"
+#include "sql/types/evaluation_context.h"
+#include "sql/types/type.h"
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+struct ResolvedFunction;
+
+struct FunctionCall {
+  // Already converted to function.argument_types. Variadic arguments are passed one by one.
+  std::span<const Value> arguments;
+  const ResolvedFunction& function;
+  EvaluationContext& context;
+
+  [[nodiscard]] const Value& operator[](std::size_t index) const { return arguments[index]; }
+  [[nodiscard]] std::size_t get_argument_count() const { return arguments.size(); }
+  [[nodiscard]] bool get_bool(std::size_t index) const { return arguments[index].get_bool(); }
+  [[nodiscard]] std::int64_t get_integer(std::size_t index) const {
+    return arguments[index].get_integer();
+  }
+  [[nodiscard]] double get_double(std::size_t index) const { return arguments[index].get_double(); }
+  [[nodiscard]] std::string_view get_string(std::size_t index) const {
+    return arguments[index].get_string();
+  }
+};
+
+// The state of one aggregate over one group. The executor applies DISTINCT, ORDER BY and FILTER,
+// and skips rows with a NULL argument if the aggregate is strict.
+class Accumulator {
+ public:
+  virtual ~Accumulator() = default;
+  virtual void add_row(const FunctionCall& call) = 0;
+  // May be called between rows, as window frames need.
+  [[nodiscard]] virtual Value get_result() const = 0;
+  // Bytes that grow with the input, for memory accounting.
+  [[nodiscard]] virtual std::size_t get_heap_size() const { return 0; }
+};
+
+// The rows of one call of a set-returning function. It keeps copies of the arguments it needs.
+class RowGenerator {
+ public:
+  virtual ~RowGenerator() = default;
+  // `row` has one slot per ResolvedFunction::output_columns. Returns false at the end.
+  virtual bool generate_row(std::span<Value> row) = 0;
+};
+
+using ScalarFunction = Value (*)(const FunctionCall& call);
+using AccumulatorFactory = std::unique_ptr<Accumulator> (*)(const ResolvedFunction& function);
+using GeneratorFactory = std::unique_ptr<RowGenerator> (*)(const FunctionCall& call);
+
+// The executor implements window functions; the registry only resolves their signatures.
+enum class FunctionKind : std::uint8_t { scalar, aggregate, set_returning, window };
+
+enum class Comparison : std::uint8_t {
+  equal,
+  not_equal,
+  less,
+  less_or_equal,
+  greater,
+  greater_or_equal,
+};
+
+struct FunctionOptions {
+  Volatility volatility = Volatility::immutable;
+  // A strict function is not called with a NULL argument: the result is NULL, or no rows.
+  bool is_strict = true;
+  // The last parameter type repeats one or more times.
+  bool is_variadic = false;
+  // This many trailing parameters may be omitted; the implementation checks the argument count.
+  std::uint8_t optional_parameter_count = 0;
+};
+
+struct FunctionDefinition {
+  std::string name;
+  FunctionKind kind = FunctionKind::scalar;
+  std::vector<Type> parameter_types;
+  // types::record for a set-returning function with several columns.
+  Type result_type;
+  FunctionOptions options;
+  ScalarFunction scalar_function = nullptr;
+  AccumulatorFactory make_accumulator = nullptr;
+  GeneratorFactory make_generator = nullptr;
+  // Set-returning functions only. A single column with an empty name takes the alias or `name`.
+  std::vector<RecordField> output_columns;
+  // Set if the operator is exactly this test on compare_values() of its converted arguments. It can
+  // then be inlined, hashed, or turned into an index range with append_key().
+  std::optional<Comparison> comparison;
+  // For calls in named notation; empty if the parameters have no names.
+  std::vector<std::string> parameter_names;
+};
+
+// Immutable; a plan stores it by value.
+struct ResolvedFunction {
+  // Owned by the registry.
+  const FunctionDefinition* definition = nullptr;
+  // One per argument, with polymorphic types replaced. The binder converts each argument with an
+  // implicit cast, and infers an untyped parameter's type from it. An argument for "any" keeps its
+  // own type, which may be types::unknown.
+  std::vector<Type> argument_types;
+  Type result_type;
+  std::vector<RecordField> output_columns;
+
+  // Calls a scalar function or operator, applying strictness.
+  [[nodiscard]] Value evaluate(std::span<const Value> arguments, EvaluationContext& context) const {
+    if (definition->options.is_strict) {
+      for (const Value& argument : arguments) {
+        if (argument.is_null()) {
+          return {};
+        }
+      }
+    }
+    return definition->scalar_function(FunctionCall{arguments, *this, context});
+  }
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/time.h"
+#include "sql/types/sql_error.h"
+#include "sql/types/time_zone.h"
+#include "sql/types/type.h"
+
+namespace quorate::sql {
+
+struct EnumLabel {
+  std::string name;
+  // The stored value. It orders the labels and never changes, so leave gaps for ADD VALUE BEFORE.
+  std::int64_t sort_key = 0;
+
+  void serialize(auto& archive) { archive(name, sort_key); }
+};
+
+// The catalog look-ups that values need.
+class TypeCatalog {
+ public:
+  virtual ~TypeCatalog() = default;
+  // Ordered by sort_key; empty if there is no such enum. Valid until the statement ends.
+  [[nodiscard]] virtual std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const = 0;
+  // `reference_type` is regclass, regtype (asked for enums only, not their arrays), regnamespace or
+  // regrole. The result is quoted, and qualified unless it is on the search path.
+  [[nodiscard]] virtual std::optional<std::string> find_object_name(Type reference_type,
+                                                                    Oid oid) const = 0;
+  // The inverse. The names are unquoted; `schema_name` is empty to use the search path.
+  [[nodiscard]] virtual std::optional<Oid> find_object_oid(Type reference_type,
+                                                           std::string_view schema_name,
+                                                           std::string_view name) const = 0;
+};
+
+// Converts to a timestamptz value.
+[[nodiscard]] constexpr std::int64_t convert_to_timestamp(WallTime time) {
+  return time.time_since_epoch().count() - 946'684'800'000'000;
+}
+[[nodiscard]] constexpr WallTime convert_to_wall_time(std::int64_t timestamp) {
+  return WallTime(Duration(timestamp + 946'684'800'000'000));
+}
+
+// Everything outside its arguments that a function, cast or input routine may use. A session keeps
+// one and updates it per statement; a default-constructed one serves immutable expressions.
+// Not thread-safe.
+class EvaluationContext {
+ public:
+  TimeZone time_zone;  // UTC by default.
+  WallTime transaction_time;
+  WallTime statement_time;
+  int extra_float_digits = 1;
+  const TypeCatalog* catalog = nullptr;
+  // State of random(); 0 until it is first used or setseed() is called.
+  std::uint64_t random_state = 0;
+  // Optional. Long-running functions call it periodically; it may suspend the fiber or throw.
+  std::function<void()> check_interrupts;
+
+  // Makes `service`, which must outlive its use, available to the functions that another module
+  // registers. Null removes it.
+  template <typename Service>
+  void set_service(Service* service) {
+    for (auto& [key, pointer] : services_) {
+      if (key == &ServiceKey<Service>::key) {
+        pointer = service;
+        return;
+      }
+    }
+    services_.emplace_back(&ServiceKey<Service>::key, service);
+  }
+
+  // Throws 0A000 if the service is not set.
+  template <typename Service>
+  [[nodiscard]] Service& get_service() const {
+    for (const auto& [key, pointer] : services_) {
+      if (key == &ServiceKey<Service>::key && pointer != nullptr) {
+        return *static_cast<Service*>(pointer);
+      }
+    }
+    throw_unsupported("calling a session or catalog function in this context");
+  }
+
+ private:
+  template <typename Service>
+  struct ServiceKey {
+    static inline char key = 0;
+  };
+
+  std::vector<std::pair<const void*, void*>> services_;
+};
+
+}  // namespace quorate::sql

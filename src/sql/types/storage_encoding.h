@@ -1,0 +1,21 @@
+#pragma once
+
+// The exact, self-describing encoding of a value in a row, a spill file or a message. NULL and the
+// integers 0 to 63 take one byte, and a string of up to 127 bytes takes one byte more than its
+// text.
+
+#include <string>
+#include <string_view>
+
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+void append_stored_value(std::string& output, const Value& value);
+
+// Both consume one value from the front of `input` and throw DecodeError if it is malformed.
+[[nodiscard]] Value read_stored_value(std::string_view& input);
+// Takes constant time.
+void skip_stored_value(std::string_view& input);
+
+}  // namespace quorate::sql

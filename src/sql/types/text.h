@@ -1,0 +1,39 @@
+#pragma once
+
+// UTF-8 and quoting helpers.
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace quorate::sql {
+
+// Throws 22021 for invalid UTF-8 or a zero byte.
+void validate_utf8(std::string_view text);
+
+// The following take valid UTF-8.
+[[nodiscard]] std::size_t count_characters(std::string_view text);
+// The byte offset of the zero-based `character_index`, or text.size() if it is past the end.
+[[nodiscard]] std::size_t find_character_offset(std::string_view text, std::size_t character_index);
+[[nodiscard]] constexpr std::size_t get_character_size(char first_byte) {
+  const auto byte = static_cast<unsigned char>(first_byte);
+  return byte < 0xC0 ? 1 : byte < 0xE0 ? 2 : byte < 0xF0 ? 3 : 4;
+}
+// Precondition: !text.empty().
+[[nodiscard]] char32_t decode_code_point(std::string_view text);
+void append_code_point(std::string& output, char32_t code_point);
+// Cuts to the 63 bytes of an identifier at a character boundary.
+[[nodiscard]] std::string_view truncate_name(std::string_view name);
+[[nodiscard]] constexpr std::string_view trim_padding(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+// Adds quotes only where SQL needs them.
+[[nodiscard]] std::string quote_identifier(std::string_view identifier);
+[[nodiscard]] std::string quote_literal(std::string_view text);
+// Splits `a."B"` into {"a", "B"}, folding unquoted parts to lower case. Throws 42602.
+[[nodiscard]] std::vector<std::string> split_identifiers(std::string_view text,
+                                                         char separator = '.');
+
+}  // namespace quorate::sql

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace quorate::sql {
+
+class TypeCatalog;
+
+using Oid = std::uint32_t;
+
+// Enums are the only user-defined types. An enum has an even OID of at least `first_user_oid`, and
+// its array type has the next OID, so classifying a type never needs the catalog.
+inline constexpr Oid first_user_oid = 16384;
+
+// A PostgreSQL type OID and type modifier, exactly as they appear on the wire.
+struct Type {
+  Oid oid = 0;
+  std::int32_t typmod = -1;
+
+  // Compares the OID only.
+  [[nodiscard]] constexpr bool is(Type other) const { return oid == other.oid; }
+  [[nodiscard]] constexpr Type drop_typmod() const { return Type{oid}; }
+  // Compares the modifier too.
+  friend constexpr bool operator==(Type, Type) = default;
+  void serialize(auto& archive) { archive(oid, typmod); }
+};
+
+// In a switch: `case types::int4.oid:`.
+namespace types {
+inline constexpr Type boolean{16};
+inline constexpr Type bytea{17};
+inline constexpr Type internal_char{18};  // "char"
+inline constexpr Type name{19};
+inline constexpr Type int8{20};
+inline constexpr Type int2{21};
+inline constexpr Type int2vector{22};
+inline constexpr Type int4{23};
+inline constexpr Type regproc{24};
+inline constexpr Type text{25};
+inline constexpr Type oid{26};
+inline constexpr Type xid{28};
+inline constexpr Type oidvector{30};
+inline constexpr Type json{114};
+inline constexpr Type pg_node_tree{194};
+inline constexpr Type float4{700};
+inline constexpr Type float8{701};
+inline constexpr Type unknown{705};  // An untyped literal, NULL or parameter; its value is text.
+inline constexpr Type aclitem{1033};
+inline constexpr Type bpchar{1042};  // char(n)
+inline constexpr Type varchar{1043};
+inline constexpr Type date{1082};
+inline constexpr Type time{1083};
+inline constexpr Type timestamp{1114};
+inline constexpr Type timestamptz{1184};
+inline constexpr Type interval{1186};
+inline constexpr Type numeric{1700};
+inline constexpr Type regprocedure{2202};
+inline constexpr Type regoper{2203};
+inline constexpr Type regoperator{2204};
+inline constexpr Type regclass{2205};
+inline constexpr Type regtype{2206};
+inline constexpr Type record{2249};
+inline constexpr Type void_type{2278};
+inline constexpr Type uuid{2950};
+inline constexpr Type jsonb{3802};
+inline constexpr Type regnamespace{4089};
+inline constexpr Type regrole{4096};
+
+inline constexpr Type boolean_array{1000};
+inline constexpr Type internal_char_array{1002};
+inline constexpr Type name_array{1003};
+inline constexpr Type int2_array{1005};
+inline constexpr Type int4_array{1007};
+inline constexpr Type text_array{1009};
+inline constexpr Type int8_array{1016};
+inline constexpr Type float4_array{1021};
+inline constexpr Type float8_array{1022};
+inline constexpr Type oid_array{1028};
+inline constexpr Type aclitem_array{1034};
+
+// Only in function signatures.
+inline constexpr Type any{2276};
+inline constexpr Type anyarray{2277};
+inline constexpr Type anyelement{2283};
+inline constexpr Type anynonarray{2776};
+inline constexpr Type anyenum{3500};
+inline constexpr Type anycompatible{5077};
+inline constexpr Type anycompatiblearray{5078};
+}  // namespace types
+
+// pg_type.typcategory.
+enum class TypeCategory : char {
+  array = 'A',
+  boolean = 'B',
+  datetime = 'D',
+  enumeration = 'E',
+  numeric = 'N',
+  pseudo = 'P',
+  string = 'S',
+  timespan = 'T',
+  user = 'U',
+  unknown = 'X',
+  internal = 'Z',
+};
+
+// A row of pg_type.
+struct TypeInfo {
+  Oid oid;
+  std::string name;      // pg_type.typname: "int4", "_int4".
+  std::string sql_name;  // "integer", "integer[]".
+  std::int16_t length;   // pg_type.typlen.
+  TypeCategory category;
+  bool is_preferred;
+  Oid element_oid;  // 0 unless an array, int2vector or oidvector.
+  Oid array_oid;    // 0 if there is no array type.
+};
+
+// Includes array types and pseudo-types.
+[[nodiscard]] std::span<const TypeInfo> get_builtin_types();
+// Returns null for an enum, an enum array or an OID that is not implemented.
+[[nodiscard]] const TypeInfo* find_builtin_type(Oid oid);
+// `name` is a pg_type.typname, as the parser produces. Throws 0A000 for a PostgreSQL type that is
+// not implemented, such as inet.
+[[nodiscard]] std::optional<Type> find_builtin_type(std::string_view name);
+
+[[nodiscard]] constexpr bool is_enum_type(Type type) {
+  return type.oid >= first_user_oid && type.oid % 2 == 0;
+}
+[[nodiscard]] constexpr bool is_integer_type(Type type) {
+  return type.is(types::int4) || type.is(types::int8) || type.is(types::int2);
+}
+[[nodiscard]] TypeCategory get_type_category(Type type);
+[[nodiscard]] bool is_preferred_type(Type type);
+// The size in RowDescription.
+[[nodiscard]] std::int16_t get_type_length(Type type);
+// True for int2vector and oidvector too.
+[[nodiscard]] bool is_array_type(Type type);
+// Precondition: is_array_type(array_type). Keeps the modifier.
+[[nodiscard]] Type get_element_type(Type array_type);
+// Keeps the modifier. Throws 0A000 for an array of arrays, and 42704 if there is no array type.
+[[nodiscard]] Type get_array_type(Type element_type);
+// Whether the type can be sorted, grouped and indexed. False for json, xid and void.
+[[nodiscard]] bool is_comparable_type(Type type);
+[[nodiscard]] bool is_collatable_type(Type type);
+
+// Validates the parser's modifier list, such as {10, 2} for numeric(10, 2), and returns `type` with
+// the resulting typmod. An empty list gives -1.
+[[nodiscard]] Type apply_type_modifiers(Type type, std::span<const std::int32_t> modifiers);
+
+// The name with its modifier, as format_type() prints it: "character varying(20)". Error messages
+// use type.drop_typmod(). Without `catalog`, an enum is printed by OID.
+[[nodiscard]] std::string format_type(Type type, const TypeCatalog* catalog = nullptr);
+
+}  // namespace quorate::sql

@@ -1,0 +1,91 @@
+#include "sql/types/value.h"
+
+#include <new>
+#include <utility>
+
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+
+struct Value::Composite : Value::HeapHeader {
+  std::vector<Value> elements;
+  std::int32_t lower_bound;
+  RecordShape shape;
+};
+
+void check_value_size(std::size_t byte_count) {
+  if (byte_count > max_value_size) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "value of {} bytes exceeds the maximum of {} bytes", byte_count,
+                    max_value_size);
+  }
+}
+
+void Value::set_heap_header(HeapHeader* header) {
+  const void* pointer = header;
+  std::memcpy(state_.payload, static_cast<const void*>(&pointer), sizeof(pointer));
+  state_.inline_size = heap_marker;
+}
+
+void Value::allocate_string(std::string_view bytes) {
+  check_value_size(bytes.size());
+  auto* header =
+      new (::operator new(sizeof(HeapHeader) + bytes.size())) HeapHeader{1, bytes.size()};
+  bytes.copy(reinterpret_cast<char*>(header + 1), bytes.size());
+  set_heap_header(header);
+}
+
+void Value::release_heap_reference() noexcept {
+  HeapHeader* header = get_heap_header();
+  // A sole owner cannot race with a copy, so it skips the atomic decrement.
+  if (header->reference_count.load(std::memory_order_acquire) != 1 &&
+      header->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) {
+    return;
+  }
+  if (state_.kind == ValueKind::array || state_.kind == ValueKind::record) {
+    delete static_cast<Composite*>(header);
+  } else {
+    ::operator delete(header);
+  }
+}
+
+Value Value::from_composite(ValueKind kind, std::vector<Value> elements, std::int32_t lower_bound,
+                            RecordShape shape) {
+  std::size_t byte_count = sizeof(Composite);
+  for (const Value& element : elements) {
+    byte_count += sizeof(Value) + element.get_heap_size();
+  }
+  check_value_size(byte_count);
+  Value result;
+  result.set_heap_header(
+      new Composite{{1, byte_count}, std::move(elements), lower_bound, std::move(shape)});
+  result.state_.kind = kind;
+  return result;
+}
+
+Value Value::from_array(std::vector<Value> elements, std::int32_t lower_bound) {
+  if (elements.size() > max_array_element_count) {
+    throw_sql_error(SqlState::program_limit_exceeded, "array size exceeds the maximum allowed ({})",
+                    max_array_element_count);
+  }
+  const std::int32_t effective_lower_bound = elements.empty() ? 1 : lower_bound;
+  return from_composite(ValueKind::array, std::move(elements), effective_lower_bound, nullptr);
+}
+
+Value Value::from_record(std::vector<Value> fields, RecordShape shape) {
+  return from_composite(ValueKind::record, std::move(fields), 1, std::move(shape));
+}
+
+std::span<const Value> Value::get_elements() const {
+  return static_cast<const Composite*>(get_heap_header())->elements;
+}
+
+std::int32_t Value::get_lower_bound() const {
+  return static_cast<const Composite*>(get_heap_header())->lower_bound;
+}
+
+const RecordShape& Value::get_record_shape() const {
+  return static_cast<const Composite*>(get_heap_header())->shape;
+}
+
+}  // namespace quorate::sql

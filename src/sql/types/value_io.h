@@ -1,0 +1,33 @@
+#pragma once
+
+// PostgreSQL's text and binary formats. NULL has no representation in either: callers handle it.
+
+#include <string>
+#include <string_view>
+
+#include "sql/types/evaluation_context.h"
+#include "sql/types/type.h"
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+// Both enforce type.typmod as an assignment does, check that strings are UTF-8, and throw SqlError.
+[[nodiscard]] Value parse_text_value(std::string_view text, Type type,
+                                     const EvaluationContext& context);
+[[nodiscard]] Value parse_binary_value(std::string_view bytes, Type type,
+                                       const EvaluationContext& context);
+
+// Precondition: !value.is_null(). Neither writes a length prefix.
+void append_text_value(std::string& output, const Value& value, Type type,
+                       const EvaluationContext& context);
+void append_binary_value(std::string& output, const Value& value, Type type,
+                         const EvaluationContext& context);
+
+// For messages: returns "null" for NULL.
+[[nodiscard]] std::string format_value(const Value& value, Type type,
+                                       const EvaluationContext& context);
+
+// Whether parsing a literal of `type` can depend on the time zone, the clock or the catalog.
+[[nodiscard]] bool is_input_context_dependent(Type type);
+
+}  // namespace quorate::sql
