@@ -10,7 +10,7 @@
 namespace quorate {
 
 // Address space per fiber, followed by a guard region. Only touched pages use memory.
-inline constexpr std::size_t fiber_stack_size = std::size_t{2} << 20U;
+inline constexpr std::size_t fiber_stack_size = std::size_t{8} << 20U;
 
 class Fiber;
 

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "common/time.h"
+
+struct ssl_ctx_st;  // OpenSSL's SSL_CTX
+
+namespace quorate {
+
+namespace sql {
+class Engine;
+}
+
+struct SqlServerOptions {
+  // A host name or an address without brackets.
+  std::string host = "127.0.0.1";
+  // Zero picks a free port.
+  std::uint16_t port = 0;
+  std::size_t thread_count = 2;
+  // Includes unauthenticated connections. Further ones are refused with 53300.
+  std::size_t max_connection_count = 20'000;
+  // From accept to the end of authentication.
+  Duration authentication_timeout = std::chrono::seconds(30);
+  // Called for each TLS handshake, from any thread, so that reloaded certificates take effect.
+  // Without it only loopback clients can connect.
+  std::function<std::shared_ptr<ssl_ctx_st>()> get_tls_context;
+};
+
+struct SqlServerStatistics {
+  std::uint64_t open_connection_count = 0;
+  std::uint64_t accepted_connection_count = 0;
+  std::uint64_t refused_connection_count = 0;
+  std::uint64_t authentication_failure_count = 0;
+};
+
+// Serves the PostgreSQL protocol on its own event-loop threads. Thread-safe.
+class SqlServer {
+ public:
+  struct State;
+
+  // Listens at once; clients get 57P03 until the node is synced. The error names the address.
+  // `engine` must outlive the server.
+  static absl::StatusOr<std::unique_ptr<SqlServer>> start(sql::Engine& engine,
+                                                          SqlServerOptions options);
+  // Drains with no timeout, waits for commits in flight and joins the threads. Destroy the server
+  // while replication still runs, or after it has failed every pending commit.
+  ~SqlServer();
+
+  // Stops listening and ends each connection with 57P01 once it is outside a transaction. After
+  // `timeout`, cancels the remaining statements and closes their connections, and returns.
+  void drain(Duration timeout);
+
+  [[nodiscard]] std::uint16_t get_port() const;
+  [[nodiscard]] SqlServerStatistics get_statistics() const;
+
+ private:
+  explicit SqlServer(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate
