@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "sql/executor/statement_context.h"
+#include "sql/planner/plan.h"
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+class PlanInstance;
+
+// One run of a plan, as a stream of rows. Not thread-safe.
+//
+// Other statements of the transaction may run between calls of next(); the stream keeps seeing the
+// data as of its start. A writing plan completes all its writes and constraint checks in the first
+// call of next(). After an exception, only destruction is valid.
+class Execution {
+ public:
+  // Checks privileges and context.is_read_only, and calls Transaction::begin_statement() and, for a
+  // writing plan, require_certification(). Copies `parameters`, which have plan->parameter_types.
+  // `context` and its transaction must stay valid for every call of next(), but not for
+  // destruction.
+  Execution(std::shared_ptr<const Plan> plan, std::span<const Value> parameters,
+            StatementContext& context);
+  Execution(Execution&&) noexcept;
+  Execution& operator=(Execution&&) noexcept;
+  ~Execution();
+
+  // Moves to the first row, then to each following one. Returns false at the end, and from then on.
+  [[nodiscard]] bool next();
+  // One value per plan column. Valid until the next call of next().
+  [[nodiscard]] std::span<const Value> get_row() const;
+  // Rows modified by a top-level INSERT, UPDATE or DELETE; otherwise rows returned so far.
+  [[nodiscard]] std::uint64_t get_row_count() const;
+  [[nodiscard]] const Plan& get_plan() const { return *plan_; }
+
+ private:
+  std::shared_ptr<const Plan> plan_;
+  std::unique_ptr<PlanInstance> instance_;
+};
+
+// Appends the text of CommandComplete, such as "INSERT 0 3".
+void append_command_tag(std::string& output, CommandKind command, std::uint64_t row_count);
+
+}  // namespace quorate::sql

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "sql/types/evaluation_context.h"
+
+namespace quorate {
+class Transaction;
+}
+
+namespace quorate::sql {
+
+class Catalog;
+class FunctionRegistry;
+
+// The memory that all running queries of a node may hold for sorts, hash tables and other
+// materialized rows. Thread-safe. Queries draw from it in steps of 256 KiB, after a first step that
+// is not counted, so a point query never touches it.
+struct QueryMemoryPool {
+  std::size_t capacity = SIZE_MAX;
+  std::atomic<std::size_t> used_byte_count = 0;
+};
+
+// What planning and running a statement use. The session owns everything that it points to, keeps
+// one context per connection, and updates it before each statement. Not thread-safe.
+struct StatementContext {
+  Transaction* transaction = nullptr;
+  // The schema as of `transaction`, including its own DDL.
+  const Catalog* catalog = nullptr;
+  const FunctionRegistry* functions = nullptr;
+  // Its check_interrupts callback yields the fiber, and throws on cancellation or timeout.
+  EvaluationContext* evaluation = nullptr;
+  Oid role_oid = 0;
+  // Schema names, with "$user" already replaced. pg_catalog is implicit.
+  std::span<const std::string> search_path;
+  // A writing plan then fails with 25006.
+  bool is_read_only = false;
+  // Bytes that one statement may materialize.
+  std::size_t memory_limit = std::size_t{256} << 20U;
+  // Optional.
+  QueryMemoryPool* memory_pool = nullptr;
+  // Where sorts spill above memory_limit. If empty, they fail with 53200 instead.
+  std::string_view temporary_directory;
+
+  // Call once per row in every loop. May suspend the fiber or throw.
+  void check_interrupts() {
+    if (++row_step_count % 256 == 0 && evaluation->check_interrupts) [[unlikely]] {
+      evaluation->check_interrupts();
+    }
+  }
+  std::uint32_t row_step_count = 0;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/statement_context.h"
+#include "sql/types/type.h"
+
+struct PgQuery__Node;
+
+namespace quorate::sql {
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+  // Zero unless the column is a plain reference to a table's column.
+  Oid table_oid = 0;
+  std::int16_t column_number = 0;
+
+  friend bool operator==(const ResultColumn&, const ResultColumn&) = default;
+};
+
+enum class CommandKind : std::uint8_t { select, insert, update, remove, explain };
+
+struct PlanBody;
+
+// Immutable and shareable between threads. It is valid for any role and session settings, as long
+// as the catalog version and search path equal those it was created with. It does not refer to the
+// parse tree, and keeps the catalog objects that it uses alive.
+struct Plan {
+  CommandKind command = CommandKind::select;
+  // One per parameter, with every type inferred.
+  std::vector<Type> parameter_types;
+  // False for INSERT, UPDATE and DELETE without RETURNING: Describe answers NoData.
+  bool returns_rows = false;
+  std::vector<ResultColumn> columns;
+  // True if it modifies or locks rows anywhere, including in a WITH query.
+  bool is_writing = false;
+  std::shared_ptr<const PlanBody> body;
+};
+
+// True for SELECT (but not SELECT INTO), VALUES, TABLE, INSERT, UPDATE, DELETE, MERGE and EXPLAIN.
+[[nodiscard]] bool is_plannable_statement(const PgQuery__Node& statement);
+
+struct PlanOptions {
+  // Types that the client declared. Oid 0 and types::unknown mean "infer".
+  std::span<const Type> parameter_type_hints;
+  // False for the simple query protocol, where $1 is error 42P02.
+  bool allows_parameters = true;
+  // The text that `statement` was parsed from, for error positions.
+  std::string_view source_text;
+};
+
+// Binds and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.
+[[nodiscard]] std::shared_ptr<const Plan> create_plan(const PgQuery__Node& statement,
+                                                      StatementContext& context,
+                                                      const PlanOptions& options = {});
+
+// The tables, views and sequences that the statement names directly, for a view's dependencies.
+struct RelationDependency {
+  Oid relation_oid = 0;
+  // Zero-based positions of the columns that it reads.
+  std::vector<std::uint16_t> column_positions;
+};
+[[nodiscard]] std::span<const RelationDependency> get_plan_dependencies(const Plan& plan);
+
+class FunctionRegistry;
+
+// Adds row_number, rank, lag and the other functions that only exist over a window.
+void register_window_functions(FunctionRegistry& registry);
+
+}  // namespace quorate::sql
