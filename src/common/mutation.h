@@ -3,7 +3,9 @@
 // The changes of one committed transaction, as the log holds them. `certification` and `storage`
 // both read this encoding in place. See docs/formats/storage.md.
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <iterator>
 #include <string>
 #include <string_view>
@@ -20,6 +22,31 @@ inline constexpr std::size_t max_key_size = 8192;
 inline constexpr char catalog_key_prefix = '\0';
 // The deadline of a row that does not expire. A row is absent once timestamp >= deadline.
 inline constexpr WallTime no_expiry = WallTime::max();
+
+[[nodiscard]] inline bool is_valid_key(std::string_view key) {
+  return !key.empty() && key.size() <= max_key_size && key.front() != key_space_end.front();
+}
+
+// Equals left < right. Compares eight bytes at a time, inline, which suits short keys.
+[[nodiscard]] inline bool is_key_less(std::string_view left, std::string_view right) {
+  const std::size_t common_size = std::min(left.size(), right.size());
+  if (common_size < sizeof(std::uint64_t)) {
+    return left < right;
+  }
+  const std::size_t last_offset = common_size - sizeof(std::uint64_t);
+  for (std::size_t offset = 0;; offset = std::min(offset + sizeof(std::uint64_t), last_offset)) {
+    std::uint64_t left_word = 0;
+    std::uint64_t right_word = 0;
+    std::memcpy(&left_word, left.data() + offset, sizeof(left_word));
+    std::memcpy(&right_word, right.data() + offset, sizeof(right_word));
+    if (left_word != right_word) {
+      return __builtin_bswap64(left_word) < __builtin_bswap64(right_word);
+    }
+    if (offset == last_offset) {
+      return left.size() < right.size();
+    }
+  }
+}
 
 // The half-open interval [begin, end).
 struct KeyRange {

@@ -65,11 +65,13 @@ class Cursor {
   // Valid until the next call of next().
   [[nodiscard]] std::string_view get_key() const { return key_; }
   [[nodiscard]] std::string_view get_value() const { return value_; }
+  [[nodiscard]] WallTime get_expiry() const { return expiry_; }
 
  private:
   std::unique_ptr<State> state_;
   std::string_view key_;
   std::string_view value_;
+  WallTime expiry_ = no_expiry;
 };
 
 // Reads one snapshot and buffers its writes until commit(). Destruction rolls back. Methods throw
@@ -85,8 +87,9 @@ class Transaction {
   Transaction& operator=(Transaction&&) noexcept;
   ~Transaction();
 
-  // Assigns to `value` and returns true if the row exists.
-  [[nodiscard]] bool get(std::string_view key, std::string& value, ReadMode mode = {});
+  // Assigns to `value`, and to `*expiry` unless it is null, and returns true if the row exists.
+  [[nodiscard]] bool get(std::string_view key, std::string& value, ReadMode mode = {},
+                         WallTime* expiry = nullptr);
   [[nodiscard]] bool contains(std::string_view key, ReadMode mode = {});
   // Copies the bounds of `range`.
   [[nodiscard]] Cursor scan(KeyRange range, ScanDirection direction = ScanDirection::forward,

@@ -1,0 +1,208 @@
+#include "certification/conflict_index.h"
+
+#include <algorithm>
+#include <bit>
+#include <deque>
+#include <vector>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "certification/generation.h"
+#include "certification/write_set.h"
+#include "common/assert.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t max_generation_size = std::size_t{512} << 10U;
+constexpr std::size_t min_generation_count = 8;
+constexpr std::size_t max_filter_slot_count = std::size_t{1} << 16U;
+
+// An upper bound on each key's last write, by hash. It clears almost every key of a recent
+// snapshot with one memory access.
+class LastWriteFilter {
+ public:
+  explicit LastWriteFilter(std::size_t memory_limit)
+      : slots_(std::bit_floor(std::clamp<std::size_t>(memory_limit / sizeof(SequenceNumber), 1,
+                                                      max_filter_slot_count))) {}
+
+  void record(std::string_view key, SequenceNumber sequence_number) {
+    slots_[get_slot_index(key)] = sequence_number;
+  }
+  [[nodiscard]] SequenceNumber get_upper_bound(std::string_view key) const {
+    return slots_[get_slot_index(key)];
+  }
+  [[nodiscard]] std::size_t get_memory_usage() const {
+    return slots_.size() * sizeof(SequenceNumber);
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_slot_index(std::string_view key) const {
+    return XXH3_64bits(key.data(), key.size()) & (slots_.size() - 1);
+  }
+
+  std::vector<SequenceNumber> slots_;
+};
+
+// Searches the generations that hold commits after one snapshot. Each method returns a key that
+// conflicts, or null.
+class ConflictSearch {
+ public:
+  ConflictSearch(const std::deque<Generation>& generations, const LastWriteFilter& filter,
+                 SequenceNumber snapshot)
+      : generations_(generations), filter_(filter), snapshot_(snapshot) {}
+
+  const RecordedKey* find_key_conflict(std::string_view key, SequenceNumber RecordedKey::* change) {
+    if (unwritten_range_.contains(key) || filter_.get_upper_bound(key) <= snapshot_) {
+      return nullptr;
+    }
+    std::string_view next_key = key_space_end;
+    const RecordedKey* conflict = search_generations([&](const Generation::KeySet& keys) {
+      const auto found = keys.lower_bound(key);
+      if (found == keys.end()) {
+        return static_cast<RecordedKey*>(nullptr);
+      }
+      next_key = std::min(next_key, (*found)->get_key());
+      return (*found)->get_key() == key && (*found)->*change > snapshot_ ? *found : nullptr;
+    });
+    unwritten_range_ = {key, next_key};
+    return conflict;
+  }
+
+  // Only the one generation that spans the snapshot can hold keys in `range` that do not conflict.
+  [[nodiscard]] const RecordedKey* find_range_conflict(KeyRange range) const {
+    return search_generations([&](const Generation::KeySet& keys) -> const RecordedKey* {
+      for (auto found = keys.lower_bound(range.begin);
+           found != keys.end() && (*found)->get_key() < range.end; ++found) {
+        if ((*found)->last_write > snapshot_) {
+          return *found;
+        }
+      }
+      return nullptr;
+    });
+  }
+
+ private:
+  [[nodiscard]] const RecordedKey* search_generations(const auto& search) const {
+    for (auto generation = generations_.rbegin();
+         generation != generations_.rend() && generation->get_last_sequence_number() > snapshot_;
+         ++generation) {
+      if (const RecordedKey* conflict = search(generation->get_keys())) {
+        return conflict;
+      }
+    }
+    return nullptr;
+  }
+
+  const std::deque<Generation>& generations_;
+  const LastWriteFilter& filter_;
+  SequenceNumber snapshot_;
+  // Learned from the last search. It lets the consecutive keys of a bulk load skip theirs.
+  KeyRange unwritten_range_{.end = {}};
+};
+
+Verdict make_conflict_verdict(const RecordedKey& recorded) {
+  return {VerdictKind::conflict, std::string(recorded.get_key()), recorded.last_write};
+}
+
+void validate_key(std::string_view key) {
+  if (!is_valid_key(key)) {
+    throw DecodeError(fmt::format("mutation has an invalid key of {} bytes", key.size()));
+  }
+}
+
+}  // namespace
+
+struct ConflictIndex::State {
+  SequenceNumber horizon;
+  std::size_t memory_limit;
+  std::size_t generation_size = std::min(max_generation_size, memory_limit / min_generation_count);
+  LastWriteFilter filter{memory_limit / min_generation_count};
+  std::deque<Generation> generations;
+  // Excludes the last generation, which is being filled.
+  std::size_t sealed_memory_usage = 0;
+
+  void begin_generation() {
+    sealed_memory_usage += generations.back().get_memory_usage();
+    generations.emplace_back();
+    while (generations.size() > 1 &&
+           sealed_memory_usage + generation_size + filter.get_memory_usage() > memory_limit) {
+      horizon = std::max(horizon, generations.front().get_last_sequence_number());
+      sealed_memory_usage -= generations.front().get_memory_usage();
+      generations.pop_front();
+    }
+  }
+};
+
+ConflictIndex::ConflictIndex(SequenceNumber horizon, std::size_t memory_limit)
+    : state_(new State{.horizon = horizon, .memory_limit = memory_limit}) {
+  state_->generations.emplace_back();
+}
+
+ConflictIndex::ConflictIndex(ConflictIndex&&) noexcept = default;
+ConflictIndex& ConflictIndex::operator=(ConflictIndex&&) noexcept = default;
+ConflictIndex::~ConflictIndex() = default;
+
+Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutations,
+                               WallTime timestamp) const {
+  Decoder reads(read_set);
+  const ReadSetHeader header = decode_read_set_header(reads);
+  if (timestamp >= header.earliest_expiry) {
+    return {.kind = VerdictKind::conflict};
+  }
+  if (header.snapshot_sequence_number < state_->horizon) {
+    return {.kind = VerdictKind::snapshot_too_old};
+  }
+
+  ConflictSearch search(state_->generations, state_->filter, header.snapshot_sequence_number);
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    validate_key(mutation.key);
+    if (mutation.kind == MutationKind::discard_range) {
+      if (mutation.value <= mutation.key || mutation.value > key_space_end) {
+        throw DecodeError("discard_range mutation has an invalid end key");
+      }
+    } else if (const auto* conflict =
+                   search.find_key_conflict(mutation.key, &RecordedKey::last_write)) {
+      return make_conflict_verdict(*conflict);
+    }
+  }
+  while (!reads.is_at_end()) {
+    const CertifiedRead read = decode_read(reads);
+    const auto change =
+        read.kind == ReadKind::existence ? &RecordedKey::last_removal : &RecordedKey::last_write;
+    if (const auto* conflict = read.kind == ReadKind::range
+                                   ? search.find_range_conflict({read.key, read.range_end})
+                                   : search.find_key_conflict(read.key, change)) {
+      return make_conflict_verdict(*conflict);
+    }
+  }
+  return {};
+}
+
+void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_number) {
+  const SequenceNumber last_sequence_number =
+      std::max(state_->horizon, state_->generations.back().get_last_sequence_number());
+  QUORATE_ASSERT(sequence_number > last_sequence_number,
+                 "sequence_number={} is not after last_sequence_number={}", sequence_number,
+                 last_sequence_number);
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    if (mutation.kind == MutationKind::discard_range) {
+      continue;
+    }
+    if (state_->generations.back().get_memory_usage() > state_->generation_size) {
+      state_->begin_generation();
+    }
+    state_->generations.back().record(mutation, sequence_number);
+    state_->filter.record(mutation.key, sequence_number);
+  }
+}
+
+SequenceNumber ConflictIndex::get_horizon() const { return state_->horizon; }
+
+std::size_t ConflictIndex::get_memory_usage() const {
+  return state_->sealed_memory_usage + state_->generations.back().get_memory_usage() +
+         state_->filter.get_memory_usage();
+}
+
+}  // namespace quorate

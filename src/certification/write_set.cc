@@ -1,0 +1,52 @@
+#include "certification/write_set.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint8_t read_set_format_version = 1;
+
+}  // namespace
+
+std::string begin_read_set(const ReadSetHeader& header) {
+  std::optional<WallTime> earliest_expiry;
+  if (header.earliest_expiry != no_expiry) {
+    earliest_expiry = header.earliest_expiry;
+  }
+  return encode(read_set_format_version, header.snapshot_sequence_number, earliest_expiry);
+}
+
+void append_read(std::string& read_set, const CertifiedRead& read) {
+  Encoder encoder(read_set);
+  encoder(read.kind, read.key);
+  if (read.kind == ReadKind::range) {
+    encoder(read.range_end);
+  }
+}
+
+ReadSetHeader decode_read_set_header(Decoder& decoder) {
+  std::uint8_t format_version = 0;
+  decoder(format_version);
+  if (format_version != read_set_format_version) {
+    throw DecodeError(fmt::format("read-set has format version {}, expected {}", format_version,
+                                  read_set_format_version));
+  }
+  ReadSetHeader header;
+  std::optional<WallTime> earliest_expiry;
+  decoder(header.snapshot_sequence_number, earliest_expiry);
+  header.earliest_expiry = earliest_expiry.value_or(no_expiry);
+  return header;
+}
+
+CertifiedRead decode_read(Decoder& decoder) {
+  CertifiedRead read;
+  decoder(read.kind, read.key);
+  if (read.kind > ReadKind::range) {
+    throw DecodeError(fmt::format("unknown read kind {}", static_cast<int>(read.kind)));
+  }
+  if (read.kind == ReadKind::range) {
+    decoder(read.range_end);
+  }
+  return read;
+}
+
+}  // namespace quorate

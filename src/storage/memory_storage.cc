@@ -1,0 +1,308 @@
+#include "storage/memory_storage.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <ranges>
+
+#include <xxhash.h>
+
+#include "common/assert.h"
+
+namespace quorate {
+namespace {
+
+struct Version {
+  SequenceNumber sequence_number;
+  WallTime expiry;
+  // Nullopt for a removal.
+  std::optional<std::string> value;
+
+  void serialize(auto& archive) { archive(sequence_number, expiry, value); }
+};
+
+// Append-only, so a snapshot is a reference to it and a sequence number.
+struct VersionTable {
+  mutable std::mutex mutex;
+  std::map<std::string, std::vector<Version>, std::less<>> versions_by_key;
+};
+
+struct MemoryImage {
+  StorageState state;
+  std::map<std::string, std::vector<Version>, std::less<>> versions_by_key;
+
+  void serialize(auto& archive) { archive(state, versions_by_key); }
+};
+
+class MemorySnapshot final : public Snapshot {
+ public:
+  MemorySnapshot(std::shared_ptr<VersionTable> table, StorageState state,
+                 SequenceNumber catalog_version)
+      : table_(std::move(table)), state_(std::move(state)), catalog_version_(catalog_version) {}
+
+  [[nodiscard]] SequenceNumber get_sequence_number() const override {
+    return state_.position.sequence_number;
+  }
+  [[nodiscard]] WallTime get_timestamp() const override { return state_.timestamp; }
+  [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
+    return catalog_version_;
+  }
+  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
+                                               std::string* value) const override {
+    const std::scoped_lock lock(table_->mutex);
+    const auto found = table_->versions_by_key.find(key);
+    const Version* version =
+        found == table_->versions_by_key.end() ? nullptr : find_visible(found->second);
+    if (version == nullptr) {
+      return RowVersion{};
+    }
+    if (value != nullptr) {
+      *value = *version->value;
+    }
+    return RowVersion{version->sequence_number, version->expiry};
+  }
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                  ScanDirection direction) const override {
+    return std::make_unique<Iterator>(*this, range, direction);
+  }
+
+  [[nodiscard]] const StorageState& get_state() const { return state_; }
+  [[nodiscard]] const std::shared_ptr<VersionTable>& get_table() const { return table_; }
+  [[nodiscard]] MemoryImage make_image() const {
+    MemoryImage image{.state = state_};
+    const std::scoped_lock lock(table_->mutex);
+    for (const auto& [key, versions] : table_->versions_by_key) {
+      if (const Version* version = find_visible(versions)) {
+        image.versions_by_key.try_emplace(image.versions_by_key.end(), key, 1, *version);
+      }
+    }
+    return image;
+  }
+
+ private:
+  class Iterator final : public RowIterator {
+   public:
+    Iterator(const MemorySnapshot& snapshot, KeyRange range, ScanDirection direction)
+        : snapshot_(snapshot), begin_(range.begin), end_(range.end), direction_(direction) {}
+
+    const StoredRow* read_next() override {
+      const std::scoped_lock lock(snapshot_.table_->mutex);
+      const auto& table = snapshot_.table_->versions_by_key;
+      while (begin_ < end_) {
+        auto found = table.lower_bound(begin_);
+        if (found == table.end() || found->first >= end_) {
+          break;
+        }
+        if (direction_ == ScanDirection::forward) {
+          begin_.assign(found->first).push_back('\0');
+        } else {
+          found = std::prev(table.lower_bound(end_));
+          end_ = found->first;
+        }
+        if (const Version* version = snapshot_.find_visible(found->second)) {
+          value_ = *version->value;
+          row_ = {found->first, value_, {version->sequence_number, version->expiry}};
+          return &row_;
+        }
+      }
+      return nullptr;
+    }
+    [[nodiscard]] absl::Status get_status() const override { return absl::OkStatus(); }
+
+   private:
+    const MemorySnapshot& snapshot_;
+    // The part of the range that has not been passed.
+    std::string begin_;
+    std::string end_;
+    ScanDirection direction_;
+    std::string value_;
+    StoredRow row_;
+  };
+
+  [[nodiscard]] const Version* find_visible(const std::vector<Version>& versions) const {
+    const auto after =
+        std::ranges::upper_bound(versions, get_sequence_number(), {}, &Version::sequence_number);
+    if (after == versions.begin()) {
+      return nullptr;
+    }
+    const Version& version = *std::prev(after);
+    return version.value && version.expiry > state_.timestamp ? &version : nullptr;
+  }
+
+  std::shared_ptr<VersionTable> table_;
+  StorageState state_;
+  SequenceNumber catalog_version_;
+};
+
+std::shared_ptr<const MemorySnapshot> load_image(MemoryImage image) {
+  auto table = std::make_shared<VersionTable>();
+  table->versions_by_key = std::move(image.versions_by_key);
+  return std::make_shared<MemorySnapshot>(std::move(table), image.state,
+                                          image.state.position.sequence_number);
+}
+
+std::uint64_t compute_checkpoint_id(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+class MemoryCheckpoint final : public Checkpoint {
+ public:
+  explicit MemoryCheckpoint(const MemorySnapshot& snapshot)
+      : bytes_(encode(snapshot.make_image())),
+        manifest_{compute_checkpoint_id(bytes_), snapshot.get_state(), {{"image", bytes_.size()}}} {}
+
+  [[nodiscard]] const CheckpointManifest& get_manifest() const override { return manifest_; }
+  [[nodiscard]] absl::StatusOr<std::string> read_chunk(std::uint64_t offset,
+                                                       std::size_t max_size) const override {
+    if (offset >= bytes_.size()) {
+      return absl::OutOfRangeError(
+          fmt::format("offset={} is not below checkpoint size={}", offset, bytes_.size()));
+    }
+    return bytes_.substr(offset, max_size);
+  }
+
+ private:
+  std::string bytes_;
+  CheckpointManifest manifest_;
+};
+
+void apply_mutation(VersionTable& table, const Mutation& mutation, SequenceNumber sequence_number) {
+  if (mutation.kind == MutationKind::discard_range) {
+    for (auto row = table.versions_by_key.lower_bound(mutation.key);
+         row != table.versions_by_key.end() && row->first < mutation.value; ++row) {
+      row->second.push_back({sequence_number, no_expiry, std::nullopt});
+    }
+    return;
+  }
+  Version version{sequence_number, mutation.expiry, std::nullopt};
+  if (mutation.kind == MutationKind::put) {
+    version.value = mutation.value;
+  }
+  table.versions_by_key[std::string(mutation.key)].push_back(std::move(version));
+}
+
+class MemoryStorageImplementation final : public MemoryStorage {
+ public:
+  explicit MemoryStorageImplementation(MemoryImage image) { reset(std::move(image)); }
+
+  absl::Status apply(std::span<const CommittedMutations> commits,
+                     const StorageState& state) override {
+    const std::scoped_lock lock(mutex_);
+    const std::shared_ptr<VersionTable> table = applied_->get_table();
+    const std::scoped_lock table_lock(table->mutex);
+    SequenceNumber catalog_version = *applied_->get_catalog_version();
+    SequenceNumber previous = applied_->get_sequence_number();
+    for (const CommittedMutations& commit : commits) {
+      QUORATE_ASSERT(commit.sequence_number > previous, "sequence_number={} is not after {}",
+                     commit.sequence_number, previous);
+      previous = commit.sequence_number;
+      for (const Mutation& mutation : MutationReader(commit.mutations)) {
+        apply_mutation(*table, mutation, commit.sequence_number);
+        if (mutation.key.starts_with(catalog_key_prefix)) {
+          catalog_version = commit.sequence_number;
+        }
+      }
+    }
+    QUORATE_ASSERT(state.position.sequence_number >= previous, "position={} is before {}",
+                   state.position, previous);
+    applied_ = std::make_shared<MemorySnapshot>(table, state, catalog_version);
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {
+    const std::scoped_lock lock(mutex_);
+    return applied_;
+  }
+  [[nodiscard]] StorageState get_applied_state() const override {
+    const std::scoped_lock lock(mutex_);
+    return applied_->get_state();
+  }
+  [[nodiscard]] LogPosition get_flushed_position() const override {
+    const std::scoped_lock lock(mutex_);
+    return flushed_->get_state().position;
+  }
+  void request_flush() override {
+    const std::scoped_lock lock(mutex_);
+    requested_flush_ = applied_;
+  }
+  absl::Status flush() override {
+    request_flush();
+    complete_requested_flush();
+    return absl::OkStatus();
+  }
+  [[nodiscard]] StorageStatistics get_statistics() const override { return {}; }
+
+  absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() override {
+    flush().IgnoreError();
+    const std::scoped_lock lock(mutex_);
+    return std::make_shared<MemoryCheckpoint>(*flushed_);
+  }
+  absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
+    if (manifest != staged_manifest_) {
+      staged_manifest_ = manifest;
+      staged_bytes_.clear();
+    }
+    return staged_bytes_.size();
+  }
+  absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override {
+    if (offset != staged_bytes_.size() ||
+        offset + chunk.size() > staged_manifest_.get_total_size()) {
+      return absl::InvalidArgumentError(
+          fmt::format("chunk with offset={} size={} does not continue staged_size={} of {}", offset,
+                      chunk.size(), staged_bytes_.size(), staged_manifest_.get_total_size()));
+    }
+    staged_bytes_.append(chunk);
+    return absl::OkStatus();
+  }
+  absl::Status install_staged_checkpoint() override {
+    const std::string bytes = std::exchange(staged_bytes_, {});
+    if (compute_checkpoint_id(bytes) != std::exchange(staged_manifest_, {}).checkpoint_id) {
+      return absl::DataLossError("staged checkpoint does not match its manifest");
+    }
+    reset(decode<MemoryImage>(bytes));
+    return absl::OkStatus();
+  }
+  absl::Status discard_all() override {
+    reset({});
+    return absl::OkStatus();
+  }
+
+  bool complete_requested_flush() override {
+    const std::scoped_lock lock(mutex_);
+    if (!requested_flush_) {
+      return false;
+    }
+    flushed_ = std::exchange(requested_flush_, nullptr);
+    return true;
+  }
+  void drop_unflushed_state() override { reset(make_flushed_image()); }
+  [[nodiscard]] std::unique_ptr<MemoryStorage> copy_flushed_state() const override {
+    return std::make_unique<MemoryStorageImplementation>(make_flushed_image());
+  }
+
+ private:
+  [[nodiscard]] MemoryImage make_flushed_image() const {
+    const std::scoped_lock lock(mutex_);
+    return flushed_->make_image();
+  }
+  void reset(MemoryImage image) {
+    const std::scoped_lock lock(mutex_);
+    applied_ = flushed_ = load_image(std::move(image));
+    requested_flush_.reset();
+  }
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const MemorySnapshot> applied_;
+  std::shared_ptr<const MemorySnapshot> flushed_;
+  std::shared_ptr<const MemorySnapshot> requested_flush_;
+  CheckpointManifest staged_manifest_;
+  std::string staged_bytes_;
+};
+
+}  // namespace
+
+std::unique_ptr<MemoryStorage> make_memory_storage() {
+  return std::make_unique<MemoryStorageImplementation>(MemoryImage{});
+}
+
+}  // namespace quorate

@@ -1,0 +1,25 @@
+#include "storage/snapshot.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace quorate {
+
+absl::StatusOr<DataChecksum> compute_checksum(const Snapshot& snapshot, KeyRange range) {
+  DataChecksum checksum;
+  const std::unique_ptr<RowIterator> rows = snapshot.scan(range, ScanDirection::forward);
+  while (const StoredRow* row = rows->read_next()) {
+    const auto deadline = static_cast<std::uint64_t>(row->version.expiry.time_since_epoch().count());
+    std::uint64_t hash =
+        XXH3_64bits_withSeed(&deadline, sizeof(deadline), row->version.sequence_number.value);
+    hash = XXH3_64bits_withSeed(row->key.data(), row->key.size(), hash);
+    checksum.hash += XXH3_64bits_withSeed(row->value.data(), row->value.size(), hash);
+    ++checksum.row_count;
+  }
+  if (absl::Status status = rows->get_status(); !status.ok()) {
+    return status;
+  }
+  return checksum;
+}
+
+}  // namespace quorate
