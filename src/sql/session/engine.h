@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "common/time.h"
+
+namespace quorate {
+class TransactionManager;
+}
+
+namespace quorate::sql {
+
+struct EngineOptions {
+  // The default of log_min_duration_statement. Negative disables the slow-query log.
+  Duration slow_query_threshold = std::chrono::seconds(1);
+  // Approximate bytes of parse trees and plans that connections share.
+  std::size_t plan_cache_size = std::size_t{64} << 20U;
+};
+
+struct EngineStatistics {
+  std::uint64_t statement_count = 0;
+  std::uint64_t error_count = 0;
+  std::uint64_t slow_statement_count = 0;
+  // Implicit transactions that ran again on this node after a conflict.
+  std::uint64_t local_rerun_count = 0;
+  std::uint64_t plan_cache_miss_count = 0;
+};
+
+// What the SQL sessions of one node share. It also executes the implicit transactions that other
+// nodes forward to the sequencer. Thread-safe. Must outlive its sessions.
+class Engine {
+ public:
+  struct State;
+
+  // `transaction_manager` must outlive the engine.
+  explicit Engine(TransactionManager& transaction_manager, EngineOptions options = {});
+  ~Engine();
+
+  [[nodiscard]] EngineStatistics get_statistics() const;
+  [[nodiscard]] State& get_state() { return *state_; }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate::sql
