@@ -6,5 +6,5 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 quorate_add_module(
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
-  absl::inlined_vector absl::statusor absl::strings absl::time
+  absl::function_ref absl::inlined_vector absl::statusor absl::strings absl::time
   fmt::fmt spdlog::spdlog PkgConfig::xxhash Threads::Threads)

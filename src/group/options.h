@@ -1,0 +1,37 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace quorate {
+
+// These affect availability and speed, never safety.
+struct GroupOptions {
+  Duration heartbeat_interval = std::chrono::milliseconds(25);
+  // A peer is unreachable when it has answered no heartbeat sent within this time.
+  Duration suspicion_timeout = std::chrono::milliseconds(500);
+  // One election attempt, or one handover.
+  Duration election_timeout = std::chrono::milliseconds(300);
+  // After this long without a primary component, a node refuses work.
+  Duration quorum_loss_timeout = std::chrono::seconds(2);
+  // A starting node waits this long for every configured node before it votes.
+  Duration startup_timeout = std::chrono::seconds(2);
+  // A log write that takes longer marks the disk as stalled.
+  Duration stall_timeout = std::chrono::milliseconds(700);
+  // A node that was lost within this time is not handed the sequencer's role for its position.
+  Duration handover_stability_period = std::chrono::seconds(30);
+  // The sequencer waits this long after opening its epoch before it compares positions.
+  Duration handover_delay = std::chrono::seconds(1);
+  // Missing batches are fetched after this long without progress.
+  Duration gap_timeout = std::chrono::milliseconds(200);
+  Duration peer_record_interval = std::chrono::seconds(2);
+  // A node further behind the sequencer's log receives no live batches and is not a member.
+  std::uint64_t max_stream_lag_entry_count = 400'000;
+  // Bounds both the batches that await a gap's repair and those that await the disk.
+  std::size_t max_buffered_byte_count = std::size_t{64} << 20U;
+};
+
+}  // namespace quorate

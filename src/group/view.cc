@@ -1,0 +1,106 @@
+#include "group/view.h"
+
+#include "common/codec.h"
+
+namespace quorate {
+
+const ViewNode* View::find_node(NodeId id) const {
+  const auto node = std::ranges::find(nodes, id, &ViewNode::id);
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+bool View::has_member(NodeId id, BootId boot) const {
+  const ViewNode* node = find_node(id);
+  return node != nullptr && node->member_boot == boot;
+}
+
+bool View::has_voter(NodeId id, Incarnation incarnation) const {
+  const ViewNode* node = find_node(id);
+  return node != nullptr && node->is_voter && node->incarnation == incarnation;
+}
+
+bool View::is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const {
+  std::uint64_t configured_weight = 0;
+  std::uint64_t configured_count = 0;
+  std::uint64_t selected_weight = 0;
+  std::uint64_t selected_count = 0;
+  for (const ViewNode& node : nodes) {
+    if (node.descriptor.weight == 0) {
+      continue;
+    }
+    configured_weight += node.descriptor.weight;
+    ++configured_count;
+    if (is_selected(node)) {
+      selected_weight += node.descriptor.weight;
+      ++selected_count;
+    }
+  }
+  return 2 * selected_weight > configured_weight && 2 * selected_count > configured_count;
+}
+
+bool View::is_seed() const {
+  return !nodes.empty() && !sequencer;
+}
+
+View make_seed_view(ClusterId cluster_id, const std::vector<NodeDescriptor>& descriptors) {
+  return replace_configuration({.cluster_id = cluster_id}, descriptors);
+}
+
+View replace_configuration(View view, const std::vector<NodeDescriptor>& descriptors) {
+  std::vector<ViewNode> nodes;
+  for (const NodeDescriptor& descriptor : descriptors) {
+    const NodeId id = make_node_id(descriptor.name);
+    const ViewNode* existing_node = view.find_node(id);
+    nodes.push_back(existing_node != nullptr ? *existing_node : ViewNode{.id = id});
+    nodes.back().descriptor = descriptor;
+  }
+  view.nodes = std::move(nodes);
+  return view;
+}
+
+absl::Status validate_configuration_change(const View& current, const View& proposed) {
+  std::size_t weighted_count = 0;
+  for (const ViewNode& node : proposed.nodes) {
+    weighted_count += node.descriptor.weight > 0 ? 1 : 0;
+    if (proposed.find_node(node.id) != &node) {
+      return absl::InvalidArgumentError(
+          fmt::format("node name \"{}\" appears twice", node.descriptor.name));
+    }
+  }
+  if (weighted_count == 0 || weighted_count > max_weighted_node_count ||
+      proposed.nodes.size() > max_weighted_node_count + 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "a configuration has 1 to {} weighted nodes and at most {} nodes; found {} and {}",
+        max_weighted_node_count, max_weighted_node_count + 1, weighted_count,
+        proposed.nodes.size()));
+  }
+  // Two quorums are disjoint exactly if some current quorum's complement is a proposed quorum.
+  for (std::uint32_t subset = 0; subset < (1U << current.nodes.size()); ++subset) {
+    const auto is_in_subset = [&](const ViewNode& node) {
+      const ViewNode* current_node = current.find_node(node.id);
+      return current_node != nullptr &&
+             ((subset >> (current_node - current.nodes.data())) & 1U) != 0;
+    };
+    if (current.is_quorum(is_in_subset) &&
+        proposed.is_quorum([&](const ViewNode& node) { return !is_in_subset(node); })) {
+      return absl::InvalidArgumentError(
+          "a quorum of the current configuration and a quorum of the proposed one can be "
+          "disjoint; change one node or one unit of weight at a time");
+    }
+  }
+  return absl::OkStatus();
+}
+
+Batch encode_view_batch(const View& view, Epoch epoch, WallTime timestamp) {
+  return {{.kind = BatchKind::view,
+           .epoch = epoch,
+           .first_sequence_number = view.sequence_number,
+           .timestamp = timestamp},
+          encode(view)};
+}
+
+View decode_view_batch(const Batch& batch) {
+  return decode<View>(batch.get_payload());
+}
+
+}  // namespace quorate

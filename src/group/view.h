@@ -1,0 +1,90 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
+
+#include "common/batch.h"
+#include "common/identifiers.h"
+
+namespace quorate {
+
+// Nodes with a positive weight. A configuration may hold one learner more.
+inline constexpr std::size_t max_weighted_node_count = 9;
+
+// What an operator configures.
+struct NodeDescriptor {
+  std::string name;
+  std::string site;
+  std::string peer_address;
+  // Zero makes the node a learner: it replicates, and counts on neither side of a quorum.
+  std::uint32_t weight = 1;
+
+  bool operator==(const NodeDescriptor&) const = default;
+  void serialize(auto& archive) { archive(name, site, peer_address, weight); }
+};
+
+struct ViewNode {
+  NodeId id;
+  NodeDescriptor descriptor;
+  // The only disk of this node whose promises and acknowledgements can count.
+  Incarnation incarnation;
+  // The view entry that first named `incarnation`.
+  SequenceNumber incarnation_sequence_number;
+  // False until that entry is stable and the node holds it.
+  bool is_voter = false;
+  // The admitted process, or zero if the node is not a member of this view.
+  BootId member_boot;
+
+  bool operator==(const ViewNode&) const = default;
+  void serialize(auto& archive) {
+    archive(id, descriptor, incarnation, incarnation_sequence_number, is_voter, member_boot);
+  }
+};
+
+// The payload of a view entry: the whole configuration and membership. A view applies from the
+// moment it is appended, and is reverted if it is truncated.
+struct View {
+  ClusterId cluster_id;
+  // Counts view entries.
+  std::uint64_t view_id = 0;
+  SequenceNumber sequence_number;
+  SequenceNumber previous_view_sequence_number;
+  // The last view entry that changed the nodes or their weights.
+  SequenceNumber configuration_sequence_number;
+  NodeId sequencer;
+  std::vector<ViewNode> nodes;
+  // Why the view changed, for operators.
+  std::string reason;
+
+  [[nodiscard]] const ViewNode* find_node(NodeId id) const;
+  [[nodiscard]] bool has_member(NodeId id, BootId boot) const;
+  [[nodiscard]] bool has_voter(NodeId id, Incarnation incarnation) const;
+  // True if the selected nodes hold a strict majority of the configured weight and of the
+  // configured nodes.
+  [[nodiscard]] bool is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const;
+  // A seed view starts a new cluster: it has no voters, so its first epoch needs every node.
+  [[nodiscard]] bool is_seed() const;
+
+  void serialize(auto& archive) {
+    archive(cluster_id, view_id, sequence_number, previous_view_sequence_number,
+            configuration_sequence_number, sequencer, nodes, reason);
+  }
+};
+
+View make_seed_view(ClusterId cluster_id, const std::vector<NodeDescriptor>& descriptors);
+// Returns `view` with the given nodes; those that it already has keep their state.
+View replace_configuration(View view, const std::vector<NodeDescriptor>& descriptors);
+// Checks the node count, that names are unique, and that every quorum of `current` intersects
+// every quorum of `proposed`.
+absl::Status validate_configuration_change(const View& current, const View& proposed);
+
+Batch encode_view_batch(const View& view, Epoch epoch, WallTime timestamp);
+// Throws DecodeError.
+View decode_view_batch(const Batch& batch);
+
+}  // namespace quorate

@@ -1,0 +1,1 @@
+quorate_add_module(quorate_group quorate_certification quorate_log quorate_storage quorate_transport)

@@ -1,0 +1,31 @@
+#pragma once
+
+// Operations on the log and storage of a stopped node, for restore and forced recovery.
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "common/batch.h"
+#include "group/view.h"
+
+namespace quorate {
+
+class Log;
+class Storage;
+
+// Applies stable `batches`, which continue the storage's applied position.
+absl::Status replay_batches(std::span<const Batch> batches, Storage& storage);
+
+// Applies every entry of `log` that the storage lacks, whether or not it was stable.
+absl::Status replay_log(const Log& log, Storage& storage);
+
+// Makes the storage's applied state the first state of a new cluster with the given nodes, and
+// empties the log. The old cluster's nodes cannot join it. It starts by itself once this node and
+// all the others, with empty data directories, are running.
+absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cluster_id, Log& log,
+                          Storage& storage);
+
+}  // namespace quorate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "group/options.h"
+#include "group/view.h"
+
+namespace quorate {
+
+struct ReplicaOptions {
+  std::string node_name;
+  // The configuration file's nodes. They create the cluster and supply addresses; quorums are
+  // always counted against the configuration in the log.
+  std::vector<NodeDescriptor> nodes;
+  // The source of boot, incarnation and cluster identifiers. Must differ on every start.
+  std::uint64_t random_seed = 0;
+  GroupOptions group;
+
+  Duration tick_interval = std::chrono::milliseconds(5);
+  // Work that arrives sooner after the previous batch or submission message waits for the next
+  // one. An idle node sends at once.
+  Duration min_batch_interval = std::chrono::microseconds(400);
+  // An idle sequencer orders an empty entry this often, which advances the cluster's clock.
+  Duration idle_entry_interval = std::chrono::seconds(1);
+  Duration resend_timeout = std::chrono::milliseconds(250);
+  std::size_t target_batch_size = std::size_t{512} << 10U;
+  std::size_t max_apply_byte_count = std::size_t{4} << 20U;
+
+  // An origin sends no more while this much awaits its outcome.
+  std::size_t max_outstanding_byte_count = std::size_t{32} << 20U;
+  // The sequencer orders no more while this much is unstable.
+  std::size_t max_unstable_byte_count = std::size_t{32} << 20U;
+  // A node whose storage is further behind the stable entries leaves `synced`. The sequencer
+  // orders no more while a quorum is a quarter of this behind.
+  std::uint64_t max_apply_lag_entry_count = 400'000;
+  // A node whose storage makes no progress for this long leaves `synced`.
+  Duration apply_stall_timeout = std::chrono::seconds(4);
+  std::size_t batch_cache_byte_count = std::size_t{48} << 20U;
+  std::size_t conflict_index_byte_count = std::size_t{32} << 20U;
+
+  std::uint64_t log_retention_byte_count = std::uint64_t{64} << 30U;
+  // Retention and pins yield to keep this share of the disk free.
+  double min_free_disk_fraction = 0.05;
+  // With less free space the node stops writing, and so withdraws, until space is freed.
+  std::uint64_t reserved_disk_byte_count = std::uint64_t{256} << 20U;
+  Duration maintenance_interval = std::chrono::milliseconds(200);
+
+  std::size_t transfer_chunk_size = std::size_t{2} << 20U;
+  // Per joiner. Lifted while the quorum needs the joiner.
+  std::uint64_t transfer_bytes_per_second = std::uint64_t{200} << 20U;
+  Duration transfer_timeout = std::chrono::seconds(2);
+  // A donor keeps a joiner's log range and checkpoint for this long after its last request.
+  Duration pin_timeout = std::chrono::seconds(30);
+};
+
+}  // namespace quorate

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/any_invocable.h>
+#include <absl/status/statusor.h>
+
+#include "common/executor.h"
+#include "replication/options.h"
+#include "replication/status.h"
+#include "replication/submission.h"
+
+namespace quorate {
+
+class Log;
+class Network;
+class Snapshot;
+class Storage;
+
+// Everything nondeterministic that a replica uses. All of it must outlive the replica.
+struct ReplicaEnvironment {
+  const Clock& clock;
+  Network& network;
+  Log& log;
+  Storage& storage;
+  // Never blocks. The network delivers on it.
+  Executor& protocol_executor;
+  Executor& log_executor;
+  Executor& apply_executor;
+  // Donors' reads, checkpoints, staging, and log eviction.
+  Executor& background_executor;
+};
+
+// All optional except handle_fatal_error.
+struct ReplicaHooks {
+  // The log or storage failed. The replica has gone silent, and the process must exit.
+  // Invoked on the protocol thread.
+  absl::AnyInvocable<void(absl::Status)> handle_fatal_error;
+  // Invoked on the protocol thread.
+  absl::AnyInvocable<void(NodeState)> handle_state_change;
+  // Invoked on the applier thread of every node that applies a marker, with the storage at the end
+  // of the marker's batch: the same sequence number on all nodes. Must not block.
+  absl::AnyInvocable<void(std::string_view payload, std::shared_ptr<const Snapshot>)> handle_marker;
+};
+
+// One node of the replicated state machine. Every method is thread-safe and does not block.
+// Callbacks run on the protocol thread. Stop the executors before destroying the replica.
+class Replica {
+ public:
+  using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
+
+  // Reconciles the log with the storage, synchronously. Call start() once the hooks can run.
+  static absl::StatusOr<std::unique_ptr<Replica>> open(ReplicaOptions options,
+                                                       ReplicaEnvironment environment,
+                                                       ReplicaHooks hooks);
+  ~Replica();
+
+  // Call before start(). Without a handler, this node declines forwarded requests.
+  void set_forwarded_request_handler(ForwardedRequestHandler handler);
+  void start();
+
+  // One atomic load. Serve clients only while it is `synced`, and read it before the snapshot.
+  [[nodiscard]] NodeState get_state() const;
+  // At most a few ticks old.
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+  // Precondition: at most max_submission_size bytes, as for the next two.
+  void submit_write_set(WriteSet write_set, OutcomeCallback callback);
+  // Runs `request` through the sequencer's ForwardedRequestHandler, with at most one effect.
+  void submit_forwarded_request(std::string request, OutcomeCallback callback);
+  // Orders `payload` for every node's handle_marker.
+  void submit_marker(std::string payload, OutcomeCallback callback);
+  // After `committed`, the storage holds every commit acknowledged anywhere before this call.
+  // The other outcomes are not_primary and not_synced. Concurrent barriers share one entry.
+  void submit_barrier(OutcomeCallback callback);
+
+  // Creates the cluster from options.nodes. AlreadyExists if any node has data, Unavailable naming
+  // a node that is absent. OK once this node is synced.
+  void initialize_cluster(StatusCallback callback);
+  // Replaces the configuration; OK once that is stable. Only the sequencer accepts it, others
+  // answer Unavailable, as does a sequencer that first has to hand over because it loses its
+  // weight; retry on the current sequencer. Add a node with weight 0, and raise that once the node
+  // is synced.
+  void change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback);
+  // Refuses new submissions, waits for the pending ones, hands the sequencer's role over and leaves
+  // the view. Gives up after quorum_loss_timeout. The callback always receives OK.
+  void leave(StatusCallback callback);
+  // Keeps the log from this entry on while disk space allows, for archiving. Zero removes the pin.
+  void pin_log(SequenceNumber first_sequence_number);
+
+ private:
+  class Implementation;
+  explicit Replica(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace quorate

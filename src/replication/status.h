@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "common/time.h"
+#include "group/view.h"
+
+namespace quorate {
+
+enum class NodeState : std::uint8_t { uninitialized, non_primary, catching_up, synced };
+
+enum class TransferKind : std::uint8_t { incremental, snapshot };
+
+constexpr std::string_view get_state_name(NodeState state) {
+  constexpr std::string_view names[] = {"uninitialized", "non_primary", "catching_up", "synced"};
+  return names[static_cast<std::size_t>(state)];
+}
+
+constexpr std::string_view get_transfer_kind_name(TransferKind kind) {
+  return kind == TransferKind::incremental ? "incremental" : "snapshot";
+}
+
+// One catch-up. A snapshot's includes the log entries fetched after it.
+struct TransferStatus {
+  TransferKind kind = TransferKind::incremental;
+  std::string donor;
+  std::uint64_t write_set_count = 0;
+  std::uint64_t byte_count = 0;
+  Duration duration{0};
+  bool is_complete = false;
+  // Estimates for the current phase, while !is_complete.
+  double completed_fraction = 0;
+  std::optional<Duration> remaining_duration;
+};
+
+// What a peer last reported.
+struct PeerSummary {
+  std::string name;
+  bool is_reachable = false;
+  NodeState state = NodeState::non_primary;
+  Duration round_trip_time{0};
+  SequenceNumber durable_sequence_number;
+  SequenceNumber applied_sequence_number;
+};
+
+// Since this process started.
+struct ReplicaCounters {
+  std::uint64_t applied_commit_count = 0;
+  std::uint64_t applied_conflict_count = 0;
+  std::uint64_t appended_batch_count = 0;
+  std::uint64_t appended_byte_count = 0;
+  std::uint64_t log_sync_count = 0;
+  Duration log_sync_duration{0};
+  std::uint64_t view_change_count = 0;
+  std::uint64_t donated_byte_count = 0;
+};
+
+struct ReplicaStatus {
+  NodeState state = NodeState::uninitialized;
+  BootId boot;
+  Incarnation incarnation;
+  bool is_sequencer = false;
+  Epoch promised_epoch;
+  // The latest view in this node's log; without nodes while uninitialized.
+  View view;
+  SequenceNumber first_retained_sequence_number;
+  LogPosition last_position;
+  SequenceNumber durable_sequence_number;
+  SequenceNumber stable_sequence_number;
+  SequenceNumber applied_sequence_number;
+  std::uint64_t log_byte_count = 0;
+  bool is_disk_stalled = false;
+  std::optional<TransferStatus> last_transfer;
+  std::vector<PeerSummary> peers;
+  ReplicaCounters counters;
+};
+
+}  // namespace quorate
