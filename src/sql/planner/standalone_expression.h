@@ -21,11 +21,11 @@ struct PgQuery__TypeName;
 namespace quorate::sql {
 
 struct Expression;
-struct Table;
+struct Relation;
 
 struct ExpressionOptions {
   // Its columns are in scope. Null forbids column references.
-  const Table* table = nullptr;
+  const Relation* table = nullptr;
   // The result is converted by an assignment cast, or the error is 42804. Without a target type, an
   // untyped literal becomes text.
   std::optional<Type> target_type;

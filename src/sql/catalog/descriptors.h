@@ -1,0 +1,296 @@
+#pragma once
+
+// The definitions of schema objects, as the replicated key space stores them. See
+// docs/formats/rows.md. Expressions and views are SQL text.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "common/identifiers.h"
+#include "common/time.h"
+#include "sql/types/evaluation_context.h"
+#include "sql/types/key_encoding.h"
+#include "sql/types/type.h"
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+struct StatementContext;
+
+// The key prefix of one index. Never reused; TRUNCATE and table rewrites assign new ones.
+using StorageId = Identifier<struct StorageIdTag>;
+// An index into Relation::columns, and into a row. PostgreSQL's attnum is one higher.
+using ColumnIndex = std::uint16_t;
+
+inline constexpr std::string_view database_name = "quorate";
+inline constexpr std::string_view administrator_role_name = "admin";
+inline constexpr Oid database_oid = 5;
+inline constexpr Oid administrator_role_oid = 10;
+inline constexpr Oid pg_catalog_schema_oid = 11;
+inline constexpr Oid public_schema_oid = 2200;
+inline constexpr Oid information_schema_oid = 13000;
+inline constexpr Oid quorate_schema_oid = 13001;
+// The grantee that stands for every role.
+inline constexpr Oid public_role_oid = 0;
+
+inline constexpr std::size_t max_column_count = 1600;
+inline constexpr std::size_t max_index_key_count = 32;
+
+// Bits of Grant::privileges, in the order of PostgreSQL's ACL text.
+enum class Privilege : std::uint16_t {
+  insert = 1U << 0U,
+  select = 1U << 1U,
+  update = 1U << 2U,
+  delete_rows = 1U << 3U,
+  truncate = 1U << 4U,
+  references = 1U << 5U,
+  trigger = 1U << 6U,
+  usage = 1U << 7U,
+  create = 1U << 8U,
+};
+
+struct Grant {
+  Oid grantee = public_role_oid;
+  std::uint16_t privileges = 0;
+
+  void serialize(auto& archive) { archive(grantee, privileges); }
+};
+
+// The owner and superusers hold every privilege.
+struct AccessControl {
+  Oid owner = administrator_role_oid;
+  std::vector<Grant> grants;
+
+  void serialize(auto& archive) { archive(owner, grants); }
+};
+
+enum class ColumnGeneration : std::uint8_t {
+  none,
+  identity_always,      // default_expression calls nextval
+  identity_by_default,  // likewise
+  stored,               // default_expression refers to other columns
+};
+
+struct Column {
+  std::string name;
+  Type type;
+  bool is_not_null = false;
+  // A dropped column keeps its index, and is NULL in every row.
+  bool is_dropped = false;
+  // The bigint key of a table without a primary key. RowWriter assigns it.
+  bool is_row_id = false;
+  ColumnGeneration generation = ColumnGeneration::none;
+  // Empty means NULL. Needs an assignment cast to `type`.
+  std::string default_expression;
+  // The stored value (storage_encoding.h) in rows that were written before the column was added.
+  // Nullopt means NULL.
+  std::optional<std::string> missing_value;
+  std::string comment;
+
+  // Whether names and `*` resolve to this column.
+  [[nodiscard]] bool is_visible() const { return !is_dropped && !is_row_id; }
+  void serialize(auto& archive) {
+    archive(name, type, is_not_null, is_dropped, is_row_id, generation, default_expression,
+            missing_value, comment);
+  }
+};
+
+struct IndexKey {
+  // Nullopt for an expression.
+  std::optional<ColumnIndex> column;
+  std::string expression;
+  Type type;
+  KeyOrder order;
+
+  void serialize(auto& archive) { archive(column, expression, type, order); }
+};
+
+// Entries are ordered by `keys`, then by the keys of the table's clustered index.
+struct Index {
+  // Zero, with an empty name, for the clustered index on a row identifier.
+  Oid oid = 0;
+  std::string name;
+  StorageId storage_id;
+  std::vector<IndexKey> keys;
+  // Empty unless the index is partial.
+  std::string predicate;
+  bool is_unique = false;
+  bool has_distinct_nulls = true;
+  // False during an online build: writes maintain the index, but queries must not use it.
+  bool is_ready = true;
+  std::string comment;
+
+  void serialize(auto& archive) {
+    archive(oid, name, storage_id, keys, predicate, is_unique, has_distinct_nulls, is_ready,
+            comment);
+  }
+};
+
+enum class ConstraintKind : std::uint8_t { primary_key, unique, check, foreign_key };
+enum class ReferentialAction : std::uint8_t { no_action, restrict, cascade, set_null, set_default };
+
+struct Constraint {
+  Oid oid = 0;
+  std::string name;
+  ConstraintKind kind = ConstraintKind::check;
+  std::vector<ColumnIndex> columns;
+  // The index that enforces a primary or unique key, or the referenced unique index.
+  Oid index_oid = 0;
+  std::string check_expression;
+  Oid referenced_table_oid = 0;
+  std::vector<ColumnIndex> referenced_columns;
+  ReferentialAction update_action = ReferentialAction::no_action;
+  ReferentialAction delete_action = ReferentialAction::no_action;
+  bool is_match_full = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  // False if only new writes are known to satisfy it.
+  bool is_validated = true;
+  std::string comment;
+
+  void serialize(auto& archive) {
+    archive(oid, name, kind, columns, index_oid, check_expression, referenced_table_oid,
+            referenced_columns, update_action, delete_action, is_match_full, is_deferrable,
+            is_initially_deferred, is_validated, comment);
+  }
+};
+
+// A row expires `duration` after the value of `column` or, without one, after its last write.
+struct RowExpiry {
+  Duration duration{};
+  std::optional<ColumnIndex> column;
+
+  void serialize(auto& archive) { archive(duration, column); }
+};
+
+struct SequenceOptions {
+  Type type;
+  std::int64_t start = 1;
+  std::int64_t increment = 1;
+  std::int64_t minimum = 1;
+  std::int64_t maximum = 1;
+  // The smallest block that a node reserves.
+  std::int64_t cache_size = 1;
+  bool is_cyclic = false;
+  // Random. Names the stored counter; changing it abandons every node's block.
+  std::uint64_t counter_id = 0;
+  // The state of the sequence while the counter has not been stored.
+  std::int64_t initial_value = 1;
+  bool is_initial_value_used = false;
+  // The serial or identity column, or the column of OWNED BY.
+  Oid owning_table_oid = 0;
+  ColumnIndex owning_column = 0;
+
+  void serialize(auto& archive) {
+    archive(type, start, increment, minimum, maximum, cache_size, is_cyclic, counter_id,
+            initial_value, is_initial_value_used, owning_table_oid, owning_column);
+  }
+};
+
+struct ViewDependency {
+  Oid relation_oid = 0;
+  // The relation's column count when the view was created. `*` expands to no later column.
+  ColumnIndex column_count = 0;
+  std::vector<ColumnIndex> read_columns;
+
+  void serialize(auto& archive) { archive(relation_oid, column_count, read_columns); }
+};
+
+enum class RelationKind : std::uint8_t { table, view, sequence, virtual_table };
+
+// Calls `emit_row` once per row, with one value per column. The values live until it returns.
+using VirtualRowProducer = std::function<void(
+    StatementContext& context, absl::FunctionRef<void(std::span<const Value>)> emit_row)>;
+
+struct Relation {
+  Oid oid = 0;
+  Oid schema_oid = 0;
+  std::string name;
+  RelationKind kind = RelationKind::table;
+  AccessControl access;
+  std::vector<Column> columns;
+  std::string comment;
+
+  // Tables only. indexes[0] is the clustered index, which holds the rows. Its keys are ascending
+  // NOT NULL columns: the primary key, or the row identifier.
+  std::vector<Index> indexes;
+  std::vector<Constraint> constraints;
+  // The tables that have a foreign key to this one, possibly itself.
+  std::vector<Oid> referencing_table_oids;
+  std::optional<RowExpiry> expiry;
+  // Options of WITH (...), as pg_class.reloptions shows them.
+  std::map<std::string, std::string> options;
+
+  // Views only. A SELECT whose relation names are schema-qualified. Its first columns.size()
+  // result columns are the view's. It runs with the owner's privileges.
+  std::string view_query;
+  std::vector<ViewDependency> view_dependencies;
+
+  std::optional<SequenceOptions> sequence;
+  // Virtual tables only. Not stored.
+  VirtualRowProducer row_producer;
+
+  // Finds visible columns only.
+  [[nodiscard]] std::optional<ColumnIndex> find_column(std::string_view column_name) const;
+  [[nodiscard]] const Index* find_index(Oid index_oid) const;
+  [[nodiscard]] const Constraint* find_constraint(std::string_view constraint_name) const;
+  [[nodiscard]] const Constraint* find_primary_key() const;
+  [[nodiscard]] const Index& get_clustered_index() const { return indexes.front(); }
+
+  void serialize(auto& archive) {
+    archive(oid, schema_oid, name, kind, access, columns, comment, indexes, constraints,
+            referencing_table_oids, expiry, options, view_query, view_dependencies, sequence);
+  }
+};
+
+struct Schema {
+  Oid oid = 0;
+  std::string name;
+  AccessControl access;
+  std::string comment;
+
+  void serialize(auto& archive) { archive(oid, name, access, comment); }
+};
+
+struct EnumDescriptor {
+  // Even; the array type has the next OID.
+  Oid oid = 0;
+  Oid schema_oid = 0;
+  std::string name;
+  AccessControl access;
+  // In ascending order.
+  std::vector<EnumLabel> labels;
+  std::string comment;
+
+  void serialize(auto& archive) { archive(oid, schema_oid, name, access, labels, comment); }
+};
+
+struct Role {
+  Oid oid = 0;
+  std::string name;
+  bool is_superuser = false;
+  bool can_login = false;
+  bool can_create_roles = false;
+  bool inherits_privileges = true;
+  // PostgreSQL's "SCRAM-SHA-256$iterations:salt$stored_key:server_key". Empty: no password.
+  std::string scram_verifier;
+  std::optional<WallTime> password_expiry;
+  // The roles of which this one is a direct member.
+  std::vector<Oid> parent_role_oids;
+
+  void serialize(auto& archive) {
+    archive(oid, name, is_superuser, can_login, can_create_roles, inherits_privileges,
+            scram_verifier, password_expiry, parent_role_oids);
+  }
+};
+
+}  // namespace quorate::sql

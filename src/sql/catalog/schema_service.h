@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+
+namespace quorate {
+class Transaction;
+class TransactionManager;
+}  // namespace quorate
+
+namespace quorate::sql {
+
+class CatalogCache;
+class FunctionRegistry;
+class SequenceAllocator;
+
+// Describes a virtual table for SchemaService. Everyone may read it.
+[[nodiscard]] Relation make_virtual_table(Oid schema_oid, std::string name,
+                                          const std::vector<RecordField>& columns,
+                                          VirtualRowProducer row_producer);
+
+// Adds nextval, format_type, pg_get_expr and the other functions that read the catalog. They need
+// a SchemaSession.
+void register_catalog_functions(FunctionRegistry& registry);
+
+// The schema state that a node's sessions share. Thread-safe.
+class SchemaService {
+ public:
+  // `transaction_manager` must outlive the service. `virtual_tables`, such as quorate.nodes, are
+  // added to those of pg_catalog and information_schema.
+  explicit SchemaService(TransactionManager& transaction_manager,
+                         std::vector<Relation> virtual_tables = {});
+  ~SchemaService();
+
+  // Returns the catalog that `transaction` sees, its own changes included. Takes no lock and reads
+  // no storage unless the version differs from that of this thread's previous call.
+  [[nodiscard]] std::shared_ptr<const Catalog> get_catalog(Transaction& transaction);
+
+  [[nodiscard]] TransactionManager& get_transaction_manager() { return transaction_manager_; }
+  [[nodiscard]] CatalogCache& get_catalog_cache() { return *catalog_cache_; }
+  [[nodiscard]] SequenceAllocator& get_sequence_allocator() { return *sequence_allocator_; }
+
+ private:
+  TransactionManager& transaction_manager_;
+  std::unique_ptr<CatalogCache> catalog_cache_;
+  std::unique_ptr<SequenceAllocator> sequence_allocator_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/catalog/schema_service.h"
+#include "sql/executor/statement_context.h"
+
+namespace quorate::sql {
+
+// One connection's schema state. Not thread-safe. The session calls, per transaction:
+//
+//   refresh_catalog();      // before each statement
+//   run_deferred_checks();  // before Transaction::commit()
+//   finish_commit();        // after it has succeeded and before replying; otherwise:
+//   finish_rollback();
+class SchemaSession final : public TypeCatalog {
+ public:
+  // Both must outlive this object. Registers itself in *context.evaluation, as its TypeCatalog and
+  // as a service.
+  SchemaSession(SchemaService& service, StatementContext& context);
+  SchemaSession(const SchemaSession&) = delete;
+  SchemaSession& operator=(const SchemaSession&) = delete;
+  ~SchemaSession() override;
+
+  // Points context.catalog to the catalog of context.transaction. It stays valid until the next
+  // call.
+  void refresh_catalog();
+  // Checks deferred foreign keys. Throws SqlError.
+  void run_deferred_checks();
+  // Completes online index builds and validations in transactions of their own. Waits. Throws
+  // SqlError if one fails, after undoing the statement that started it.
+  void finish_commit();
+  void finish_rollback();
+
+  // For DISCARD SEQUENCES and DISCARD ALL.
+  void discard_sequence_state();
+
+  [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const override;
+  [[nodiscard]] std::optional<std::string> find_object_name(Type reference_type,
+                                                            Oid oid) const override;
+  [[nodiscard]] std::optional<Oid> find_object_oid(Type reference_type,
+                                                   std::string_view schema_name,
+                                                   std::string_view name) const override;
+
+  [[nodiscard]] static SchemaSession& from_context(const StatementContext& context) {
+    return context.evaluation->get_service<SchemaSession>();
+  }
+  [[nodiscard]] SchemaService& get_service() const { return service_; }
+  [[nodiscard]] StatementContext& get_context() const { return context_; }
+  // Switches context.catalog within a statement; the previous catalog stays alive.
+  void replace_catalog(std::shared_ptr<const Catalog> catalog);
+
+  void defer_check(std::function<void(StatementContext&)> check);
+  void add_post_commit_task(std::function<void(StatementContext&)> task);
+
+  // The results of nextval, for currval and lastval.
+  std::map<Oid, std::int64_t> current_sequence_values;
+  Oid last_sequence_oid = 0;
+  // Set by SET CONSTRAINTS ALL until the transaction ends.
+  std::optional<bool> defers_all_constraints;
+
+ private:
+  using TaskList = std::vector<std::function<void(StatementContext&)>>;
+
+  SchemaService& service_;
+  StatementContext& context_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::vector<std::shared_ptr<const Catalog>> replaced_catalogs_;
+  TaskList deferred_checks_;
+  TaskList post_commit_tasks_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sql/executor/statement_context.h"
+#include "sql/parser/parser.h"
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+
+// The connection, as utility statements use it. Methods may suspend the fiber and throw.
+class UtilityClient {
+ public:
+  virtual ~UtilityClient() = default;
+
+  // The severity is WARNING for SQLSTATE class 01, otherwise NOTICE.
+  virtual void send_notice(const SqlError& notice) = 0;
+
+  // Sends CopyInResponse, in text format. The statement cannot be retried from here on.
+  virtual void begin_copy_in(std::size_t column_count) = 0;
+  // Returns the next CopyData payload, valid until the next call, or nullopt after CopyDone.
+  // Throws 57014 after CopyFail.
+  virtual std::optional<std::string_view> read_copy_data() = 0;
+
+  virtual void begin_copy_out(std::size_t column_count) = 0;
+  // One CopyData message.
+  virtual void write_copy_data(std::string_view line) = 0;
+  virtual void finish_copy_out() = 0;
+};
+
+struct UtilityOptions {
+  // True outside a transaction block, if the query text has no other statement. An index build or
+  // validation on a large table then continues online, in SchemaSession::finish_commit().
+  bool is_only_statement = false;
+};
+
+// Runs DDL, TRUNCATE, COPY, GRANT, COMMENT, LOCK, VACUUM, ANALYZE, SET CONSTRAINTS, CREATE TABLE AS
+// and SELECT INTO in context.transaction, and returns the command tag. Any other statement gets
+// 0A000, so this can be the session's default case. Checks privileges and context.is_read_only.
+// `context` has a SchemaSession.
+[[nodiscard]] std::string execute_utility_statement(const ParsedStatement& statement,
+                                                    StatementContext& context,
+                                                    UtilityClient& client,
+                                                    const UtilityOptions& options);
+
+}  // namespace quorate::sql

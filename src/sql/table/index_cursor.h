@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/table/row_codec.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+// What a cursor reads. Built at plan time; immutable and thread-safe. `table` must outlive it.
+class ScanLayout {
+ public:
+  // `index` is one of table.indexes. Only `needed_columns` are decoded.
+  ScanLayout(const Relation& table, const Index& index,
+             std::span<const ColumnIndex> needed_columns);
+  // Decodes every column, as RowWriter needs of old rows.
+  ScanLayout(const Relation& table, const Index& index);
+
+  [[nodiscard]] const Relation& get_table() const { return decoder_.get_table(); }
+  [[nodiscard]] const Index& get_index() const { return *index_; }
+  // False if each entry costs a second read, of its row.
+  [[nodiscard]] bool is_covering() const { return is_covering_; }
+
+ private:
+  friend class IndexCursor;
+
+  const Index* index_;
+  RowDecoder decoder_;
+  bool is_clustered_;
+  bool is_covering_;
+  // Per index key, the needed column that a covering scan decodes from it.
+  std::vector<std::optional<ColumnIndex>> key_destinations_;
+};
+
+struct RangeBound {
+  // Null means unbounded. Otherwise not SQL NULL.
+  const Value* value = nullptr;
+  bool is_inclusive = true;
+};
+
+// Values have the kind of the key's type; integers may be out of its range.
+struct IndexRange {
+  // Values of the leading keys. NULL matches NULL, as IS NULL does.
+  std::span<const Value> equal_prefix;
+  // Bounds on the next key in SQL order, also for a descending key. Either one excludes NULL.
+  RangeBound lower;
+  RangeBound upper;
+  // IS NOT NULL on the next key.
+  bool excludes_nulls = false;
+};
+
+// Reads a table's rows in the order of one index. Only what next() has passed is certified.
+// Reuse it for further seeks: it keeps its buffers. Not thread-safe.
+class IndexCursor {
+ public:
+  // `layout` must outlive the cursor.
+  explicit IndexCursor(const ScanLayout& layout) : layout_(&layout) {}
+
+  // Copies `range`. A complete unique key without NULL becomes a point read. `direction` is
+  // relative to the index's order. Use ReadIntent::certified for FOR UPDATE only if rows that the
+  // filter rejects should be certified too; otherwise use lock_row().
+  void seek(Transaction& transaction, const IndexRange& range = {},
+            ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
+  // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
+  [[nodiscard]] bool next(std::span<Value> row);
+
+ private:
+  enum class State : std::uint8_t { exhausted, point_read, range_scan };
+
+  void decode_entry(std::string_view key, std::string_view value, std::span<Value> row);
+
+  const ScanLayout* layout_;
+  Transaction* transaction_ = nullptr;
+  ReadMode mode_;
+  State state_ = State::exhausted;
+  std::optional<Cursor> cursor_;
+  std::string begin_key_;
+  std::string end_key_;
+  std::string entry_value_;
+  std::string row_key_;
+  std::string row_value_;
+};
+
+// FOR UPDATE and FOR SHARE: certifies the row at every isolation level. `row` needs the columns of
+// the clustered index only.
+void lock_row(Transaction& transaction, const Relation& table, std::span<const Value> row);
+
+}  // namespace quorate::sql

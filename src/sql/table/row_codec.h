@@ -1,0 +1,69 @@
+#pragma once
+
+// The keys and values of rows and index entries. See docs/formats/rows.md.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+
+namespace quorate::sql {
+
+// One value per column of a table, dropped columns and the row identifier included.
+using Row = std::vector<Value>;
+
+// The bytes that start every key of an index: one for the first 200 storage identifiers.
+void append_storage_prefix(std::string& key, StorageId storage_id);
+[[nodiscard]] std::string make_storage_prefix(StorageId storage_id);
+// Consumes the prefix. Returns zero, consuming nothing, if `key` belongs to no index.
+StorageId read_storage_prefix(std::string_view& key);
+
+// Appends the clustered key of `row`, without the storage prefix.
+void append_clustered_key(std::string& key, const Relation& table, std::span<const Value> row);
+// Assigns the complete key of `row`.
+void encode_row_key(std::string& key, const Relation& table, std::span<const Value> row);
+
+[[nodiscard]] std::vector<ColumnIndex> list_all_columns(const Relation& table);
+
+// Immutable and thread-safe. `table` must outlive it.
+class RowEncoder {
+ public:
+  explicit RowEncoder(const Relation& table);
+
+  // Assigns the stored value of `row`.
+  void encode_value(std::string& value, std::span<const Value> row) const;
+
+ private:
+  // Per column: whether the value holds NULL instead, because the key has it or it is dropped.
+  std::vector<bool> is_omitted_;
+};
+
+// Immutable and thread-safe. `table` must outlive it. Throws DecodeError on malformed input.
+class RowDecoder {
+ public:
+  RowDecoder(const Relation& table, std::span<const ColumnIndex> needed_columns);
+
+  // `clustered_key` has no storage prefix.
+  void decode_key(std::string_view clustered_key, std::span<Value> row) const;
+  void decode_value(std::string_view value, std::span<Value> row) const;
+
+  [[nodiscard]] const Relation& get_table() const { return *table_; }
+  // The needed columns that decode_key() does not assign, ascending.
+  [[nodiscard]] std::vector<ColumnIndex> list_value_columns() const;
+
+ private:
+  struct ValueField {
+    ColumnIndex column;
+    // For rows written before the column existed.
+    Value missing_value;
+  };
+
+  const Relation* table_;
+  // Per leading clustered key, up to the last needed one.
+  std::vector<std::optional<ColumnIndex>> key_destinations_;
+  std::vector<ValueField> value_fields_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/executor/statement_context.h"
+#include "sql/table/row_codec.h"
+
+namespace quorate::sql {
+
+struct WritePlan;
+class ForeignKeyEnforcer;
+
+// Binds the table's checks and index expressions. Call it at plan time: the result is immutable
+// and thread-safe, and keeps context.catalog, to which `table` belongs, alive.
+[[nodiscard]] std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
+                                                                 StatementContext& context);
+
+// Changes one table's rows for one statement. It maintains indexes, enforces every constraint and
+// certifies the table's schema version. The caller checks privileges, and supplies complete rows:
+// defaults, generated columns and assignment casts applied, and NULL for dropped columns. An old
+// row has every column, as read with ScanLayout(table, index). Not thread-safe.
+class RowWriter {
+ public:
+  // Both must outlive the writer's use. Allocates nothing.
+  RowWriter(const WritePlan& plan, StatementContext& context);
+  RowWriter(RowWriter&&) noexcept;
+  ~RowWriter();
+
+  // Assigns the row identifier, if the table has one.
+  void insert_row(std::span<Value> row);
+  // Leaves unchanged index entries alone. `new_row` carries the old row identifier.
+  void update_row(std::span<const Value> old_row, std::span<const Value> new_row);
+  void delete_row(std::span<const Value> old_row);
+  // Runs foreign-key checks and actions. Call once, after the statement's last write.
+  void finish_statement();
+
+  // INSERT ... ON CONFLICT. Checks NOT NULL and CHECK. If `row` then conflicts in one of the unique
+  // `arbiters` (empty: in any unique index), returns false and, unless `existing_row` is empty,
+  // assigns the conflicting row to it. Otherwise inserts `row`, without reading any key twice.
+  [[nodiscard]] bool try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
+                                    std::span<Value> existing_row);
+  // True if this statement has inserted, updated or deleted the row with the clustered key of
+  // `row`. UPDATE and DELETE skip such a row; ON CONFLICT DO UPDATE raises 21000.
+  [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row);
+
+ private:
+  const WritePlan* plan_;
+  StatementContext* context_;
+  std::unique_ptr<ForeignKeyEnforcer> foreign_keys_;
+};
+
+}  // namespace quorate::sql
