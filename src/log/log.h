@@ -59,7 +59,7 @@ class Log {
  public:
   static constexpr std::size_t max_metadata_size = std::size_t{1} << 20U;
 
-  // Recovers the log in `file_system`, which must outlive it. Reads only the first segment's header
+  // Recovers the log in `file_system`, which must outlive it. Reads only the manifest
   // and the last segment. Everything that it finds is durable on return. Fails only for an I/O
   // error or an unsupported format version; damage is reported by get_recovery().
   static absl::StatusOr<std::unique_ptr<Log>> open(FileSystem& file_system,

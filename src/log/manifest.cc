@@ -1,0 +1,71 @@
+#include "log/manifest.h"
+
+#include "log/record.h"
+
+namespace quorate::log_format {
+namespace {
+
+constexpr std::array<std::string_view, 2> file_names = {"manifest-a", "manifest-b"};
+
+struct ManifestRecord {
+  std::uint64_t generation = 0;
+  std::uint64_t file_identity = 0;
+  Manifest manifest;
+
+  void serialize(auto& archive) { archive(generation, file_identity, manifest); }
+};
+
+}  // namespace
+
+absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_system) {
+  LoadResult result;
+  std::string errors;
+  std::size_t newest_index = 0;
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    const std::string path = file_system.get_path(file_names[index]);
+    QUORATE_LOG_DECLARE_OR_RETURN(
+        file, file_system.open_file(file_names[index], OpenMode::create_if_missing));
+    QUORATE_LOG_DECLARE_OR_RETURN(identity, file->get_identity());
+    files_[index] = {file, identity};
+    auto record = read_record<ManifestRecord>(*file, 0, path);
+    if (absl::IsDataLoss(record.status())) {
+      errors +=
+          fmt::format("{}{}", errors.empty() ? "" : "; ", std::string(record.status().message()));
+      continue;
+    }
+    QUORATE_LOG_RETURN_IF_ERROR(record.status());
+    if (record->generation > generation_) {
+      generation_ = record->generation;
+      newest_index = index;
+      result.manifest = std::move(record->manifest);
+    }
+    if (record->file_identity != identity) {
+      result.is_copy = true;
+      result.description =
+          fmt::format("\"{}\" is a copy: its inode number or birth time has changed", path);
+    }
+  }
+  if (!result.manifest) {
+    result.description = errors;
+  }
+  // After a process crash, the newest manifest may exist only in the page cache.
+  std::swap(files_[newest_index], files_.back());
+  QUORATE_LOG_RETURN_IF_ERROR(files_.back().file->sync());
+  QUORATE_LOG_RETURN_IF_ERROR(file_system.sync_directory());
+  return result;
+}
+
+absl::Status ManifestStore::store(const Manifest& manifest) {
+  ++generation_;
+  for (const auto& [file, identity] : files_) {
+    if (failure_.ok()) {
+      failure_ = file->write_bytes(0, frame_record(encode(generation_, identity, manifest)));
+    }
+    if (failure_.ok()) {
+      failure_ = file->sync();
+    }
+  }
+  return failure_;
+}
+
+}  // namespace quorate::log_format

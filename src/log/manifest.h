@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/log.h"
+#include "log/segment.h"
+
+namespace quorate::log_format {
+
+// Decides which segment files belong to the log.
+struct Manifest {
+  LogCondition condition = LogCondition::empty;
+  std::string description;
+  std::string metadata;
+  std::uint64_t next_segment_id = 1;
+  // Oldest first. The last one is the active segment, whose end_offset is not maintained here.
+  std::vector<SegmentDescriptor> segments;
+
+  void serialize(auto& archive) {
+    archive(condition, description, metadata, next_segment_id, segments);
+  }
+};
+
+// Stores the manifest in two files, overwritten in place and synced one after the other. A power
+// loss can tear only one of them, and damage to one loses nothing. Unlike write-and-rename, this
+// needs no file system journal commit. Not thread-safe.
+class ManifestStore {
+ public:
+  struct LoadResult {
+    // Absent if neither file is valid.
+    std::optional<Manifest> manifest;
+    // The manifest was written to a file with another identity.
+    bool is_copy = false;
+    // Why there is no manifest, or which file is a copy.
+    std::string description;
+  };
+
+  // Creates missing files. Must be called once, before store().
+  absl::StatusOr<LoadResult> load(FileSystem& file_system);
+  // After a failure, one file may be torn, so every later call fails too.
+  absl::Status store(const Manifest& manifest);
+
+ private:
+  struct ManifestFile {
+    std::shared_ptr<File> file;
+    std::uint64_t identity = 0;
+  };
+
+  // In writing order. The last one always holds a durable, valid manifest when store() starts.
+  std::array<ManifestFile, 2> files_;
+  std::uint64_t generation_ = 0;
+  absl::Status failure_;
+};
+
+}  // namespace quorate::log_format

@@ -1,0 +1,131 @@
+#include "log/recovery.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "log/status_macros.h"
+
+namespace quorate::log_format {
+namespace {
+
+// File sizes by segment identifier.
+using SegmentSizes = std::map<std::uint64_t, std::uint64_t>;
+
+absl::StatusOr<SegmentSizes> list_segment_files(FileSystem& file_system) {
+  QUORATE_LOG_DECLARE_OR_RETURN(entries, file_system.list_files());
+  SegmentSizes sizes;
+  for (const DirectoryEntry& entry : entries) {
+    if (const auto id = parse_segment_name(entry.name)) {
+      sizes[*id] = entry.size;
+    }
+  }
+  return sizes;
+}
+
+void record_damage(Manifest& manifest, std::string description) {
+  if (manifest.condition != LogCondition::damaged) {
+    manifest.condition = LogCondition::damaged;
+    manifest.description = std::move(description);
+  }
+}
+
+// Without a manifest, follows the headers' links back from the newest readable segment.
+absl::StatusOr<std::vector<SegmentDescriptor>> rebuild_segment_list(FileSystem& file_system,
+                                                                    const SegmentSizes& sizes) {
+  std::vector<SegmentDescriptor> segments;
+  std::optional<SegmentHeader> successor;
+  for (auto entry = sizes.rbegin(); entry != sizes.rend(); ++entry) {
+    if (successor && successor->previous_id != entry->first) {
+      continue;
+    }
+    auto header = read_segment_header(file_system, entry->first);
+    if (absl::IsDataLoss(header.status())) {
+      continue;
+    }
+    QUORATE_LOG_RETURN_IF_ERROR(header.status());
+    segments.push_back(header->describe_empty_segment());
+    if (successor) {
+      segments.back().end_offset = successor->previous_size;
+    }
+    successor = *std::move(header);
+  }
+  std::ranges::reverse(segments);
+  return segments;
+}
+
+// Drops segments from the end until one has a readable header.
+absl::StatusOr<std::optional<RecoveredSegment>> scan_active_segment(FileSystem& file_system,
+                                                                    Manifest& manifest) {
+  for (; !manifest.segments.empty(); manifest.segments.pop_back()) {
+    auto segment = scan_segment(file_system, manifest.segments.back().id,
+                                {std::numeric_limits<std::uint64_t>::max()});
+    if (absl::IsDataLoss(segment.status())) {
+      record_damage(manifest, std::string(segment.status().message()));
+      continue;
+    }
+    QUORATE_LOG_RETURN_IF_ERROR(segment.status());
+    if (!segment->damage.ok()) {
+      record_damage(manifest, std::string(segment->damage.message()));
+    }
+    manifest.segments.back() = segment->descriptor;
+    return *std::move(segment);
+  }
+  return std::nullopt;
+}
+
+// Keeps the closed segments after the last one that is missing or truncated.
+void drop_segments_before_gap(const FileSystem& file_system, const SegmentSizes& sizes,
+                              Manifest& manifest) {
+  auto& segments = manifest.segments;
+  for (std::size_t next_index = segments.size(); next_index-- > 1;) {
+    const SegmentDescriptor& segment = segments[next_index - 1];
+    const auto file = sizes.find(segment.id);
+    if (file != sizes.end() && file->second >= segment.end_offset) {
+      continue;
+    }
+    const std::string path = file_system.get_path(format_segment_name(segment.id));
+    record_damage(manifest, file == sizes.end()
+                                ? fmt::format("\"{}\" is missing", path)
+                                : fmt::format("\"{}\" has {} bytes, expected {}", path,
+                                              file->second, segment.end_offset));
+    segments.erase(segments.begin(), segments.begin() + static_cast<std::ptrdiff_t>(next_index));
+    return;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store) {
+  QUORATE_LOG_DECLARE_OR_RETURN(loaded, manifest_store.load(file_system));
+  QUORATE_LOG_DECLARE_OR_RETURN(sizes, list_segment_files(file_system));
+  Manifest manifest = loaded.manifest.value_or(Manifest{});
+  if (!loaded.manifest && !sizes.empty()) {
+    record_damage(manifest, loaded.description);
+    QUORATE_LOG_DECLARE_OR_RETURN(segments, rebuild_segment_list(file_system, sizes));
+    manifest.segments = std::move(segments);
+    manifest.next_segment_id = sizes.rbegin()->first + 1;
+  } else if (loaded.is_copy && manifest.condition == LogCondition::intact) {
+    manifest.condition = LogCondition::copied;
+    manifest.description = loaded.description;
+  }
+
+  QUORATE_LOG_DECLARE_OR_RETURN(active_segment, scan_active_segment(file_system, manifest));
+  drop_segments_before_gap(file_system, sizes, manifest);
+
+  // The condition is durable before the repairs below remove the evidence for it.
+  QUORATE_LOG_RETURN_IF_ERROR(manifest_store.store(manifest));
+  if (active_segment) {
+    QUORATE_LOG_RETURN_IF_ERROR(remove_segment_tail(*active_segment));
+  }
+  for (const SegmentDescriptor& segment : manifest.segments) {
+    sizes.erase(segment.id);
+  }
+  for (const auto& [id, size] : sizes) {
+    QUORATE_LOG_RETURN_IF_ERROR(file_system.remove_file(format_segment_name(id)));
+  }
+  QUORATE_LOG_RETURN_IF_ERROR(file_system.sync_directory());
+  return RecoveredLog{std::move(manifest), std::move(active_segment)};
+}
+
+}  // namespace quorate::log_format

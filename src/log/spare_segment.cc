@@ -1,0 +1,52 @@
+#include "log/spare_segment.h"
+
+#include <algorithm>
+
+#include "log/status_macros.h"
+
+namespace quorate::log_format {
+namespace {
+
+constexpr std::string_view spare_name = "spare";
+// Small writes, synced one by one, keep the disk's queue short for the log writer's syncs.
+constexpr std::uint64_t chunk_size = std::uint64_t{1} << 20U;
+
+}  // namespace
+
+absl::Status SpareSegment::fill(std::uint64_t target_size) {
+  if (is_complete_ || target_size <= filled_size_) {
+    return absl::OkStatus();
+  }
+  if (!incomplete_file_) {
+    QUORATE_LOG_DECLARE_OR_RETURN(file,
+                                  file_system_.open_file(spare_name, OpenMode::create_if_missing));
+    QUORATE_LOG_RETURN_IF_ERROR(file->resize(0));
+    incomplete_file_ = file;
+  }
+  const std::string zeros(std::min(chunk_size, segment_size_), '\0');
+  while (filled_size_ < target_size) {
+    const std::string_view chunk = std::string_view(zeros).substr(0, segment_size_ - filled_size_);
+    QUORATE_LOG_RETURN_IF_ERROR(incomplete_file_->write_bytes(filled_size_, chunk));
+    QUORATE_LOG_RETURN_IF_ERROR(incomplete_file_->sync());
+    filled_size_ += chunk.size();
+  }
+  if (filled_size_ == segment_size_) {
+    incomplete_file_.reset();
+    filled_size_ = 0;
+    is_complete_ = true;
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::shared_ptr<File>> SpareSegment::create_segment_file(std::string_view name) {
+  if (is_complete_) {
+    // The rename is durable before the file holds a header, so the spare is always all zeros.
+    QUORATE_LOG_RETURN_IF_ERROR(file_system_.rename_file(spare_name, name));
+    is_complete_ = false;
+  }
+  QUORATE_LOG_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::create_if_missing));
+  QUORATE_LOG_RETURN_IF_ERROR(file_system_.sync_directory());
+  return file;
+}
+
+}  // namespace quorate::log_format

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "log/file_system.h"
+
+namespace quorate::log_format {
+
+// A zero-filled file that becomes the next segment. Overwriting allocated blocks changes no file
+// system metadata, so syncing them waits for no journal commit (journal/log.md). One thread calls
+// fill(), and another one calls create_segment_file().
+class SpareSegment {
+ public:
+  SpareSegment(FileSystem& file_system, std::uint64_t segment_size)
+      : file_system_(file_system), segment_size_(segment_size) {}
+
+  // Extends the file to target_size, which is at most the segment size.
+  absl::Status fill(std::uint64_t target_size);
+  // Renames the spare to `name` if it is complete, and otherwise creates an empty file.
+  absl::StatusOr<std::shared_ptr<File>> create_segment_file(std::string_view name);
+
+ private:
+  FileSystem& file_system_;
+  std::uint64_t segment_size_;
+  // While true, the file belongs to create_segment_file().
+  std::atomic<bool> is_complete_ = false;
+  std::shared_ptr<File> incomplete_file_;
+  std::uint64_t filled_size_ = 0;
+};
+
+}  // namespace quorate::log_format

@@ -1,0 +1,5 @@
+add_library(quorate_simulated_file_system STATIC simulated_file_system.cc)
+target_include_directories(quorate_simulated_file_system PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(quorate_simulated_file_system PUBLIC quorate_log)
+
+quorate_add_tests(quorate_simulated_file_system)
