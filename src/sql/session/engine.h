@@ -3,8 +3,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "common/time.h"
+#include "sql/catalog/descriptors.h"
 
 namespace quorate {
 class TransactionManager;
@@ -17,6 +20,12 @@ struct EngineOptions {
   Duration slow_query_threshold = std::chrono::seconds(1);
   // Approximate bytes of parse trees and plans that connections share.
   std::size_t plan_cache_size = std::size_t{64} << 20U;
+  // Bytes that all running queries together may hold for sorts and hash tables.
+  std::size_t query_memory_size = std::size_t{1} << 30U;
+  // Where sorts spill. If empty, they fail at their memory limit instead.
+  std::string temporary_directory;
+  // Such as quorate.nodes; see make_virtual_table() in sql/catalog/schema_service.h.
+  std::vector<Relation> virtual_tables;
 };
 
 struct EngineStatistics {

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <exception>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/planner/plan.h"
+#include "sql/types/evaluation_context.h"
+#include "sql/types/sql_error.h"
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+enum class ValueFormat : std::uint8_t { text, binary };
+
+// `formats` is empty for all text, has one element for all values, or has one element per value.
+[[nodiscard]] inline ValueFormat get_format(std::span<const ValueFormat> formats,
+                                            std::size_t index) {
+  return formats.empty() ? ValueFormat::text : formats[formats.size() == 1 ? 0 : index];
+}
+
+struct RowFormat {
+  std::span<const ResultColumn> columns;
+  std::span<const ValueFormat> formats;
+};
+
+// The connection ends. Unwinds the session's work without an ERROR message.
+class ConnectionClosedError : public std::exception {
+ public:
+  [[nodiscard]] const char* what() const noexcept override { return "the connection is closed"; }
+};
+
+// A session's messages to and from its client. Output is buffered; sending rows or COPY data may
+// flush it, which may suspend the fiber or throw ConnectionClosedError.
+class ClientChannel {
+ public:
+  virtual ~ClientChannel() = default;
+
+  virtual void send_parameter_description(std::span<const Type> parameter_types) = 0;
+  virtual void send_row_description(RowFormat format) = 0;
+  virtual void send_no_data() = 0;
+  virtual void send_row(std::span<const Value> row, RowFormat format,
+                        const EvaluationContext& context) = 0;
+  virtual void send_command_complete(std::string_view tag) = 0;
+  virtual void send_portal_suspended() = 0;
+  virtual void send_empty_query_response() = 0;
+  virtual void send_error(const SqlError& error) = 0;
+  // `severity` is "NOTICE" or "WARNING".
+  virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
+  virtual void send_parameter_status(std::string_view name, std::string_view value) = 0;
+
+  virtual void begin_copy_in(std::size_t column_count, ValueFormat format) = 0;
+  // Returns the next chunk, valid until the next call, or nullopt at the end. Throws 57014 if the
+  // client gives up.
+  virtual std::optional<std::string_view> read_copy_data() = 0;
+  virtual void begin_copy_out(std::size_t column_count, ValueFormat format) = 0;
+  virtual void send_copy_data(std::string_view data) = 0;
+  virtual void end_copy_out() = 0;
+
+  // The number of bytes output so far, flushed or not.
+  [[nodiscard]] virtual std::uint64_t get_output_position() const = 0;
+  // Output at or after this position has not left the buffer.
+  [[nodiscard]] virtual std::uint64_t get_flushed_position() const = 0;
+  // Removes and returns the output from `position` on.
+  // Precondition: position >= get_flushed_position().
+  virtual std::string retract_output(std::uint64_t position) = 0;
+  // Appends whole messages that retract_output() returned.
+  virtual void restore_output(std::string_view messages) = 0;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/session/client_channel.h"
+#include "sql/session/engine.h"
+
+namespace quorate::sql {
+
+struct StartupRequest {
+  std::string user_name;
+  std::string database_name;
+  // In order of application, with the `options` parameter already split.
+  std::vector<std::pair<std::string, std::string>> settings;
+  std::string client_address;
+  std::uint16_t client_port = 0;
+};
+
+struct BindRequest {
+  std::string_view portal_name;
+  std::string_view statement_name;
+  std::span<const ValueFormat> parameter_formats;
+  // Nullopt is NULL.
+  std::span<const std::optional<std::string_view>> parameters;
+  std::span<const ValueFormat> result_formats;
+};
+
+// Identifies a session in a CancelRequest.
+struct CancellationKey {
+  std::int32_t process_id = 0;
+  std::uint32_t secret = 0;
+};
+
+// The values are those of ReadyForQuery.
+enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
+
+struct IdleTimeout {
+  // Zero if there is none.
+  Duration duration{};
+  SqlState sqlstate = SqlState::idle_session_timeout;
+};
+
+// Returns the SCRAM verifier of the request's role, or nullopt if it has none or does not exist.
+// Throws 57P03 unless the node can serve the request.
+[[nodiscard]] std::optional<std::string> find_password_verifier(Engine& engine,
+                                                                const StartupRequest& request);
+
+// Cancels the running statement of the session that has `key`, if any. Thread-safe.
+void cancel_statement(Engine& engine, CancellationKey key);
+
+// The SQL state of one authenticated connection; its methods correspond to the protocol's messages.
+// They may suspend the fiber. When one throws anything but ConnectionClosedError, call
+// report_current_exception() from the catch block. Not thread-safe.
+class Session {
+ public:
+  struct State;
+
+  // Throws SqlError if the role cannot log in, or the database or a setting is invalid.
+  // `request_termination` is called from any thread, never after the destructor, when
+  // pg_terminate_backend() names this session. `channel` must outlive the session.
+  Session(Engine& engine, ClientChannel& channel, const StartupRequest& request,
+          std::function<void()> request_termination = {});
+  // Rolls back an open transaction.
+  ~Session();
+
+  // Runs the statements of `text`, and commits unless a transaction block stays open.
+  void execute_simple_query(std::string_view text);
+
+  // An empty name denotes the unnamed statement or portal.
+  void prepare_statement(std::string_view name, std::string_view text,
+                         std::span<const Type> parameter_type_hints);
+  void bind_portal(const BindRequest& request);
+  void describe_statement(std::string_view name);
+  void describe_portal(std::string_view name);
+  // Zero for `max_row_count` means no limit.
+  void execute_portal(std::string_view name, std::uint32_t max_row_count);
+  void close_statement(std::string_view name);
+  void close_portal(std::string_view name);
+  // Sync: commits the implicit transaction.
+  void commit_implicit_transaction();
+
+  // Fails the transaction and sends the error.
+  void report_current_exception();
+  // Sends the reported settings that changed, and returns the status for ReadyForQuery.
+  [[nodiscard]] TransactionStatus finish_request();
+
+  // Makes the running statement throw ConnectionClosedError once it has run for `grace_period`.
+  // Call it on the session's thread.
+  void abandon_statement(Duration grace_period);
+  // True inside a block, and between the messages of an implicit transaction.
+  [[nodiscard]] bool is_in_transaction() const;
+  [[nodiscard]] IdleTimeout get_idle_timeout() const;
+  [[nodiscard]] CancellationKey get_cancellation_key() const;
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate::sql
