@@ -198,7 +198,9 @@ void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_n
   }
 }
 
-SequenceNumber ConflictIndex::get_horizon() const { return state_->horizon; }
+SequenceNumber ConflictIndex::get_horizon() const {
+  return state_->horizon;
+}
 
 std::size_t ConflictIndex::get_memory_usage() const {
   return state_->sealed_memory_usage + state_->generations.back().get_memory_usage() +

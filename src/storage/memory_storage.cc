@@ -149,7 +149,8 @@ class MemoryCheckpoint final : public Checkpoint {
  public:
   explicit MemoryCheckpoint(const MemorySnapshot& snapshot)
       : bytes_(encode(snapshot.make_image())),
-        manifest_{compute_checkpoint_id(bytes_), snapshot.get_state(), {{"image", bytes_.size()}}} {}
+        manifest_{compute_checkpoint_id(bytes_), snapshot.get_state(), {{"image", bytes_.size()}}} {
+  }
 
   [[nodiscard]] const CheckpointManifest& get_manifest() const override { return manifest_; }
   [[nodiscard]] absl::StatusOr<std::string> read_chunk(std::uint64_t offset,

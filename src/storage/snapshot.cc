@@ -9,7 +9,8 @@ absl::StatusOr<DataChecksum> compute_checksum(const Snapshot& snapshot, KeyRange
   DataChecksum checksum;
   const std::unique_ptr<RowIterator> rows = snapshot.scan(range, ScanDirection::forward);
   while (const StoredRow* row = rows->read_next()) {
-    const auto deadline = static_cast<std::uint64_t>(row->version.expiry.time_since_epoch().count());
+    const auto deadline =
+        static_cast<std::uint64_t>(row->version.expiry.time_since_epoch().count());
     std::uint64_t hash =
         XXH3_64bits_withSeed(&deadline, sizeof(deadline), row->version.sequence_number.value);
     hash = XXH3_64bits_withSeed(row->key.data(), row->key.size(), hash);

@@ -23,6 +23,9 @@ struct RowVersion {
   WallTime expiry = no_expiry;
 
   [[nodiscard]] bool is_present() const { return static_cast<bool>(sequence_number); }
+  [[nodiscard]] bool is_live_at(WallTime timestamp) const {
+    return is_present() && timestamp < expiry;
+  }
   friend bool operator==(const RowVersion&, const RowVersion&) = default;
 };
 
@@ -54,7 +57,7 @@ class Snapshot {
   // Nullopt: those rows include changes that may yet be lost, and must not be cached.
   [[nodiscard]] virtual std::optional<SequenceNumber> get_catalog_version() const = 0;
 
-  // Assigns to `*value`, unless it is null or the row is absent.
+  // Assigns to `*value` unless it is null. For an absent row, its contents are unspecified.
   [[nodiscard]] virtual absl::StatusOr<RowVersion> get(std::string_view key,
                                                        std::string* value) const = 0;
   // Copies the bounds of `range`.

@@ -1,1 +1,1 @@
-quorate_add_module(quorate_certification quorate_storage)
+quorate_add_module(quorate_certification quorate_replication quorate_runtime quorate_storage)

@@ -63,11 +63,6 @@ class TransactionLimitError : public TransactionError {
   explicit TransactionLimitError(const std::string& message) : TransactionError("54000", message) {}
 };
 
-class OverloadedError : public TransactionError {
- public:
-  OverloadedError() : TransactionError("53000", "the node's queue of pending commits is full") {}
-};
-
 class StorageReadError : public TransactionError {
  public:
   explicit StorageReadError(const std::string& message) : TransactionError("58030", message) {}

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
 
 #include "common/time.h"
@@ -11,7 +12,7 @@ namespace quorate {
 // and forwards like a cluster. Usable from plain threads and from fibers.
 class LocalDatabase {
  public:
-  LocalDatabase();
+  explicit LocalDatabase(std::size_t conflict_index_size = std::size_t{4} << 20U);
   ~LocalDatabase();
 
   [[nodiscard]] TransactionManager& get_transaction_manager();

@@ -140,11 +140,11 @@ class Transaction {
   // True if commit() is likely to lose because a written key is contended. An implicit transaction
   // should then use TransactionManager::forward_to_sequencer() instead.
   [[nodiscard]] bool has_written_hot_key() const;
-  // True within ForwardedRequestHandler::execute().
+  // True within ForwardedRequestExecutor::execute().
   [[nodiscard]] bool is_forwarded() const;
 
  private:
-  friend class TransactionManager;
+  friend class RerunWorker;
 
   std::unique_ptr<State> state_;
 };

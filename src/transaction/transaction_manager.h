@@ -12,6 +12,7 @@
 
 namespace quorate {
 
+class CommitChannel;
 class Replica;
 class Storage;
 
@@ -21,16 +22,19 @@ struct TransactionOptions {
   bool is_linearizable = false;
   // Permits reading the last consistent prefix outside the primary component.
   bool allows_stale_reads = false;
+  // Outside the primary component, begin() then throws NotPrimaryError instead of NotSyncedError.
+  bool starts_with_write = false;
 };
 
 // Executes forwarded implicit transactions on the sequencer.
-class ForwardedRequestHandler {
+class ForwardedRequestExecutor {
  public:
-  virtual ~ForwardedRequestHandler() = default;
+  virtual ~ForwardedRequestExecutor() = default;
   // Runs `request` in the serializable `transaction` and returns the bytes for the origin. The
   // caller commits; to report an SQL error, call roll_back_to({}) and encode the error. Nullopt or
   // an exception declines the request. Called on one thread without a fiber, possibly several
-  // times for one request. Must not wait, so a request that needs another commit is declined.
+  // times for one request. The transaction throws after 20,000 row operations. Must not wait, so a
+  // request that needs another commit is declined.
   virtual std::optional<std::string> execute(Transaction& transaction,
                                              std::string_view request) = 0;
 };
@@ -54,20 +58,21 @@ class TransactionManager {
  public:
   struct State;
 
-  // Both must outlive the manager.
+  // Both must outlive the manager. Construct it before Replica::start().
   TransactionManager(Replica& replica, Storage& storage);
+  TransactionManager(std::unique_ptr<CommitChannel> channel, Storage& storage);
   ~TransactionManager();
 
   // Takes the snapshot, so call it at the first statement rather than at BEGIN. Waits if
   // linearizable. Throws NotSyncedError.
   [[nodiscard]] Transaction begin(const TransactionOptions& options = {});
 
-  // Waits. Has the sequencer's handler execute `request`, and returns its result once the entry is
+  // Waits. Has the sequencer's executor execute `request`, and returns its result once the entry is
   // stable and visible on this node. Nullopt: the request was declined and had no effect, so run it
   // locally again. Throws like Transaction::commit(), but never ConflictError.
   [[nodiscard]] std::optional<std::string> forward_to_sequencer(std::string request);
-  // Without a handler, every request is declined. Passing null waits for a running execute().
-  void set_forwarded_request_handler(ForwardedRequestHandler* handler);
+  // Without an executor, every request is declined. Passing null waits for a running execute().
+  void set_forwarded_request_executor(ForwardedRequestExecutor* executor);
 
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.

@@ -1,0 +1,82 @@
+#include "storage/layered_snapshot.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/overlay_iterator.h"
+
+namespace quorate {
+namespace {
+
+class DiscardFilter final : public RowIterator {
+ public:
+  DiscardFilter(std::unique_ptr<RowIterator> rows, const std::vector<DiscardedRange>& ranges)
+      : rows_(std::move(rows)), ranges_(ranges) {}
+
+  const StoredRow* read_next() override {
+    const StoredRow* row = rows_->read_next();
+    while (row != nullptr && is_discarded(ranges_, *row)) {
+      row = rows_->read_next();
+    }
+    return row;
+  }
+  [[nodiscard]] absl::Status get_status() const override { return rows_->get_status(); }
+
+ private:
+  std::unique_ptr<RowIterator> rows_;
+  const std::vector<DiscardedRange>& ranges_;
+};
+
+}  // namespace
+
+bool is_discarded(const std::vector<DiscardedRange>& ranges, const StoredRow& row) {
+  return std::ranges::any_of(ranges, [&](const DiscardedRange& range) {
+    return row.version.sequence_number <= range.sequence_number &&
+           KeyRange{range.begin, range.end}.contains(row.key);
+  });
+}
+
+LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
+                                 SequenceNumber sequence_number, WallTime timestamp,
+                                 std::optional<SequenceNumber> catalog_version)
+    : layers_(std::move(layers)),
+      interval_{layers_->base->get_sequence_number(), sequence_number},
+      timestamp_(timestamp),
+      catalog_version_(catalog_version) {}
+
+bool LayeredSnapshot::is_visible(const StoredRow& row) const {
+  return row.version.is_live_at(timestamp_) && !is_discarded(layers_->discarded_ranges, row);
+}
+
+absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::string* value) const {
+  for (auto table = layers_->tables.rbegin(); table != layers_->tables.rend(); ++table) {
+    if (const std::optional<StoredRow> row = (*table)->find(key, interval_)) {
+      if (!is_visible(*row)) {
+        return RowVersion{};
+      }
+      if (value != nullptr) {
+        value->assign(row->value);
+      }
+      return row->version;
+    }
+  }
+  absl::StatusOr<RowVersion> version = layers_->base->get(key, value);
+  if (version.ok() && !is_visible({.key = key, .version = *version})) {
+    return RowVersion{};
+  }
+  return version;
+}
+
+std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection direction) const {
+  std::unique_ptr<RowIterator> rows = layers_->base->scan(range, direction);
+  for (const auto& table : layers_->tables) {
+    rows = make_overlay_iterator(table->scan(range, direction, interval_), std::move(rows),
+                                 direction, timestamp_);
+  }
+  if (!layers_->discarded_ranges.empty()) {
+    rows = std::make_unique<DiscardFilter>(std::move(rows), layers_->discarded_ranges);
+  }
+  return rows;
+}
+
+}  // namespace quorate

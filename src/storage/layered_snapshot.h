@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/recent_table.h"
+#include "storage/snapshot.h"
+
+namespace quorate {
+
+// A snapshot, and tables that hold the commits after it. Immutable once shared.
+struct Layers {
+  std::shared_ptr<const Snapshot> base;
+  // At least one, oldest first. Versions at or before the base's sequence number are ignored.
+  std::vector<std::shared_ptr<const RecentTable>> tables;
+  std::vector<DiscardedRange> discarded_ranges;
+};
+
+[[nodiscard]] bool is_discarded(const std::vector<DiscardedRange>& ranges, const StoredRow& row);
+
+// The state that results from the layers' commits through one sequence number.
+class LayeredSnapshot final : public Snapshot {
+ public:
+  // Precondition: sequence_number and timestamp are not before the base's.
+  LayeredSnapshot(std::shared_ptr<const Layers> layers, SequenceNumber sequence_number,
+                  WallTime timestamp, std::optional<SequenceNumber> catalog_version);
+
+  [[nodiscard]] SequenceNumber get_sequence_number() const override { return interval_.through; }
+  [[nodiscard]] WallTime get_timestamp() const override { return timestamp_; }
+  [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
+    return catalog_version_;
+  }
+  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
+                                               std::string* value) const override;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                  ScanDirection direction) const override;
+
+ private:
+  [[nodiscard]] bool is_visible(const StoredRow& row) const;
+
+  std::shared_ptr<const Layers> layers_;
+  RecentTable::Interval interval_;
+  WallTime timestamp_;
+  std::optional<SequenceNumber> catalog_version_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,66 @@
+#include "storage/memory_region.h"
+
+#include <cerrno>
+#include <cstring>
+#include <new>
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "common/assert.h"
+
+namespace quorate {
+namespace {
+
+// A region that stays below this size is not worth a huge page.
+constexpr std::size_t small_page_prefix_size = std::size_t{1} << 20U;
+
+}  // namespace
+
+MemoryRegion::MemoryRegion(std::size_t size)
+    : data_(static_cast<char*>(mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
+      size_(size) {
+  if (data_ == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+  if (size > small_page_prefix_size) {
+    madvise(data_ + small_page_prefix_size, size - small_page_prefix_size, MADV_HUGEPAGE);
+  }
+}
+
+MemoryRegion::~MemoryRegion() {
+  munmap(data_, size_);
+}
+
+absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
+                                         std::size_t used_size) {
+  const auto make_error = [&] {
+    return absl::ErrnoToStatus(errno, fmt::format("cannot spill to {}", directory.string()));
+  };
+  const int descriptor = open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
+  if (descriptor < 0) {
+    return make_error();
+  }
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  for (std::size_t offset = 0; offset < used_size;) {
+    const ssize_t written_size = write(descriptor, data_ + offset, used_size - offset);
+    if (written_size < 0 && errno != EINTR) {
+      return make_error();
+    }
+    offset += std::max<ssize_t>(written_size, 0);
+  }
+  // A failed write-back must surface while the memory still holds the bytes.
+  if (fdatasync(descriptor) != 0) {
+    return make_error();
+  }
+  // A failed MAP_FIXED may have removed the old mapping, so it cannot be reported and survived.
+  const void* mapping = mmap(data_, used_size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, 0);
+  QUORATE_ASSERT(mapping == data_, "cannot map used_size={} bytes: {}", used_size,
+                 std::strerror(errno));
+  return absl::OkStatus();
+}
+
+}  // namespace quorate

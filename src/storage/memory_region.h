@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+
+#include <absl/status/status.h>
+
+namespace quorate {
+
+// Contiguous zeroed address space. Only touched pages use memory.
+class MemoryRegion {
+ public:
+  // Throws std::bad_alloc.
+  explicit MemoryRegion(std::size_t size);
+  ~MemoryRegion();
+  MemoryRegion(const MemoryRegion&) = delete;
+  MemoryRegion& operator=(const MemoryRegion&) = delete;
+
+  [[nodiscard]] char* get_data() const { return data_; }
+  [[nodiscard]] std::size_t get_size() const { return size_; }
+
+  // Moves the first `used_size` bytes to an unnamed file in `directory`, mapped read-only at the
+  // same address, so that the kernel can evict them. Concurrent readers are unaffected.
+  absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size);
+
+ private:
+  char* data_;
+  std::size_t size_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,91 @@
+#include "storage/overlay_iterator.h"
+
+#include <utility>
+
+namespace quorate {
+namespace {
+
+// An iterator that advances only when its row has been consumed and another is requested, so that
+// the consumed row stays valid until then.
+class PeekingIterator {
+ public:
+  explicit PeekingIterator(std::unique_ptr<RowIterator> rows) : rows_(std::move(rows)) {}
+
+  const StoredRow* peek_row() {
+    if (is_consumed_) {
+      is_consumed_ = false;
+      row_ = rows_->read_next();
+      has_failed_ = row_ == nullptr && !rows_->get_status().ok();
+    }
+    return row_;
+  }
+  void consume_row() { is_consumed_ = true; }
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] absl::Status get_status() const { return rows_->get_status(); }
+
+ private:
+  std::unique_ptr<RowIterator> rows_;
+  const StoredRow* row_ = nullptr;
+  bool is_consumed_ = true;
+  bool has_failed_ = false;
+};
+
+class OverlayIterator final : public RowIterator {
+ public:
+  OverlayIterator(std::unique_ptr<RowIterator> upper, std::unique_ptr<RowIterator> lower,
+                  ScanDirection direction, WallTime timestamp)
+      : upper_(std::move(upper)),
+        lower_(std::move(lower)),
+        direction_(direction),
+        timestamp_(timestamp) {}
+
+  const StoredRow* read_next() override {
+    while (const StoredRow* row = merge_next()) {
+      if (row->version.is_live_at(timestamp_)) {
+        return row;
+      }
+    }
+    return nullptr;
+  }
+  [[nodiscard]] absl::Status get_status() const override {
+    return upper_.has_failed() ? upper_.get_status() : lower_.get_status();
+  }
+
+ private:
+  const StoredRow* merge_next() {
+    const StoredRow* upper = upper_.peek_row();
+    const StoredRow* lower = lower_.peek_row();
+    if (upper_.has_failed() || lower_.has_failed() || (upper == nullptr && lower == nullptr)) {
+      return nullptr;
+    }
+    if (upper == nullptr || (lower != nullptr && is_before(lower->key, upper->key))) {
+      lower_.consume_row();
+      return lower;
+    }
+    if (lower != nullptr && lower->key == upper->key) {
+      lower_.consume_row();
+    }
+    upper_.consume_row();
+    return upper;
+  }
+  [[nodiscard]] bool is_before(std::string_view left, std::string_view right) const {
+    return direction_ == ScanDirection::forward ? is_key_less(left, right)
+                                                : is_key_less(right, left);
+  }
+
+  PeekingIterator upper_;
+  PeekingIterator lower_;
+  ScanDirection direction_;
+  WallTime timestamp_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowIterator> make_overlay_iterator(std::unique_ptr<RowIterator> upper,
+                                                   std::unique_ptr<RowIterator> lower,
+                                                   ScanDirection direction, WallTime timestamp) {
+  return std::make_unique<OverlayIterator>(std::move(upper), std::move(lower), direction,
+                                           timestamp);
+}
+
+}  // namespace quorate

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/memory_region.h"
+#include "storage/storage.h"
+
+namespace quorate {
+
+// Hides the rows in [begin, end) that were written at or before sequence_number.
+struct DiscardedRange {
+  std::string begin;
+  std::string end;
+  SequenceNumber sequence_number;
+};
+
+// What RecentTable::insert() saw besides rows.
+struct InsertSummary {
+  // Zero if no key under catalog_key_prefix changed.
+  SequenceNumber last_catalog_change;
+  std::vector<DiscardedRange> discarded_ranges;
+};
+
+// Every row version of consecutive commits, in an append-only B+tree. One thread inserts while any
+// number read without locks. A removal is a row whose version is not present.
+class RecentTable {
+ public:
+  // An upper bound on the growth of get_used_size() for this many bytes of encoded mutations.
+  static std::size_t get_max_growth(std::size_t mutation_byte_count);
+
+  // Reserves address space only. Precondition: reserved_size is at most 32 GiB.
+  explicit RecentTable(std::size_t reserved_size);
+
+  [[nodiscard]] bool has_room_for(std::size_t mutation_byte_count) const;
+  // Precondition: has_room_for() the commits, whose sequence numbers exceed all earlier ones.
+  InsertSummary insert(std::span<const CommittedMutations> commits);
+  // For the inserting thread, or once inserts have ended.
+  [[nodiscard]] std::size_t get_used_size() const { return used_size_; }
+  // See MemoryRegion. Precondition: inserts have ended.
+  absl::Status spill_to_file(const std::filesystem::path& directory) {
+    return region_.spill_to_file(directory, used_size_);
+  }
+
+  // The commits after `after`, through `through`.
+  struct Interval {
+    SequenceNumber after;
+    SequenceNumber through;
+  };
+  // Both return a key's last version in `interval`. The views live as long as the table.
+  // Precondition: the insertion of the commits in `interval` happened before the call.
+  [[nodiscard]] std::optional<StoredRow> find(std::string_view key, Interval interval) const;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
+                                                  Interval interval) const;
+
+ private:
+  // A position in region_, in units of 8 bytes. Zero means none.
+  using Offset = std::uint32_t;
+  struct Entry;
+  struct Node;
+  struct InnerNode;
+  struct SearchKey;
+  struct LeafPosition;
+  class Iterator;
+
+  template <typename T>
+  [[nodiscard]] T& resolve(Offset offset) const;
+  Offset allocate(std::size_t size, std::size_t alignment);
+  Offset allocate_node(std::uint32_t height);
+  Offset append_entry(const Mutation& mutation, SequenceNumber sequence_number);
+
+  [[nodiscard]] int compare_slot(const Node& node, std::uint32_t index, const SearchKey& key) const;
+  [[nodiscard]] std::uint32_t count_slots_before(const Node& node, const SearchKey& key,
+                                                 bool includes_equal) const;
+  [[nodiscard]] LeafPosition find_leaf(const SearchKey& key, bool includes_equal) const;
+  [[nodiscard]] const Entry* find_version(Offset newest, Interval interval) const;
+
+  void insert_group(std::span<const Offset> entries);
+  void link_entry(const SearchKey& key, Offset entry);
+  void split_child(InnerNode& parent, std::uint32_t child_index);
+  void grow_root();
+
+  MemoryRegion region_;
+  std::atomic<Offset> root_;
+  // On its own cache line, because readers load the two members above.
+  alignas(64) std::size_t used_size_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "replication/status.h"
+#include "replication/submission.h"
+
+namespace quorate {
+
+// The part of Replica that transactions use, with the same contracts.
+class CommitChannel {
+ public:
+  virtual ~CommitChannel() = default;
+
+  [[nodiscard]] virtual NodeState get_state() const = 0;
+  [[nodiscard]] virtual bool can_serve_stale_reads() const = 0;
+  virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
+  virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
+  virtual void submit_barrier(OutcomeCallback callback) = 0;
+  virtual void set_forwarded_request_handler(ForwardedRequestHandler handler) = 0;
+};
+
+}  // namespace quorate

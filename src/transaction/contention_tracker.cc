@@ -1,0 +1,66 @@
+#include "transaction/contention_tracker.h"
+
+#include <algorithm>
+
+#include <absl/hash/hash.h>
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t counted_key_count = 128;
+constexpr auto relaxed = std::memory_order_relaxed;
+
+}  // namespace
+
+void ContentionTracker::record_conflict(std::string_view key, WallTime time) {
+  if (key.empty()) {
+    return;
+  }
+  const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
+  HotKey& slot = hot_keys_[hash % hot_keys_.size()];
+  slot.hash.store(hash, relaxed);
+  slot.deadline.store(time + hot_key_lifetime, relaxed);
+  count_conflict(key);
+}
+
+void ContentionTracker::record_decline(WallTime time) {
+  pause_deadline_.store(time + decline_pause, relaxed);
+}
+
+bool ContentionTracker::renew_if_hot(std::string_view key, WallTime time) {
+  const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
+  HotKey& slot = hot_keys_[hash % hot_keys_.size()];
+  if (slot.hash.load(relaxed) != hash || slot.deadline.load(relaxed) < time ||
+      time < pause_deadline_.load(relaxed)) {
+    return false;
+  }
+  slot.deadline.store(time + hot_key_lifetime, relaxed);
+  return true;
+}
+
+// The Misra-Gries summary: a count is too low by at most 1/129 of all conflicts.
+void ContentionTracker::count_conflict(std::string_view key) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = std::ranges::find(conflict_counts_, key, &KeyConflictCount::key);
+      found != conflict_counts_.end()) {
+    ++found->conflict_count;
+  } else if (conflict_counts_.size() < counted_key_count) {
+    conflict_counts_.push_back({std::string(key), 1});
+  } else {
+    for (KeyConflictCount& counted : conflict_counts_) {
+      --counted.conflict_count;
+    }
+    std::erase_if(conflict_counts_,
+                  [](const KeyConflictCount& counted) { return counted.conflict_count == 0; });
+  }
+}
+
+std::vector<KeyConflictCount> ContentionTracker::get_most_conflicting_keys() const {
+  std::unique_lock lock(mutex_);
+  std::vector<KeyConflictCount> counts = conflict_counts_;
+  lock.unlock();
+  std::ranges::sort(counts, std::greater{}, &KeyConflictCount::conflict_count);
+  return counts;
+}
+
+}  // namespace quorate

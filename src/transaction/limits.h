@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstddef>
+
+#include "replication/submission.h"
+
+namespace quorate {
+
+// A larger read-set is replaced by fewer, wider ranges.
+inline constexpr std::size_t max_read_set_size = std::size_t{1} << 20U;
+inline constexpr std::size_t max_mutations_size = max_submission_size - 4 * max_read_set_size;
+// Includes overwritten and rolled-back versions.
+inline constexpr std::size_t max_write_buffer_size = std::size_t{1} << 30U;
+// Row reads and writes of one execution on the sequencer.
+inline constexpr std::size_t max_forwarded_operation_count = 20'000;
+
+}  // namespace quorate

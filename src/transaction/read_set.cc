@@ -1,0 +1,131 @@
+#include "transaction/read_set.h"
+
+#include <tuple>
+#include <vector>
+
+#include "transaction/limits.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t initial_capacity = 256;
+// Below this size, a duplicate is found by a linear search.
+constexpr std::size_t linear_search_size = 512;
+
+// A read with owned bounds. It covers [begin, end) whatever its kind.
+struct Interval {
+  ReadKind kind;
+  std::string begin;
+  std::string end;
+};
+
+std::vector<Interval> sort_reads(std::string_view reads, const auto& is_redundant) {
+  std::vector<Interval> intervals;
+  for (Decoder decoder(reads); !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder); !is_redundant(read)) {
+      intervals.push_back({read.kind, std::string(read.key),
+                           read.kind == ReadKind::range ? std::string(read.range_end)
+                                                        : std::string(read.key) + '\0'});
+    }
+  }
+  std::ranges::sort(intervals, {}, &Interval::begin);
+  return intervals;
+}
+
+std::size_t get_common_prefix_size(std::string_view left, std::string_view right) {
+  return std::ranges::mismatch(left, right).in1 - left.begin();
+}
+
+// Merges intervals that overlap, or whose gap lies within a prefix of at least min_prefix_size.
+void merge_intervals(std::vector<Interval>& intervals, std::size_t min_prefix_size) {
+  std::vector<Interval> merged;
+  for (Interval& interval : intervals) {
+    if (merged.empty() ||
+        (merged.back().end <= interval.begin &&
+         get_common_prefix_size(merged.back().end, interval.begin) < min_prefix_size)) {
+      merged.push_back(std::move(interval));
+      continue;
+    }
+    Interval& previous = merged.back();
+    if (std::tie(previous.kind, previous.begin) != std::tie(interval.kind, interval.begin)) {
+      previous.kind = ReadKind::range;
+    }
+    previous.end = std::max(previous.end, interval.end);
+  }
+  intervals = std::move(merged);
+}
+
+// Merging the closest neighbours first keeps a range from spanning two tables.
+std::size_t get_median_gap_prefix_size(const std::vector<Interval>& intervals) {
+  std::vector<std::size_t> sizes;
+  for (std::size_t index = 1; index < intervals.size(); ++index) {
+    sizes.push_back(get_common_prefix_size(intervals[index - 1].end, intervals[index].begin));
+  }
+  const auto median = sizes.begin() + std::ssize(sizes) / 2;
+  std::ranges::nth_element(sizes, median);
+  return *median;
+}
+
+// Returns equivalent or wider reads of at most half of max_read_set_size.
+std::string compact_reads(std::string_view reads, const auto& is_redundant) {
+  std::vector<Interval> intervals = sort_reads(reads, is_redundant);
+  for (std::size_t min_prefix_size = std::string::npos;;
+       min_prefix_size = get_median_gap_prefix_size(intervals)) {
+    merge_intervals(intervals, min_prefix_size);
+    std::string compacted;
+    for (const Interval& interval : intervals) {
+      append_read(compacted, {interval.kind, interval.begin, interval.end});
+    }
+    if (compacted.size() <= max_read_set_size / 2) {
+      return compacted;
+    }
+  }
+}
+
+// No stored key is longer than max_key_size, so longer bounds are shortened without narrowing.
+CertifiedRead shorten_bounds(CertifiedRead read) {
+  read.key = read.key.substr(0, max_key_size + 1);
+  read.range_end = read.range_end.substr(0, max_key_size + 1);
+  return read;
+}
+
+}  // namespace
+
+void ReadSet::add(const CertifiedRead& read) {
+  if (read.kind == ReadKind::range && read.key >= read.range_end) {
+    return;
+  }
+  if (reads_.empty()) {
+    reads_.reserve(initial_capacity);
+  }
+  if (reads_.size() < linear_search_size) {
+    for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+      const CertifiedRead earlier = decode_read(decoder);
+      if (earlier.kind == read.kind && earlier.key == read.key &&
+          earlier.range_end == read.range_end) {
+        return;
+      }
+    }
+  }
+  append_read(reads_, shorten_bounds(read));
+  if (reads_.size() > max_read_set_size) {
+    reads_ = compact_reads(
+        reads_, [this](const CertifiedRead& earlier) { return is_covered_by_write(earlier); });
+  }
+}
+
+std::string ReadSet::encode(SequenceNumber snapshot_sequence_number) const {
+  std::string read_set = begin_read_set({snapshot_sequence_number, earliest_expiry_});
+  const std::size_t header_size = read_set.size();
+  visit_reads([&](const CertifiedRead& read) {
+    append_read(read_set, read);
+    if (read_set.size() > 2 * max_read_set_size) {
+      read_set = read_set.substr(0, header_size) +
+                 compact_reads(std::string_view(read_set).substr(header_size),
+                               [](const CertifiedRead&) { return false; });
+    }
+  });
+  return read_set;
+}
+
+}  // namespace quorate

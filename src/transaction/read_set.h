@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "certification/write_set.h"
+#include "transaction/write_buffer.h"
+
+namespace quorate {
+
+// The reads that a transaction certifies, in bounded memory: past max_read_set_size, neighbouring
+// reads are merged into ranges, which can add conflicts but never hides one.
+class ReadSet {
+ public:
+  // Reads of keys in `writes` are dropped, because visit_reads() includes those keys.
+  explicit ReadSet(const WriteBuffer& writes) : writes_(writes) {}
+
+  void add(const CertifiedRead& read);
+  void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
+  [[nodiscard]] WallTime get_earliest_expiry() const { return earliest_expiry_; }
+
+  // Calls `visit` with each read that no mutation covers.
+  void visit_reads(const auto& visit) const {
+    for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+      if (const CertifiedRead read = decode_read(decoder); !is_covered_by_write(read)) {
+        visit(read);
+      }
+    }
+    for (const auto& [key, write] : writes_.get_latest_writes()) {
+      if (write == nullptr) {
+        visit(CertifiedRead{.key = key});
+      }
+    }
+  }
+  // The read-set part of a WriteSet.
+  [[nodiscard]] std::string encode(SequenceNumber snapshot_sequence_number) const;
+
+ private:
+  [[nodiscard]] bool is_covered_by_write(const CertifiedRead& read) const {
+    return read.kind != ReadKind::range && writes_.get_latest_writes().contains(read.key);
+  }
+
+  const WriteBuffer& writes_;
+  std::string reads_;
+  WallTime earliest_expiry_ = no_expiry;
+};
+
+}  // namespace quorate

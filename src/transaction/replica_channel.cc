@@ -1,0 +1,40 @@
+#include <utility>
+
+#include "replication/replica.h"
+#include "transaction/commit_channel.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate {
+namespace {
+
+class ReplicaChannel final : public CommitChannel {
+ public:
+  explicit ReplicaChannel(Replica& replica) : replica_(replica) {}
+
+  [[nodiscard]] NodeState get_state() const override { return replica_.get_state(); }
+  [[nodiscard]] bool can_serve_stale_reads() const override {
+    return replica_.get_state() == NodeState::non_primary;
+  }
+  void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
+    replica_.submit_write_set(std::move(write_set), std::move(callback));
+  }
+  void submit_forwarded_request(std::string request, OutcomeCallback callback) override {
+    replica_.submit_forwarded_request(std::move(request), std::move(callback));
+  }
+  void submit_barrier(OutcomeCallback callback) override {
+    replica_.submit_barrier(std::move(callback));
+  }
+  void set_forwarded_request_handler(ForwardedRequestHandler handler) override {
+    replica_.set_forwarded_request_handler(std::move(handler));
+  }
+
+ private:
+  Replica& replica_;
+};
+
+}  // namespace
+
+TransactionManager::TransactionManager(Replica& replica, Storage& storage)
+    : TransactionManager(std::make_unique<ReplicaChannel>(replica), storage) {}
+
+}  // namespace quorate

@@ -1,0 +1,72 @@
+#include "transaction/tail_overlay.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "storage/layered_snapshot.h"
+
+namespace quorate {
+namespace {
+
+// Past this size the table is rebuilt from the unapplied commits alone.
+constexpr std::size_t max_table_size = std::size_t{32} << 20U;
+constexpr std::size_t max_tail_size = std::size_t{16} << 20U;
+
+}  // namespace
+
+void TailOverlay::clear() {
+  table_.reset();
+  last_sequence_number_ = last_catalog_change_ = {};
+}
+
+std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService& service) {
+  if (service.get_epoch() != epoch_ || (table_ && table_->get_used_size() > max_table_size)) {
+    epoch_ = service.get_epoch();
+    clear();
+  }
+  // The read fails if the applier overtakes `base` in between, which is rare.
+  constexpr int max_attempt_count = 10;
+  for (int attempt = 0; attempt < max_attempt_count && service.is_active(); ++attempt) {
+    std::shared_ptr<const Snapshot> base = storage_.get_snapshot();
+    const SequenceNumber applied = base->get_sequence_number();
+    const std::optional<OrderedTail> tail =
+        service.read_ordered_after(std::max(applied, last_sequence_number_));
+    if (!tail) {
+      continue;
+    }
+    if (tail->last_sequence_number < applied || !insert_commits(*tail)) {
+      break;
+    }
+    const WallTime timestamp = std::max(tail->timestamp, base->get_timestamp());
+    const std::optional<SequenceNumber> catalog_version =
+        last_catalog_change_ > applied ? std::nullopt : base->get_catalog_version();
+    return std::make_shared<LayeredSnapshot>(
+        std::make_shared<Layers>(Layers{.base = std::move(base), .tables = {table_}}),
+        last_sequence_number_, timestamp, catalog_version);
+  }
+  return nullptr;
+}
+
+// Discarded ranges are ignored, because no later transaction reads them.
+bool TailOverlay::insert_commits(const OrderedTail& tail) {
+  std::vector<CommittedMutations> commits;
+  commits.reserve(tail.commits.size());
+  std::size_t byte_count = 0;
+  for (const OrderedCommit& commit : tail.commits) {
+    commits.push_back({commit.sequence_number, commit.mutations.get_view()});
+    byte_count += commit.mutations.size();
+  }
+  if (byte_count > max_tail_size) {
+    return false;
+  }
+  if (!table_) {
+    table_ =
+        std::make_shared<RecentTable>(max_table_size + RecentTable::get_max_growth(max_tail_size));
+  }
+  last_catalog_change_ =
+      std::max(last_catalog_change_, table_->insert(commits).last_catalog_change);
+  last_sequence_number_ = tail.last_sequence_number;
+  return true;
+}
+
+}  // namespace quorate

@@ -1,0 +1,285 @@
+#include "transaction/transaction.h"
+
+#include <algorithm>
+
+#include "common/assert.h"
+#include "storage/overlay_iterator.h"
+#include "transaction/limits.h"
+#include "transaction/revalidation.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+namespace {
+
+// Each attempt takes a round trip and is preceded by a successful revalidation.
+constexpr int max_submission_count = 50;
+// Larger transactions are not worth running on the sequencer before they have lost.
+constexpr std::size_t max_hot_transaction_key_count = 32;
+
+RowVersion read_visible_row(Transaction::State& state, std::string_view key, std::string* value,
+                            ReadMode mode) {
+  state.count_operation();
+  if (const auto* write = state.writes.find(key, state.get_visible_position(mode.visibility))) {
+    const StoredRow row = write->get_row();
+    if (value != nullptr) {
+      value->assign(row.value);
+    }
+    return row.version.is_live_at(state.snapshot->get_timestamp()) ? row.version : RowVersion{};
+  }
+  const RowVersion version = read_row(*state.snapshot, key, value);
+  if (state.is_certified(mode.intent)) {
+    const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
+    state.reads.add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
+    state.reads.add_expiry(version.expiry);
+  }
+  return version;
+}
+
+void add_write(Transaction::State& state, const Mutation& mutation) {
+  QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
+  state.count_operation();
+  state.writes.add(mutation);
+}
+
+// Returns the sequence number at which the transaction's reads still hold.
+SequenceNumber revalidate_at_latest_snapshot(Transaction::State& state) {
+  const std::shared_ptr<const Snapshot> latest = state.manager.storage.get_snapshot();
+  // A node that discarded its data for a state transfer is behind its own earlier snapshots.
+  if (latest->get_sequence_number() < state.snapshot->get_sequence_number()) {
+    throw NotSyncedError();
+  }
+  ++state.manager.revalidation_count;
+  revalidate(state.reads, state.writes, *state.snapshot, *latest);
+  return latest->get_sequence_number();
+}
+
+SequenceNumber submit_until_decided(Transaction::State& state) {
+  const SequenceNumber snapshot_sequence_number = state.snapshot->get_sequence_number();
+  WriteSet write_set = state.make_write_set();
+  for (int submission_count = 0; submission_count < max_submission_count; ++submission_count) {
+    Outcome outcome = wait_for_outcome([&](OutcomeCallback callback) {
+      state.manager.channel->submit_write_set(std::move(write_set), std::move(callback));
+    });
+    throw_if_unavailable(outcome.kind);
+    if (outcome.kind == OutcomeKind::committed) {
+      return outcome.sequence_number;
+    }
+    if (outcome.kind == OutcomeKind::conflict) {
+      throw ConflictError(std::move(outcome.verdict.conflicting_key),
+                          outcome.verdict.winning_sequence_number, snapshot_sequence_number);
+    }
+    write_set.mutations = state.writes.encode_mutations();
+    write_set.read_set = state.reads.encode(revalidate_at_latest_snapshot(state));
+  }
+  throw ConflictError({}, {}, snapshot_sequence_number);
+}
+
+}  // namespace
+
+std::string get_prefix_end(std::string_view prefix) {
+  std::string end(prefix.substr(0, prefix.find_last_not_of('\xFF') + 1));
+  if (end.empty()) {
+    return std::string(key_space_end);
+  }
+  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
+  return end;
+}
+
+void throw_if_unavailable(OutcomeKind kind) {
+  switch (kind) {
+    case OutcomeKind::not_primary:
+      throw NotPrimaryError();
+    case OutcomeKind::not_synced:
+      throw NotSyncedError();
+    case OutcomeKind::unknown:
+      throw CommitOutcomeUnknownError();
+    default:
+      return;
+  }
+}
+
+Transaction::State::~State() {
+  for (Cursor::State* cursor : cursors) {
+    cursor->transaction = nullptr;
+    cursor->rows.reset();
+  }
+}
+
+void Transaction::State::throw_operation_limit() {
+  must_be_declined = true;
+  remaining_operation_count = 1;
+  throw TransactionLimitError(fmt::format("forwarded transaction exceeds {} row operations",
+                                          max_forwarded_operation_count));
+}
+
+void Transaction::State::record_cursor_ranges() {
+  for (const Cursor::State* cursor : cursors) {
+    cursor->record_passed_range();
+  }
+}
+
+WriteSet Transaction::State::make_write_set() {
+  record_cursor_ranges();
+  return {reads.encode(snapshot->get_sequence_number()), writes.encode_mutations()};
+}
+
+Transaction::Transaction(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Transaction::Transaction(Transaction&&) noexcept = default;
+Transaction& Transaction::operator=(Transaction&&) noexcept = default;
+Transaction::~Transaction() = default;
+
+bool Transaction::get(std::string_view key, std::string& value, ReadMode mode, WallTime* expiry) {
+  const RowVersion version = read_visible_row(*state_, key, &value, mode);
+  if (expiry != nullptr) {
+    *expiry = version.expiry;
+  }
+  return version.is_present();
+}
+
+bool Transaction::contains(std::string_view key, ReadMode mode) {
+  return read_visible_row(*state_, key, nullptr, mode).is_present();
+}
+
+Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
+  auto cursor = std::make_unique<Cursor::State>();
+  cursor->direction = direction;
+  cursor->is_certified = state_->is_certified(mode.intent);
+  if (cursor->is_certified) {
+    cursor->begin = range.begin;
+    cursor->end = range.end;
+  }
+  cursor->rows = state_->snapshot->scan(range, direction);
+  if (auto written_rows =
+          state_->writes.scan(range, direction, state_->get_visible_position(mode.visibility))) {
+    cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
+                                         direction, get_snapshot_timestamp());
+  }
+  state_->cursors.push_back(cursor.get());
+  cursor->transaction = state_.get();
+  return Cursor(std::move(cursor));
+}
+
+Cursor Transaction::scan_prefix(std::string_view prefix, ScanDirection direction, ReadMode mode) {
+  return scan({prefix, get_prefix_end(prefix)}, direction, mode);
+}
+
+void Transaction::certify_key(std::string_view key) {
+  state_->reads.add({.key = key});
+}
+
+void Transaction::certify_range(KeyRange range) {
+  state_->reads.add({ReadKind::range, range.begin, range.end});
+}
+
+void Transaction::put(std::string_view key, std::string_view value, WallTime expiry) {
+  add_write(*state_, {MutationKind::put, key, value, expiry});
+}
+
+void Transaction::remove(std::string_view key) {
+  add_write(*state_, {.kind = MutationKind::remove, .key = key});
+}
+
+void Transaction::discard_range(KeyRange range) {
+  range.end = std::min(range.end, key_space_end);
+  if (range.begin < range.end) {
+    add_write(*state_, {MutationKind::discard_range, range.begin, range.end});
+  }
+}
+
+WritePosition Transaction::begin_statement() {
+  return state_->statement_start = state_->writes.get_position();
+}
+
+void Transaction::resume_statement(WritePosition statement_start) {
+  state_->statement_start = statement_start;
+}
+
+bool Transaction::is_written_by_current_statement(std::string_view key) const {
+  const auto* write = state_->writes.find(key, state_->writes.get_position());
+  return write != nullptr && write->position >= state_->statement_start.write_count;
+}
+
+WritePosition Transaction::create_savepoint() const {
+  return state_->writes.get_position();
+}
+
+void Transaction::roll_back_to(WritePosition savepoint) {
+  state_->writes.roll_back_to(savepoint);
+}
+
+void Transaction::require_certification() {
+  if (!state_->is_forwarded && state_->manager.channel->get_state() == NodeState::non_primary) {
+    throw NotPrimaryError();
+  }
+  state_->requires_certification = true;
+}
+
+void Transaction::confirm_reads() {
+  // A forwarded transaction's outcome is certified and ordered even when it is an error.
+  if (state_->is_forwarded) {
+    return;
+  }
+  const Outcome outcome = wait_for_outcome([this](OutcomeCallback callback) {
+    state_->manager.channel->submit_barrier(std::move(callback));
+  });
+  throw_if_unavailable(outcome.kind);
+  state_->record_cursor_ranges();
+  revalidate_at_latest_snapshot(*state_);
+}
+
+SequenceNumber Transaction::commit() {
+  State& state = *state_;
+  QUORATE_ASSERT(!state.is_finished && !state.is_forwarded,
+                 "commit() with is_finished={}, is_forwarded={}", state.is_finished,
+                 state.is_forwarded);
+  state.is_finished = true;
+  if (state.writes.is_empty() && !state.requires_certification) {
+    return {};
+  }
+  try {
+    const SequenceNumber sequence_number = submit_until_decided(state);
+    state.manager.commit_count.fetch_add(1, std::memory_order_relaxed);
+    return sequence_number;
+  } catch (const ConflictError& conflict) {
+    ++state.manager.conflict_count;
+    state.manager.contention.record_conflict(conflict.key,
+                                             state.manager.storage.get_snapshot()->get_timestamp());
+    throw;
+  }
+}
+
+std::optional<SequenceNumber> Transaction::get_catalog_version() const {
+  return state_->writes.has_catalog_writes() ? std::nullopt
+                                             : state_->snapshot->get_catalog_version();
+}
+
+SequenceNumber Transaction::get_snapshot_sequence_number() const {
+  return state_->snapshot->get_sequence_number();
+}
+
+WallTime Transaction::get_snapshot_timestamp() const {
+  return state_->snapshot->get_timestamp();
+}
+
+bool Transaction::has_writes() const {
+  return !state_->writes.is_empty();
+}
+
+std::size_t Transaction::get_written_byte_count() const {
+  return state_->writes.get_encoded_size();
+}
+
+bool Transaction::has_written_hot_key() const {
+  const auto& writes = state_->writes.get_latest_writes();
+  return writes.size() <= max_hot_transaction_key_count &&
+         std::ranges::any_of(writes, [this](const auto& key_and_write) {
+           return state_->manager.contention.renew_if_hot(key_and_write.first,
+                                                          get_snapshot_timestamp());
+         });
+}
+
+bool Transaction::is_forwarded() const {
+  return state_->is_forwarded;
+}
+
+}  // namespace quorate

@@ -1,0 +1,94 @@
+#include "transaction/transaction_manager.h"
+
+#include <utility>
+
+#include "transaction/rerun_worker.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+namespace {
+
+[[noreturn]] void throw_refusal(bool is_outside_primary, const TransactionOptions& options) {
+  if (is_outside_primary && options.starts_with_write) {
+    throw NotPrimaryError();
+  }
+  throw NotSyncedError();
+}
+
+}  // namespace
+
+TransactionManager::TransactionManager(std::unique_ptr<CommitChannel> channel, Storage& storage)
+    : state_(new State{.channel = std::move(channel), .storage = storage}) {
+  state_->rerun_worker = std::make_shared<RerunWorker>(*state_);
+  state_->channel->set_forwarded_request_handler(
+      [worker = state_->rerun_worker](std::shared_ptr<OrderingService> service,
+                                      std::vector<ForwardedRequest> requests) {
+        worker->enqueue(std::move(service), std::move(requests));
+      });
+}
+
+TransactionManager::~TransactionManager() {
+  state_->rerun_worker->stop();
+}
+
+Transaction TransactionManager::begin(const TransactionOptions& options) {
+  CommitChannel& channel = *state_->channel;
+  if (const NodeState node_state = channel.get_state(); node_state != NodeState::synced) {
+    const bool is_stale_read = options.allows_stale_reads && !options.is_linearizable &&
+                               !options.starts_with_write && channel.can_serve_stale_reads();
+    if (!is_stale_read) {
+      throw_refusal(node_state == NodeState::non_primary, options);
+    }
+  }
+  SequenceNumber barrier_sequence_number;
+  if (options.is_linearizable) {
+    const Outcome outcome = wait_for_outcome(
+        [&](OutcomeCallback callback) { channel.submit_barrier(std::move(callback)); });
+    if (outcome.kind != OutcomeKind::committed) {
+      throw_refusal(outcome.kind == OutcomeKind::not_primary, options);
+    }
+    barrier_sequence_number = outcome.sequence_number;
+  }
+  std::shared_ptr<const Snapshot> snapshot = state_->storage.get_snapshot();
+  // The node may have discarded its data for a state transfer while this thread was paused.
+  if (snapshot->get_sequence_number() < std::max(barrier_sequence_number, SequenceNumber{1})) {
+    throw NotSyncedError();
+  }
+  return Transaction(
+      std::make_unique<Transaction::State>(*state_, std::move(snapshot), options.isolation_level));
+}
+
+std::optional<std::string> TransactionManager::forward_to_sequencer(std::string request) {
+  if (request.size() > RerunWorker::max_request_size) {
+    return std::nullopt;
+  }
+  ++state_->forwarded_count;
+  Outcome outcome = wait_for_outcome([&](OutcomeCallback callback) {
+    state_->channel->submit_forwarded_request(std::move(request), std::move(callback));
+  });
+  throw_if_unavailable(outcome.kind);
+  if (outcome.kind != OutcomeKind::committed) {
+    state_->contention.record_decline(state_->storage.get_snapshot()->get_timestamp());
+    return std::nullopt;
+  }
+  state_->commit_count.fetch_add(1, std::memory_order_relaxed);
+  return std::move(outcome.result);
+}
+
+void TransactionManager::set_forwarded_request_executor(ForwardedRequestExecutor* executor) {
+  state_->rerun_worker->set_executor(executor);
+}
+
+TransactionStatistics TransactionManager::get_statistics() const {
+  return {.commit_count = state_->commit_count,
+          .conflict_count = state_->conflict_count,
+          .revalidation_count = state_->revalidation_count,
+          .forwarded_count = state_->forwarded_count,
+          .rerun_count = state_->rerun_count};
+}
+
+std::vector<KeyConflictCount> TransactionManager::get_most_conflicting_keys() const {
+  return state_->contention.get_most_conflicting_keys();
+}
+
+}  // namespace quorate

@@ -1,0 +1,109 @@
+#pragma once
+
+// The state behind the public classes. Private to this module.
+
+#include <atomic>
+#include <limits>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include <absl/container/inlined_vector.h>
+
+#include "runtime/one_shot_event.h"
+#include "storage/storage.h"
+#include "transaction/commit_channel.h"
+#include "transaction/contention_tracker.h"
+#include "transaction/read_set.h"
+#include "transaction/transaction_manager.h"
+#include "transaction/write_buffer.h"
+
+namespace quorate {
+
+class RerunWorker;
+
+struct TransactionManager::State {
+  std::unique_ptr<CommitChannel> channel;
+  Storage& storage;
+  // Shared with the channel's handler, which may outlive the manager.
+  std::shared_ptr<RerunWorker> rerun_worker;
+  ContentionTracker contention;
+
+  std::atomic<std::uint64_t> commit_count = 0;
+  std::atomic<std::uint64_t> conflict_count = 0;
+  std::atomic<std::uint64_t> revalidation_count = 0;
+  std::atomic<std::uint64_t> forwarded_count = 0;
+  std::atomic<std::uint64_t> rerun_count = 0;
+};
+
+// Calls `submit` with an OutcomeCallback and waits for the outcome.
+Outcome wait_for_outcome(const auto& submit) {
+  Outcome outcome;
+  OneShotEvent completion;
+  submit([&](Outcome result) {
+    outcome = std::move(result);
+    completion.signal();
+  });
+  completion.wait();
+  return outcome;
+}
+
+// Throws the error of not_primary, not_synced and unknown outcomes.
+void throw_if_unavailable(OutcomeKind kind);
+
+struct Transaction::State {
+  State(TransactionManager::State& owner, std::shared_ptr<const Snapshot> initial_snapshot,
+        IsolationLevel level)
+      : manager(owner), snapshot(std::move(initial_snapshot)), isolation_level(level) {}
+  ~State();
+
+  [[nodiscard]] bool is_certified(ReadIntent intent) const {
+    return intent == ReadIntent::plain ? isolation_level == IsolationLevel::serializable
+                                       : intent != ReadIntent::uncertified;
+  }
+  [[nodiscard]] WritePosition get_visible_position(Visibility visibility) const {
+    return visibility == Visibility::latest ? writes.get_position() : statement_start;
+  }
+  void count_operation() {
+    if (--remaining_operation_count == 0) [[unlikely]] {
+      throw_operation_limit();
+    }
+  }
+  [[noreturn]] void throw_operation_limit();
+  // Adds the ranges that open cursors have passed to `reads`.
+  void record_cursor_ranges();
+  [[nodiscard]] WriteSet make_write_set();
+
+  TransactionManager::State& manager;
+  std::shared_ptr<const Snapshot> snapshot;
+  IsolationLevel isolation_level;
+  WriteBuffer writes;
+  ReadSet reads{writes};
+  WritePosition statement_start;
+  absl::InlinedVector<Cursor::State*, 4> cursors;
+  bool requires_certification = false;
+  bool is_finished = false;
+  bool is_forwarded = false;
+  // A forwarded transaction that exceeded its operation limit.
+  bool must_be_declined = false;
+  std::size_t remaining_operation_count = std::numeric_limits<std::size_t>::max();
+};
+
+struct Cursor::State {
+  ~State();
+  void record_passed_range() const;
+
+  // Null once the transaction is destroyed.
+  Transaction::State* transaction = nullptr;
+  std::unique_ptr<RowIterator> rows;
+  ScanDirection direction = ScanDirection::forward;
+  bool is_certified = false;
+  // Empty unless is_certified.
+  std::string begin;
+  std::string end;
+  bool is_started = false;
+  // Null at the end.
+  const StoredRow* current_row = nullptr;
+};
+
+}  // namespace quorate

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <memory_resource>
+#include <string>
+#include <string_view>
+
+#include "storage/snapshot.h"
+#include "transaction/transaction.h"
+
+namespace quorate {
+
+// Every version that one transaction wrote. Views stay valid until it is destroyed.
+class WriteBuffer {
+ public:
+  struct Write {
+    Mutation mutation;
+    // Positions are not reused after a rollback.
+    std::uint32_t position = 0;
+    const Write* previous_version = nullptr;
+    const Write* previous_write = nullptr;
+
+    [[nodiscard]] StoredRow get_row() const;
+  };
+  struct KeyOrder {
+    bool operator()(std::string_view left, std::string_view right) const {
+      return is_key_less(left, right);
+    }
+  };
+  // Null for a key whose writes were all rolled back.
+  using LatestWrites = std::pmr::map<std::string_view, const Write*, KeyOrder>;
+
+  WriteBuffer();
+
+  // Copies the mutation's bytes. Throws TransactionLimitError.
+  void add(Mutation mutation);
+  void roll_back_to(WritePosition position);
+  [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
+
+  // Both see the writes before `position`. The iterator includes removals, as absent rows, and may
+  // be null if there are no writes in `range`.
+  [[nodiscard]] const Write* find(std::string_view key, WritePosition position) const;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
+                                                  WritePosition position) const;
+
+  [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
+  [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
+  [[nodiscard]] const LatestWrites& get_latest_writes() const { return latest_writes_; }
+  // An upper bound on the size of encode_mutations().
+  [[nodiscard]] std::size_t get_encoded_size() const { return encoded_size_; }
+  [[nodiscard]] std::string encode_mutations() const;
+
+ private:
+  std::string_view copy_bytes(std::string_view bytes);
+  void count_write(const Write& write, int sign);
+
+  // Most transactions need no other memory.
+  alignas(std::max_align_t) std::array<std::byte, 1536> initial_block_;
+  std::pmr::monotonic_buffer_resource arena_{initial_block_.data(), initial_block_.size()};
+  // Lives in the arena and is never destroyed, which would visit every node.
+  LatestWrites& latest_writes_;
+  const Write* last_write_ = nullptr;
+  std::uint32_t next_position_ = 0;
+  std::int64_t catalog_write_count_ = 0;
+  std::int64_t discard_count_ = 0;
+  std::size_t encoded_size_ = 0;
+  std::size_t allocated_size_ = 0;
+};
+
+}  // namespace quorate
