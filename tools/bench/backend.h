@@ -1,0 +1,125 @@
+#pragma once
+
+// What the benchmark needs from a database. Everything that depends on a SQL dialect or a client
+// library is behind these interfaces.
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "bench/options.h"
+
+namespace quorate::bench {
+
+// Comments list the parameters. Timestamps are microseconds since 1970.
+enum class Statement : std::uint8_t {
+  begin,
+  commit,
+  rollback,
+  require_linearizable_reads,
+  insert_event,     // parcel, device, device sequence, depot, status, timestamp
+  update_parcel,    // parcel, status, depot
+  select_parcel,    // parcel; the first columns are those of ParcelRow
+  select_events,    // parcel
+  update_route,     // parcel, route, reroute count
+  insert_reroute,   // identifier, parcel, old route, new route, timestamp
+  increment_depot,  // depot
+  delete_events,    // first parcel, end parcel, cutoff timestamp
+};
+
+struct Call {
+  Statement statement;
+  std::array<std::int64_t, 6> parameters{};
+};
+
+// One round trip. Outside an explicit transaction, its calls commit atomically.
+using Request = absl::InlinedVector<Call, 5>;
+
+enum class Outcome : std::uint8_t {
+  success,
+  duplicate_key,
+  conflict,         // rolled back; may be retried at once
+  unavailable,      // rolled back; the node refuses work for now
+  unknown,          // a commit may or may not have taken effect
+  connection_lost,  // as unknown, and the connection is unusable
+  error,
+};
+
+struct ParcelRow {
+  std::int64_t route_id = 0;
+  std::int64_t reroute_count = 0;
+  std::int64_t scan_count = 0;
+};
+
+struct Reply {
+  // That of the first call that failed.
+  Outcome outcome = Outcome::success;
+  std::string error_message;
+  std::optional<ParcelRow> parcel;
+  // Summed over the request's INSERT, UPDATE and DELETE calls.
+  std::int64_t affected_row_count = 0;
+  bool is_in_transaction = false;
+};
+
+class DatabaseError : public std::runtime_error {
+ public:
+  DatabaseError(Outcome outcome, const std::string& message)
+      : std::runtime_error(message), outcome_(outcome) {}
+  [[nodiscard]] Outcome get_outcome() const { return outcome_; }
+
+ private:
+  Outcome outcome_;
+};
+
+// Runs one Request at a time without blocking. Used by one thread at a time.
+class AsyncConnection {
+ public:
+  virtual ~AsyncConnection() = default;
+  [[nodiscard]] virtual int get_socket() const = 0;
+  // Returns false if the connection is lost.
+  [[nodiscard]] virtual bool send_request(const Request& request) = 0;
+  // Call when the socket is readable. Returns the reply once it is complete. Without an
+  // outstanding request, the only possible reply is connection_lost.
+  virtual std::optional<Reply> poll_reply() = 0;
+};
+
+// Loads and checks data. Every method blocks, and throws DatabaseError.
+class BlockingConnection {
+ public:
+  using RowHandler = absl::FunctionRef<void(std::span<const std::string_view> columns)>;
+
+  virtual ~BlockingConnection() = default;
+  virtual void run_query(const std::string& sql, RowHandler handle_row) = 0;
+  // Atomically inserts newline-terminated rows of tab-separated columns that need no escaping.
+  virtual void load_rows(std::string_view table_name, std::string_view rows) = 0;
+
+  void execute_statement(const std::string& sql) {
+    run_query(sql, [](auto) {});
+  }
+};
+
+// Thread-safe. Connecting blocks, and throws DatabaseError.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+  // Statements that drop and create the tables.
+  [[nodiscard]] virtual std::vector<std::string> get_schema_statements() const = 0;
+  // Returns a connection on which every Statement is prepared.
+  [[nodiscard]] virtual std::unique_ptr<AsyncConnection> connect_async(const Endpoint&) const = 0;
+  [[nodiscard]] virtual std::unique_ptr<BlockingConnection> connect_blocking(
+      const Endpoint&) const = 0;
+};
+
+// For Quorate and PostgreSQL. `options` must outlive the result.
+std::unique_ptr<Backend> make_postgres_backend(const Options& options);
+
+}  // namespace quorate::bench

@@ -1,0 +1,137 @@
+#include "bench/generator.h"
+
+namespace quorate::bench {
+namespace {
+
+constexpr double parcel_exponent = 0.6;
+constexpr double depot_exponent = 1.1;
+constexpr std::int32_t device_count = 9'000;
+constexpr std::int32_t status_count = 8;
+constexpr double reads_per_write = 0.1;
+constexpr double events_per_retention_batch = 100;
+
+double compute_arrivals_per_microsecond(const Options& options) {
+  const double read_share = options.workload == Workload::evening_sort ? reads_per_write : 0;
+  return options.writes_per_second * (1 + read_share) / static_cast<double>(options.thread_count) /
+         1e6;
+}
+
+std::int64_t compute_sweep_boundary(const Options& options, std::size_t worker_index) {
+  return 1 + static_cast<std::int64_t>(options.parcel_count * worker_index / options.thread_count);
+}
+
+}  // namespace
+
+Generator::Generator(const Options& options, const Schedule& schedule, std::size_t worker_index)
+    : options_(options),
+      schedule_(schedule),
+      node_count_(options.count_active_nodes()),
+      random_(options.seed * 1024 + worker_index),
+      parcel_ranks_(options.parcel_count, parcel_exponent),
+      depot_ranks_(options.depot_count, depot_exponent),
+      arrival_gap_microseconds_(compute_arrivals_per_microsecond(options)),
+      next_serial_number_(schedule.get_first_serial_number() +
+                          static_cast<std::int64_t>(worker_index)),
+      sweep_first_id_(compute_sweep_boundary(options, worker_index)),
+      sweep_size_(compute_sweep_boundary(options, worker_index + 1) - sweep_first_id_) {
+  advance_arrival_time();
+}
+
+MonotonicTime Generator::get_next_arrival_time() const {
+  return schedule_.start + Duration(static_cast<std::int64_t>(next_arrival_microseconds_));
+}
+
+Transaction Generator::take_arrival() {
+  const MonotonicTime scheduled_time = get_next_arrival_time();
+  advance_arrival_time();
+  return draw_transaction(random_() % node_count_, scheduled_time);
+}
+
+void Generator::advance_arrival_time() {
+  next_arrival_microseconds_ += arrival_gap_microseconds_(random_);
+}
+
+TransactionType Generator::draw_type() {
+  if (options_.workload != Workload::evening_sort) {
+    return options_.workload == Workload::scan ? TransactionType::scan
+                                               : TransactionType::depot_counter;
+  }
+  const double share = std::uniform_real_distribution<double>(0, 1 + reads_per_write)(random_);
+  if (share < 0.93) {
+    return share < 0.93 * 0.01 ? TransactionType::resend : TransactionType::scan;
+  }
+  if (share < 1) {
+    return share < 0.98 ? TransactionType::reroute : TransactionType::depot_counter;
+  }
+  return share < 1 + reads_per_write * 0.1 ? TransactionType::linearizable_tracking
+                                           : TransactionType::tracking;
+}
+
+// Scatters the ranks over the identifiers, so that busy parcels are not neighbours on disk. The
+// multiplier is a prime above every permitted parcel count, so the mapping is a permutation.
+std::int64_t Generator::draw_parcel_id() {
+  constexpr std::uint64_t multiplier = 2'654'435'761;
+  const auto parcel_count = static_cast<std::uint64_t>(options_.parcel_count);
+  const auto rank = static_cast<std::uint64_t>(parcel_ranks_.draw_rank(random_));
+  return 1 + static_cast<std::int64_t>((rank * multiplier + options_.seed % parcel_count) %
+                                       parcel_count);
+}
+
+Transaction Generator::draw_transaction(std::size_t home_node_index, MonotonicTime scheduled_time) {
+  Transaction transaction{.type = draw_type(), .timestamp = schedule_.to_wall_time(scheduled_time)};
+  if (transaction.type == TransactionType::resend) {
+    // The original must still be stored when the resend arrives.
+    if (resend_candidate_ &&
+        transaction.timestamp - resend_candidate_->timestamp < options_.retention / 4) {
+      transaction = *std::exchange(resend_candidate_, std::nullopt);
+      transaction.type = TransactionType::resend;
+      transaction.may_have_committed = false;
+    } else {
+      transaction.type = TransactionType::scan;
+    }
+  }
+  transaction.home_node_index = home_node_index;
+  transaction.scheduled_time = scheduled_time;
+  if (transaction.type != TransactionType::resend) {
+    transaction.parcel_id = draw_parcel_id();
+    transaction.serial_number = next_serial_number_;
+    next_serial_number_ += static_cast<std::int64_t>(options_.thread_count);
+    transaction.device_id = static_cast<std::int32_t>(1 + random_() % device_count);
+    transaction.depot_id = options_.workload == Workload::hot_row
+                               ? 1
+                               : static_cast<std::int32_t>(depot_ranks_.draw_rank(random_));
+    transaction.status = static_cast<std::int32_t>(1 + random_() % status_count);
+    transaction.route_id = static_cast<std::int32_t>(1 + random_() % route_count);
+  }
+  return transaction;
+}
+
+std::optional<Transaction> Generator::take_retention_batch(MonotonicTime current_time,
+                                                           double scans_per_second) {
+  if (options_.retention_mode != RetentionMode::batched_delete ||
+      options_.workload == Workload::hot_row || sweep_size_ == 0) {
+    return std::nullopt;
+  }
+  using Seconds = std::chrono::duration<double>;
+  const double period_count =
+      Seconds(current_time - schedule_.start) / Seconds(options_.retention) - 1;
+  const double events_per_parcel = std::max(scans_per_second, 1.0) *
+                                   Seconds(options_.retention).count() /
+                                   static_cast<double>(options_.parcel_count);
+  const std::int64_t offset = swept_parcel_count_ % sweep_size_;
+  const std::int64_t batch_size = std::clamp<std::int64_t>(
+      std::llround(events_per_retention_batch / events_per_parcel), 1, sweep_size_ - offset);
+  if (static_cast<double>(swept_parcel_count_ + batch_size) >
+      period_count * static_cast<double>(sweep_size_)) {
+    return std::nullopt;
+  }
+  swept_parcel_count_ += batch_size;
+  return Transaction{.type = TransactionType::retention,
+                     .home_node_index = random_() % node_count_,
+                     .scheduled_time = current_time,
+                     .parcel_id = sweep_first_id_ + offset,
+                     .end_parcel_id = sweep_first_id_ + offset + batch_size,
+                     .timestamp = schedule_.to_wall_time(current_time) - options_.retention};
+}
+
+}  // namespace quorate::bench

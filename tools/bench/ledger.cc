@@ -1,0 +1,96 @@
+#include "bench/ledger.h"
+
+#include <algorithm>
+
+namespace quorate::bench {
+
+void CounterBounds::add_increment(std::int64_t id, bool is_acknowledged) {
+  if (is_acknowledged) {
+    minimums_.at(id).fetch_add(1, std::memory_order_relaxed);
+  } else {
+    const std::lock_guard lock(mutex_);
+    ++unknown_counts_[id];
+  }
+}
+
+bool CounterBounds::permits_value(std::int64_t id, std::int64_t value) const {
+  const std::int64_t excess = value - get_minimum(id);
+  if (excess <= 0) {
+    return excess == 0;
+  }
+  const std::lock_guard lock(mutex_);
+  const auto iterator = unknown_counts_.find(id);
+  return iterator != unknown_counts_.end() && excess <= iterator->second;
+}
+
+Ledger::Ledger(const Options& options)
+    : options_(options),
+      scan_counts_(options.parcel_count),
+      reroute_counts_(options.parcel_count),
+      depot_counts_(options.depot_count),
+      worker_rows_(options.thread_count) {}
+
+void Ledger::record_write(std::size_t worker_index, const Transaction& transaction,
+                          bool is_acknowledged) {
+  WorkerRows& rows = worker_rows_[worker_index];
+  switch (transaction.type) {
+    case TransactionType::scan:
+      scan_counts_.add_increment(transaction.parcel_id, is_acknowledged);
+      rows.events.push_back({transaction.parcel_id, transaction.serial_number,
+                             transaction.timestamp, is_acknowledged});
+      // Bounds memory on long runs. The sweep removes an event within two retention periods.
+      while (options_.retention_mode != RetentionMode::none &&
+             transaction.timestamp - rows.events.front().timestamp > 3 * options_.retention) {
+        rows.last_discarded_serial_number =
+            std::max(rows.last_discarded_serial_number, rows.events.front().detail);
+        rows.events.pop_front();
+      }
+      break;
+    case TransactionType::resend:
+      scan_counts_.add_increment(transaction.parcel_id, is_acknowledged);
+      break;
+    case TransactionType::reroute:
+      reroute_counts_.add_increment(transaction.parcel_id, is_acknowledged);
+      rows.reroutes.push_back({transaction.serial_number, transaction.parcel_id,
+                               transaction.timestamp, is_acknowledged});
+      break;
+    case TransactionType::depot_counter:
+      depot_counts_.add_increment(transaction.depot_id, is_acknowledged);
+      break;
+    default:
+      break;
+  }
+}
+
+void Ledger::record_violation(std::string description) {
+  constexpr std::size_t max_description_count = 20;
+  const std::lock_guard lock(violation_mutex_);
+  if (++violation_count_ <= max_description_count) {
+    violations_.push_back(std::move(description));
+  }
+}
+
+std::vector<InsertedRow> Ledger::take_sorted_rows(std::deque<InsertedRow> WorkerRows::* table) {
+  std::vector<InsertedRow> rows;
+  for (WorkerRows& worker_rows : worker_rows_) {
+    rows.insert(rows.end(), (worker_rows.*table).begin(), (worker_rows.*table).end());
+    worker_rows.*table = {};
+  }
+  std::ranges::sort(rows, {}, &InsertedRow::get_identity);
+  return rows;
+}
+
+std::vector<InsertedRow> Ledger::take_events() {
+  return take_sorted_rows(&WorkerRows::events);
+}
+
+std::vector<InsertedRow> Ledger::take_reroutes() {
+  return take_sorted_rows(&WorkerRows::reroutes);
+}
+
+std::int64_t Ledger::get_last_discarded_serial_number() const {
+  return std::ranges::max_element(worker_rows_, {}, &WorkerRows::last_discarded_serial_number)
+      ->last_discarded_serial_number;
+}
+
+}  // namespace quorate::bench

@@ -1,0 +1,89 @@
+#include "bench/loader.h"
+
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "bench/bulk.h"
+#include "bench/generator.h"
+
+namespace quorate::bench {
+namespace {
+
+constexpr std::int64_t rows_per_job = 5'000;
+// With the six integer columns, a row has about 200 bytes.
+constexpr std::size_t details_size = 170;
+
+// Random letters and digits: they compress less than real addresses would.
+void append_details(std::mt19937_64& random, std::string& output) {
+  constexpr std::string_view alphabet = "abcdefghijklmnopqrstuvwxyz01234 ";
+  std::uint64_t bits = 0;
+  for (std::size_t index = 0; index < details_size; ++index) {
+    bits = index % 12 == 0 ? random() : bits >> 5U;
+    output.push_back(alphabet[bits % alphabet.size()]);
+  }
+}
+
+std::string generate_parcels(const Options& options, std::int64_t first_id, std::int64_t end_id) {
+  std::mt19937_64 random(options.seed + first_id);
+  std::string rows;
+  for (std::int64_t id = first_id; id < end_id; ++id) {
+    const std::uint64_t depot_id = 1 + random() % options.depot_count;
+    fmt::format_to(std::back_inserter(rows), "{}\t0\t{}\t{}\t0\t0\t", id, depot_id,
+                   1 + random() % route_count);
+    append_details(random, rows);
+    rows.push_back('\n');
+  }
+  return rows;
+}
+
+// A duplicate key means that an earlier attempt with an unknown outcome committed.
+void load_rows_once(BlockingConnection& connection, std::string_view table_name,
+                    std::string_view rows) {
+  try {
+    connection.load_rows(table_name, rows);
+  } catch (const DatabaseError& error) {
+    if (error.get_outcome() != Outcome::duplicate_key) {
+      throw;
+    }
+  }
+}
+
+}  // namespace
+
+void load_tables(const Options& options, const Backend& backend) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const auto endpoints = std::span(options.endpoints).first(options.count_active_nodes());
+  run_bulk_jobs(backend, endpoints, 1, 1, [&](BlockingConnection& connection, auto) {
+    for (const std::string& statement : backend.get_schema_statements()) {
+      connection.execute_statement(statement);
+    }
+    std::string depots;
+    for (std::int64_t id = 1; id <= options.depot_count; ++id) {
+      depots += fmt::format("{}\t0\n", id);
+    }
+    connection.load_rows("depots", depots);
+  });
+  wait_for_replication(options, backend);
+
+  const std::size_t job_count = (options.parcel_count + rows_per_job - 1) / rows_per_job;
+  const std::size_t connection_count = std::clamp(std::thread::hardware_concurrency(), 2U, 20U);
+  std::atomic<std::size_t> finished_count = 0;
+  run_bulk_jobs(backend, endpoints, connection_count, job_count,
+                [&](BlockingConnection& connection, std::size_t job_index) {
+                  const auto first_id = static_cast<std::int64_t>(job_index) * rows_per_job + 1;
+                  const auto end_id = std::min(first_id + rows_per_job, options.parcel_count + 1);
+                  load_rows_once(connection, "parcels",
+                                 generate_parcels(options, first_id, end_id));
+                  if (const std::size_t count = ++finished_count; count % 200 == 0) {
+                    fmt::print(stderr, "Loading parcels: {}%\n", 100 * count / job_count);
+                  }
+                });
+  wait_for_replication(options, backend);
+  fmt::print(stderr, "Loaded {} parcels in {:.1f} s\n", options.parcel_count,
+             std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+}
+
+}  // namespace quorate::bench

@@ -1,0 +1,180 @@
+#include <algorithm>
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include <CLI/CLI.hpp>
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include "bench/checker.h"
+#include "bench/loader.h"
+#include "bench/report.h"
+#include "bench/runner.h"
+
+namespace quorate::bench {
+namespace {
+
+struct Arguments {
+  Options options;
+  std::vector<std::string> nodes;
+  std::string directory;
+  std::string endpoints_file;
+  bool skips_load = false;
+  bool skips_check = false;
+  bool prints_json = false;
+};
+
+void add_seconds_option(CLI::App& app, const std::string& name, Duration& target, int minimum,
+                        const std::string& description) {
+  app.add_option_function<int>(
+         name, [&target](int seconds) { target = std::chrono::seconds(seconds); }, description)
+      ->check(CLI::Range(minimum, 86'400))
+      ->default_str(std::to_string(target / std::chrono::seconds(1)));
+}
+
+template <typename Enumeration>
+CLI::Option* add_choice_option(CLI::App& app, const std::string& name, Enumeration& target,
+                               const std::map<std::string, Enumeration>& choices,
+                               const std::string& description) {
+  return app
+      .add_option_function<std::string>(
+          name, [&target, choices](const std::string& choice) { target = choices.at(choice); },
+          description)
+      ->check(CLI::IsMember(choices));
+}
+
+void define_arguments(CLI::App& app, Arguments& arguments) {
+  Options& options = arguments.options;
+  app.footer(
+      "The load drops the tables parcels, scan_events, reroutes, depots and markers.\n"
+      "The password comes from PGPASSWORD or the endpoints file.\n\n"
+      "Examples:\n"
+      "  quorate-bench evening-sort --directory cluster --rate 60000 --duration 300\n"
+      "  quorate-bench hot-row --directory cluster --closed-loop --connections 500 --json\n"
+      "  quorate-bench scan --node 127.0.0.1:5432 --user postgres --database postgres "
+      "--connections 90");
+  app.option_defaults()->always_capture_default();
+  add_choice_option(app, "workload", options.workload,
+                    {{"evening-sort", Workload::evening_sort},
+                     {"scan", Workload::scan},
+                     {"hot-row", Workload::hot_row}},
+                    "The full mix, scans alone, or increments of one row")
+      ->required();
+  auto* servers = app.add_option_group("Servers");
+  servers->add_option("--directory", arguments.directory, "A cluster made by `quorate dev up`");
+  servers->add_option("--endpoints", arguments.endpoints_file, "A JSON file that lists the nodes");
+  servers->add_option("--node", arguments.nodes, "[NAME@SITE=]HOST:PORT, once per node")
+      ->allow_extra_args(false)
+      ->default_str("");
+  servers->require_option(1);
+  app.add_option("--user", options.user);
+  app.add_option("--database", options.database);
+  app.add_option("--rate", options.writes_per_second, "Writing transactions per second")
+      ->check(CLI::Range(1, 10'000'000));
+  app.add_flag("--closed-loop", options.is_closed_loop,
+               "Saturate: every connection starts a transaction as soon as it is idle");
+  app.add_option("--connections", options.connection_count, "Spread evenly over the nodes")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--threads", options.thread_count, "Event loops; 0 derives them from the rate")
+      ->check(CLI::Range(0, 256));
+  add_seconds_option(app, "--duration", options.duration, 1, "Measured seconds");
+  add_seconds_option(app, "--warmup", options.warmup, 0, "Seconds of load before the measurement");
+  add_seconds_option(app, "--transaction-timeout", options.transaction_timeout, 1,
+                     "Seconds after which a transaction is no longer attempted or awaited");
+  app.add_option_function<int>(
+         "--poll-interval", [&options](int value) { options.poll_interval = Duration(value); },
+         "Least microseconds between iterations of an event loop")
+      ->check(CLI::Range(0, 100'000))
+      ->default_str(std::to_string(options.poll_interval.count()));
+  app.add_flag_callback(
+      "--no-failover", [&options] { options.has_failover = false; },
+      "Clients wait for their own node instead of using another");
+  app.add_option("--parcels", options.parcel_count)->check(CLI::Range(1, 2'000'000'000));
+  add_seconds_option(app, "--retention", options.retention, 2, "Seconds for which events are kept");
+  add_choice_option(app, "--retention-mode", options.retention_mode,
+                    {{"delete", RetentionMode::batched_delete},
+                     {"expiry", RetentionMode::row_expiry},
+                     {"none", RetentionMode::none}},
+                    "Batched DELETE statements, Quorate's row expiry, or keep every event")
+      ->default_str("delete");
+  options.seed = std::random_device()();
+  app.add_option("--seed", options.seed)->default_str("random");
+  app.add_flag("--skip-load", arguments.skips_load, "Use the tables of an earlier run");
+  app.add_flag("--skip-check", arguments.skips_check, "Omit the final data check");
+  app.add_flag("--json", arguments.prints_json, "Print the report as JSON");
+}
+
+void complete_options(Arguments& arguments) {
+  Options& options = arguments.options;
+  if (arguments.nodes.empty()) {
+    read_endpoints_file(arguments.directory.empty() ? arguments.endpoints_file
+                                                    : arguments.directory + "/endpoints.json",
+                        options);
+  }
+  for (const std::string& node : arguments.nodes) {
+    options.endpoints.push_back(parse_endpoint(node));
+  }
+  const std::size_t node_count = options.count_active_nodes();
+  if (node_count == 0 || options.connection_count < node_count) {
+    throw std::invalid_argument(fmt::format("--connections={} must cover each of {} nodes",
+                                            options.connection_count, node_count));
+  }
+  if (options.thread_count == 0) {
+    const std::size_t limit = std::max(std::thread::hardware_concurrency() / 4, 1U);
+    const auto needed = static_cast<std::size_t>(std::ceil(options.writes_per_second / 20'000));
+    options.thread_count = options.is_closed_loop ? limit : std::min(needed, limit);
+  }
+  options.thread_count = std::min(options.thread_count, options.connection_count / node_count);
+
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  if (options.connection_count + 100 > limit.rlim_max) {
+    throw std::invalid_argument(fmt::format("--connections={} exceeds the open-file limit of {}",
+                                            options.connection_count, limit.rlim_max));
+  }
+}
+
+int run_benchmark(const Arguments& arguments) {
+  const Options& options = arguments.options;
+  const std::unique_ptr<Backend> backend = make_postgres_backend(options);
+  Ledger ledger(options);
+  if (!arguments.skips_load) {
+    load_tables(options, *backend);
+  } else if (!arguments.skips_check) {
+    read_initial_counters(options, *backend, ledger);
+  }
+  const RunResult run = run_workload(options, *backend, ledger);
+  std::vector<NodeCheck> checks;
+  try {
+    if (!arguments.skips_check) {
+      checks = check_nodes(options, *backend, run.schedule, ledger);
+    }
+  } catch (const std::runtime_error& error) {
+    ledger.record_violation(fmt::format("the check did not finish: {}", error.what()));
+  }
+  fmt::print("{}", format_report(options, run, checks, ledger,
+                                 arguments.prints_json ? ReportFormat::json : ReportFormat::table));
+  return ledger.get_violation_count() == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace quorate::bench
+
+int main(int argument_count, char** argument_values) {
+  CLI::App app("Loads a database, measures a workload and checks the resulting data.",
+               "quorate-bench");
+  quorate::bench::Arguments arguments;
+  quorate::bench::define_arguments(app, arguments);
+  CLI11_PARSE(app, argument_count, argument_values);
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    quorate::bench::complete_options(arguments);
+    return quorate::bench::run_benchmark(arguments);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "quorate-bench: {}\n", error.what());
+    return 2;
+  }
+}

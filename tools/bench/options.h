@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/time.h"
+
+namespace quorate::bench {
+
+// One database server.
+struct Endpoint {
+  std::string name;
+  std::string site;
+  std::string host;
+  std::uint16_t port = 0;
+  // Optional: the file of the network namespace from which to connect.
+  std::string network_namespace;
+  // Optional: a file whose first line is the server's process ID, for CPU accounting.
+  std::string pid_file;
+  // Receives no load; takes part in the final check and in CPU accounting.
+  bool is_standby = false;
+};
+
+enum class Workload : std::uint8_t { evening_sort, scan, hot_row };
+enum class RetentionMode : std::uint8_t { batched_delete, row_expiry, none };
+
+struct Options {
+  Workload workload = Workload::evening_sort;
+  // Standbys come last.
+  std::vector<Endpoint> endpoints;
+  std::string user = "admin";
+  std::string password;
+  std::string database = "quorate";
+
+  double writes_per_second = 25'000;
+  bool is_closed_loop = false;
+  std::size_t connection_count = 10'200;
+  std::size_t thread_count = 0;
+  Duration warmup = std::chrono::seconds(5);
+  Duration duration = std::chrono::seconds(60);
+  Duration transaction_timeout = std::chrono::seconds(10);
+  Duration poll_interval{200};
+  bool has_failover = true;
+
+  std::int64_t parcel_count = 10'000'000;
+  std::int64_t depot_count = 300;
+  RetentionMode retention_mode = RetentionMode::batched_delete;
+  Duration retention = std::chrono::seconds(30);
+  std::uint64_t seed = 0;
+
+  // The number of endpoints that receive load.
+  [[nodiscard]] std::size_t count_active_nodes() const;
+};
+
+// Parses [NAME@SITE=]HOST:PORT. Throws std::invalid_argument.
+Endpoint parse_endpoint(const std::string& text);
+
+// Reads the endpoints and credentials from a JSON file, as `quorate dev up` writes it.
+// Throws std::invalid_argument.
+void read_endpoints_file(const std::string& path, Options& options);
+
+}  // namespace quorate::bench

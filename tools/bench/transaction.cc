@@ -1,0 +1,52 @@
+#include "bench/transaction.h"
+
+#include "common/assert.h"
+
+namespace quorate::bench {
+
+Request build_request(const Transaction& transaction) {
+  const std::int64_t parcel_id = transaction.parcel_id;
+  const std::int64_t timestamp = transaction.timestamp.time_since_epoch().count();
+  const Call select_parcel{Statement::select_parcel, {parcel_id}};
+  const Call select_events{Statement::select_events, {parcel_id}};
+  switch (transaction.type) {
+    case TransactionType::scan:
+    case TransactionType::resend:
+      return {{Statement::insert_event,
+               {parcel_id, transaction.device_id, transaction.serial_number, transaction.depot_id,
+                transaction.status, timestamp}},
+              {Statement::update_parcel, {parcel_id, transaction.status, transaction.depot_id}}};
+    case TransactionType::reroute:
+      switch (transaction.step_index) {
+        case 0:
+          return {Call{Statement::begin}};
+        case 1:
+          return {select_parcel, select_events};
+        case 2:
+          // The client computes the count, so that the final check detects a lost update.
+          return {{Statement::update_route,
+                   {parcel_id, transaction.route_id, transaction.parcel.reroute_count + 1}},
+                  {Statement::insert_reroute,
+                   {transaction.serial_number, parcel_id, transaction.parcel.route_id,
+                    transaction.route_id, timestamp}}};
+        default:
+          return {Call{Statement::commit}};
+      }
+    case TransactionType::depot_counter:
+      return {Call{Statement::increment_depot, {transaction.depot_id}}};
+    case TransactionType::tracking:
+      return {select_parcel, select_events};
+    case TransactionType::linearizable_tracking:
+      return {Call{Statement::begin}, Call{Statement::require_linearizable_reads}, select_parcel,
+              select_events, Call{Statement::commit}};
+    case TransactionType::retention:
+      return {Call{Statement::delete_events, {parcel_id, transaction.end_parcel_id, timestamp}}};
+  }
+  QUORATE_UNREACHABLE("transaction type {}", static_cast<int>(transaction.type));
+}
+
+bool is_final_step(const Transaction& transaction) {
+  return transaction.type != TransactionType::reroute || transaction.step_index == 3;
+}
+
+}  // namespace quorate::bench
