@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/batch.h"
+#include "group/messages.h"
+
+namespace quorate {
+
+// What a node keeps on disk besides its log.
+struct DurableState {
+  static constexpr std::uint32_t current_format_version = 1;
+
+  std::uint32_t format_version = current_format_version;
+  Incarnation incarnation;
+  bool is_restored = false;
+  Epoch promised_epoch;
+  std::map<NodeId, PeerRecord> peer_records;
+
+  bool operator==(const DurableState&) const = default;
+  void serialize(auto& archive) {
+    archive(format_version, incarnation, is_restored, promised_epoch, peer_records);
+  }
+};
+
+// Disk work, to be done in the order of the fields and then synced.
+struct LogWrite {
+  std::optional<DurableState> state;
+  std::optional<LogPosition> reset_position;
+  std::optional<SequenceNumber> truncation_sequence_number;
+  std::vector<Batch> batches;
+
+  [[nodiscard]] bool is_empty() const {
+    return !state && !reset_position && !truncation_sequence_number && batches.empty();
+  }
+};
+
+}  // namespace quorate

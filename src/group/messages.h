@@ -1,0 +1,146 @@
+#pragma once
+
+// The group protocol has three messages. Heartbeats and acknowledgements state the sender's whole
+// position, so losing, repeating or reordering them is harmless, and elections and handovers need
+// no requests of their own.
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+#include "common/identifiers.h"
+#include "common/shared_bytes.h"
+#include "common/time.h"
+
+namespace quorate {
+
+enum class Role : std::uint8_t { follower, candidate, sequencer };
+
+// "My synced log is contiguous and equal to position.epoch's log through position.sequence_number,
+// and I have promised no later epoch."
+struct Acknowledgement {
+  Incarnation incarnation;
+  LogPosition position;
+
+  bool operator==(const Acknowledgement&) const = default;
+  void serialize(auto& archive) { archive(incarnation, position); }
+};
+
+// The last state that one node saw of a peer's disk. A later boot of the same incarnation that
+// recovers less has been restored from a copy.
+struct PeerRecord {
+  Incarnation incarnation;
+  BootId boot;
+  Epoch promised_epoch;
+  // Durable and stable, so never truncated.
+  SequenceNumber held_sequence_number;
+
+  bool operator==(const PeerRecord&) const = default;
+  void serialize(auto& archive) {
+    archive(incarnation, boot, promised_epoch, held_sequence_number);
+  }
+};
+
+// What the layer above reports about a node.
+struct ServiceStatus {
+  SequenceNumber applied_sequence_number;
+  bool is_synced = false;
+  // Its storage is too slow or stalled, so it should not be the sequencer.
+  bool is_lagging = false;
+  bool is_leaving = false;
+
+  void serialize(auto& archive) {
+    archive(applied_sequence_number, is_synced, is_lagging, is_leaving);
+  }
+};
+
+// The part of a heartbeat that is the same for every destination.
+struct MemberStatus {
+  ClusterId cluster_id;
+  Incarnation incarnation;
+  // The incarnation replaced one whose directory was copied or rolled back.
+  bool is_restored = false;
+
+  // A candidate's or sequencer's epoch is promised_epoch.
+  Role role = Role::follower;
+  Epoch promised_epoch;
+  Epoch durable_promised_epoch;
+  // The one candidate that durable_promised_epoch was promised to; zero after a restart.
+  BootId promised_boot;
+  // The pre-vote: false invites an election.
+  bool has_sequencer = false;
+  bool is_starting = false;
+
+  // The log is a prefix of promised_epoch's log.
+  bool is_verified = false;
+  LogPosition base_position;
+  LogPosition last_position;
+  SequenceNumber durable_sequence_number;
+  SequenceNumber stable_sequence_number;
+  // Zero unless its epoch is promised_epoch.
+  LogPosition acknowledged_position;
+
+  bool is_disk_stalled = false;
+  // The sum of the round trips to all weighted nodes. The lowest makes the best sequencer.
+  Duration distance{0};
+  ServiceStatus service;
+
+  // Set by a sequencer whose epoch is established and that hears from a working quorum.
+  bool has_quorum = false;
+  // Set by a sequencer that has stopped ordering so that this node can open the next epoch.
+  NodeId successor;
+
+  void serialize(auto& archive) {
+    archive(cluster_id, incarnation, is_restored, role, promised_epoch, durable_promised_epoch,
+            promised_boot, has_sequencer, is_starting, is_verified, base_position, last_position,
+            durable_sequence_number, stable_sequence_number, acknowledged_position, is_disk_stalled,
+            distance, service, has_quorum, successor);
+  }
+};
+
+// Returns the destination's latest heartbeat to it. This proves that the link works in both
+// directions, measures the round trip, and shows that the destination's PeerRecord was checked.
+struct HeartbeatEcho {
+  BootId boot;
+  MonotonicTime send_time;
+  Duration hold_duration{0};
+
+  void serialize(auto& archive) { archive(boot, send_time, hold_duration); }
+};
+
+// In the sender's verified log, `end` is the last entry whose epoch is at most `epoch`.
+struct EpochEnd {
+  Epoch epoch;
+  LogPosition end;
+
+  void serialize(auto& archive) { archive(epoch, end); }
+};
+
+struct Heartbeat {
+  std::uint64_t counter = 0;
+  MonotonicTime send_time;
+  WallTime wall_time;
+  HeartbeatEcho echo;
+  MemberStatus status;
+  PeerRecord destination_record;
+  // For the epoch of the destination's last entry, unless the destination is verified.
+  std::optional<EpochEnd> epoch_end;
+  // From a sequencer: the first entry that it sent live to the destination; zero if it sends none.
+  SequenceNumber stream_start;
+
+  void serialize(auto& archive) {
+    archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
+            stream_start);
+  }
+};
+
+// One batch, from the sequencer that ordered it.
+struct LiveBatch {
+  SharedBytes bytes;
+
+  void serialize(auto& archive) { archive(bytes); }
+};
+
+using GroupMessage = std::variant<Heartbeat, Acknowledgement, LiveBatch>;
+
+}  // namespace quorate

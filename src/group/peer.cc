@@ -1,0 +1,85 @@
+#include "group/peer.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+constexpr Duration round_trip_window = std::chrono::seconds(3);
+
+}  // namespace
+
+bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_boot,
+                            MonotonicTime current_time) {
+  if (boot != heard_boot_ || heartbeat.send_time >= heard_send_time_) {
+    heard_boot_ = boot;
+    heard_send_time_ = heartbeat.send_time;
+    heard_receive_time_ = current_time;
+  }
+  const HeartbeatEcho& echo = heartbeat.echo;
+  // Boots have no order, but a delayed heartbeat of an earlier boot carries an older echo.
+  const bool is_newer = boot == boot_ ? heartbeat.counter > counter_
+                                      : !echoed_time_ || echo.send_time > *echoed_time_;
+  if (echo.boot != own_boot || !is_newer) {
+    return false;
+  }
+  if (boot_ && boot != boot_) {
+    loss_time_ = current_time;
+  }
+  if (boot != boot_ || heartbeat.status.incarnation != status_.incarnation) {
+    acknowledgement_ = {.incarnation = heartbeat.status.incarnation};
+  }
+  boot_ = boot;
+  counter_ = heartbeat.counter;
+  echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
+  status_ = heartbeat.status;
+  record_ = {.incarnation = status_.incarnation,
+             .boot = boot,
+             .promised_epoch = status_.durable_promised_epoch,
+             .held_sequence_number =
+                 std::min(status_.durable_sequence_number, status_.stable_sequence_number)};
+  wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
+  handle_acknowledgement({status_.incarnation, status_.acknowledged_position});
+  record_round_trip(current_time - echo.send_time - echo.hold_duration, current_time);
+  return true;
+}
+
+void Peer::handle_acknowledgement(const Acknowledgement& acknowledgement) {
+  if (acknowledgement.incarnation == acknowledgement_.incarnation) {
+    acknowledgement_.position = std::max(acknowledgement_.position, acknowledgement.position);
+  }
+}
+
+bool Peer::update_reachability(MonotonicTime cutoff_time, MonotonicTime current_time) {
+  const bool is_reachable = echoed_time_ && *echoed_time_ > cutoff_time;
+  if (is_reachable == is_reachable_) {
+    return false;
+  }
+  is_reachable_ = is_reachable;
+  if (!is_reachable) {
+    loss_time_ = current_time;
+  }
+  return true;
+}
+
+HeartbeatEcho Peer::make_echo(MonotonicTime current_time) const {
+  return {heard_boot_, heard_send_time_, current_time - heard_receive_time_};
+}
+
+Duration Peer::get_round_trip_time() const {
+  return boot_ ? std::min(window_minimum_, previous_window_minimum_) : Duration(0);
+}
+
+WallTime Peer::estimate_wall_time(MonotonicTime current_time) const {
+  return WallTime(current_time.time_since_epoch() + wall_time_offset_);
+}
+
+void Peer::record_round_trip(Duration round_trip_time, MonotonicTime current_time) {
+  if (current_time - window_start_time_ > round_trip_window) {
+    window_start_time_ = current_time;
+    previous_window_minimum_ = std::exchange(window_minimum_, Duration::max());
+  }
+  window_minimum_ = std::min(window_minimum_, std::max(round_trip_time, Duration(0)));
+}
+
+}  // namespace quorate

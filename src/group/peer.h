@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "group/messages.h"
+
+namespace quorate {
+
+// What one node knows about another, and the failure detector for it.
+class Peer {
+ public:
+  explicit Peer(PeerRecord record) : record_(record) {}
+
+  // Returns true if the heartbeat replaced the status: it answers one of `own_boot`'s heartbeats,
+  // and is newer than the last one that did.
+  bool handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_boot,
+                        MonotonicTime current_time);
+  void handle_acknowledgement(const Acknowledgement& acknowledgement);
+  // The peer is reachable if it answered a heartbeat sent after `cutoff_time`. Returns true if
+  // that changed.
+  bool update_reachability(MonotonicTime cutoff_time, MonotonicTime current_time);
+  [[nodiscard]] HeartbeatEcho make_echo(MonotonicTime current_time) const;
+
+  [[nodiscard]] bool is_reachable() const { return is_reachable_; }
+  // Zero until a heartbeat is accepted.
+  [[nodiscard]] BootId get_boot() const { return boot_; }
+  [[nodiscard]] const MemberStatus& get_status() const { return status_; }
+  [[nodiscard]] const Acknowledgement& get_acknowledgement() const { return acknowledgement_; }
+  [[nodiscard]] const PeerRecord& get_record() const { return record_; }
+  // The minimum of the last few seconds, so queueing does not count.
+  [[nodiscard]] Duration get_round_trip_time() const;
+  [[nodiscard]] WallTime estimate_wall_time(MonotonicTime current_time) const;
+  // True if the peer became unreachable or restarted after `time`.
+  [[nodiscard]] bool was_lost_after(MonotonicTime time) const {
+    return loss_time_ && *loss_time_ > time;
+  }
+
+ private:
+  void record_round_trip(Duration round_trip_time, MonotonicTime current_time);
+
+  // The latest heartbeat, accepted or not.
+  BootId heard_boot_;
+  MonotonicTime heard_send_time_;
+  MonotonicTime heard_receive_time_;
+
+  BootId boot_;
+  std::uint64_t counter_ = 0;
+  std::optional<MonotonicTime> echoed_time_;
+  MemberStatus status_;
+  Acknowledgement acknowledgement_;
+  PeerRecord record_;
+  Duration wall_time_offset_{0};
+
+  bool is_reachable_ = false;
+  std::optional<MonotonicTime> loss_time_;
+  MonotonicTime window_start_time_;
+  Duration window_minimum_ = Duration::max();
+  Duration previous_window_minimum_ = Duration::max();
+};
+
+}  // namespace quorate
