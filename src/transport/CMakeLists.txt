@@ -1,3 +1,5 @@
+find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
-quorate_add_module(quorate_common OpenSSL::SSL)
+quorate_add_module(quorate_common quorate_runtime Boost::headers OpenSSL::SSL PkgConfig::isal)

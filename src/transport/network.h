@@ -18,9 +18,15 @@ enum class Channel : std::uint8_t {
   control,
   // Submissions and ordered batches, in order per sender.
   stream,
-  // State-transfer chunks, in order per sender, on connections of their own.
+  // State-transfer chunks, in order per sender. They yield bandwidth to the stream.
   transfer,
 };
+
+inline constexpr std::size_t channel_count = 3;
+
+constexpr std::size_t get_channel_index(Channel channel) {
+  return static_cast<std::size_t>(channel);
+}
 
 // Limit on one message of the stream or transfer channel.
 inline constexpr std::size_t max_message_byte_count = (std::size_t{256} + 16) << 20U;

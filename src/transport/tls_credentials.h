@@ -20,7 +20,11 @@ struct Identity {
   std::string cluster_name;
   Role role = Role::node;
   std::string name;
+
+  friend bool operator==(const Identity&, const Identity&) = default;
 };
+
+std::string format_identity(const Identity& identity);
 
 // A certificate, its private key and the trusted authorities. Thread-safe.
 class TlsCredentials {

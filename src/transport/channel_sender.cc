@@ -1,0 +1,149 @@
+#include "transport/channel_sender.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t max_retained_byte_count = 2 * CongestionWindow::max_byte_count;
+// Bounds the time for which one channel keeps the thread from other peers and from receiving.
+constexpr int max_block_count_per_call = 4;
+
+static_assert(max_control_message_byte_count + max_fragment_header_byte_count <=
+              max_block_byte_count);
+
+std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+}  // namespace
+
+std::size_t get_data_shard_count(std::size_t block_byte_count) {
+  return divide_rounding_up(block_byte_count, max_shard_byte_count);
+}
+
+bool MessageQueue::push_message(SharedBytes message) {
+  const std::size_t largest_byte_count =
+      std::max(messages_.empty() ? 0 : largest_message_byte_count_, message.size());
+  if (byte_count_ + message.size() + messages_.size() * sizeof(SharedBytes) >
+      max_byte_count + largest_byte_count) {
+    return false;
+  }
+  largest_message_byte_count_ = largest_byte_count;
+  byte_count_ += message.size();
+  messages_.push_back(std::move(message));
+  return true;
+}
+
+std::string MessageQueue::take_block(bool may_split) {
+  std::string block;
+  block.reserve(std::min(
+      max_block_byte_count,
+      byte_count_ + messages_.size() * max_fragment_header_byte_count + max_data_shard_count));
+  Encoder encoder(block);
+  while (!messages_.empty() &&
+         block.size() + max_fragment_header_byte_count < max_block_byte_count) {
+    const std::string_view message = messages_.front().get_view();
+    const std::string_view bytes = message.substr(
+        front_offset_, max_block_byte_count - max_fragment_header_byte_count - block.size());
+    const bool is_last_fragment = front_offset_ + bytes.size() == message.size();
+    if (!is_last_fragment && !may_split) {
+      break;
+    }
+    write_fragment(encoder, {message.size(), front_offset_, bytes});
+    byte_count_ -= bytes.size();
+    front_offset_ = is_last_fragment ? 0 : front_offset_ + bytes.size();
+    if (is_last_fragment) {
+      messages_.pop_front();
+    }
+  }
+  const std::size_t shard_count = get_data_shard_count(block.size());
+  block.resize(shard_count * divide_rounding_up(block.size(), shard_count));
+  return block;
+}
+
+void ControlSender::transmit_blocks(BlockTransmitter transmit_block) {
+  while (!queue_.is_empty()) {
+    const std::string block = queue_.take_block(/*may_split=*/false);
+    transmit_block({.block_number = next_block_number_++, .bytes = block});
+  }
+}
+
+void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmit_block) {
+  std::size_t lost_index = 0;
+  for (int block_count = 0; block_count < max_block_count_per_call && has_sendable_block() &&
+                            window_.admit_block(in_flight_byte_count_, now);
+       ++block_count) {
+    const bool is_retransmission = lost_block_count_ > 0;
+    if (is_retransmission) {
+      while (blocks_[lost_index].state != BlockState::lost) {
+        ++lost_index;
+      }
+    } else {
+      blocks_.push_back({.bytes = queue_.take_block(/*may_split=*/true)});
+      retained_byte_count_ += blocks_.back().bytes.size();
+    }
+    const std::size_t index = is_retransmission ? lost_index : blocks_.size() - 1;
+    Block& block = blocks_[index];
+    block.send_time = now;
+    set_state(block, BlockState::in_flight);
+    window_.record_block(block.bytes.size(), in_flight_byte_count_, now);
+    transmit_block({.block_number = first_block_number_ + index,
+                    .retained_block_count = static_cast<std::uint16_t>(index),
+                    .bytes = block.bytes,
+                    .is_retransmission = is_retransmission});
+  }
+}
+
+void ReliableSender::handle_acknowledgement(const BlockAcknowledgement& acknowledgement,
+                                            MonotonicTime loss_time) {
+  for (; !blocks_.empty() && first_block_number_ < acknowledgement.next_block_number;
+       ++first_block_number_) {
+    set_state(blocks_.front(), BlockState::acknowledged);
+    retained_byte_count_ -= blocks_.front().bytes.size();
+    blocks_.pop_front();
+  }
+  std::uint64_t block_number = first_block_number_;
+  for (Block& block : blocks_) {
+    if (acknowledgement.contains_block(block_number++)) {
+      set_state(block, BlockState::acknowledged);
+    } else if (block.send_time < loss_time) {
+      set_state(block, BlockState::lost);
+    }
+  }
+}
+
+void ReliableSender::mark_in_flight_blocks_lost() {
+  for (Block& block : blocks_) {
+    if (block.state == BlockState::in_flight) {
+      set_state(block, BlockState::lost);
+    }
+  }
+}
+
+void ReliableSender::discard_messages() {
+  queue_ = MessageQueue();
+  handle_acknowledgement({.next_block_number = first_block_number_ + blocks_.size()}, {});
+}
+
+MonotonicTime ReliableSender::get_deadline() const {
+  return has_sendable_block() && in_flight_byte_count_ < window_.get_byte_count()
+             ? window_.get_release_time()
+             : MonotonicTime::max();
+}
+
+void ReliableSender::set_state(Block& block, BlockState state) {
+  in_flight_byte_count_ -= block.state == BlockState::in_flight ? block.bytes.size() : 0;
+  lost_block_count_ -= block.state == BlockState::lost ? 1 : 0;
+  block.state = state;
+  in_flight_byte_count_ += state == BlockState::in_flight ? block.bytes.size() : 0;
+  lost_block_count_ += state == BlockState::lost ? 1 : 0;
+}
+
+bool ReliableSender::has_sendable_block() const {
+  return lost_block_count_ > 0 ||
+         (!queue_.is_empty() && blocks_.size() < max_outstanding_block_count &&
+          retained_byte_count_ < max_retained_byte_count);
+}
+
+}  // namespace quorate

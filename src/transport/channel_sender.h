@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include <absl/functional/function_ref.h>
+
+#include "transport/congestion_window.h"
+#include "transport/packet.h"
+
+namespace quorate {
+
+struct OutboundBlock {
+  std::uint64_t block_number = 0;
+  std::uint16_t retained_block_count = 0;
+  std::string_view bytes;  // A whole number of shards.
+  bool is_retransmission = false;
+};
+using BlockTransmitter = absl::FunctionRef<void(const OutboundBlock&)>;
+
+std::size_t get_data_shard_count(std::size_t block_byte_count);
+
+// Messages that wait to be packed into blocks.
+class MessageQueue {
+ public:
+  // The queue holds this much in addition to its largest message.
+  static constexpr std::size_t max_byte_count = std::size_t{64} << 20U;
+
+  // Returns false, dropping the message, if the queue is full.
+  bool push_message(SharedBytes message);
+  // Precondition: !is_empty(). Only with `may_split` does a message continue in the next block.
+  std::string take_block(bool may_split);
+
+  [[nodiscard]] bool is_empty() const { return messages_.empty(); }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] std::size_t get_message_count() const { return messages_.size(); }
+
+ private:
+  std::deque<SharedBytes> messages_;
+  std::size_t front_offset_ = 0;
+  std::size_t byte_count_ = 0;
+  std::size_t largest_message_byte_count_ = 0;  // Since the queue was last empty.
+};
+
+// The sending half of the control channel to one peer: each block is sent once, at once.
+class ControlSender {
+ public:
+  MessageQueue& get_queue() { return queue_; }
+  void transmit_blocks(BlockTransmitter transmit_block);
+
+ private:
+  MessageQueue queue_;
+  std::uint64_t next_block_number_ = 0;
+};
+
+// The sending half of a reliable channel to one peer. Block numbers never restart.
+class ReliableSender {
+ public:
+  explicit ReliableSender(CongestionOptions options) : window_(options) {}
+
+  MessageQueue& get_queue() { return queue_; }
+  [[nodiscard]] const MessageQueue& get_queue() const { return queue_; }
+  CongestionWindow& get_window() { return window_; }
+
+  // Sends lost blocks, then new ones, as far as the window allows and up to a bound per call.
+  void transmit_blocks(MonotonicTime now, BlockTransmitter transmit_block);
+  // Blocks that were sent before `loss_time` and are not acknowledged are lost.
+  void handle_acknowledgement(const BlockAcknowledgement& acknowledgement, MonotonicTime loss_time);
+  void mark_in_flight_blocks_lost();
+  // Drops everything queued or outstanding; the receiver skips it.
+  void discard_messages();
+
+  [[nodiscard]] bool has_outstanding_blocks() const { return !blocks_.empty(); }
+  // When transmit_blocks() can next send something without a further acknowledgement.
+  [[nodiscard]] MonotonicTime get_deadline() const;
+
+ private:
+  // An acknowledged block is retained until all earlier ones are: a receiver may forget it.
+  enum class BlockState : std::uint8_t { in_flight, lost, acknowledged };
+  struct Block {
+    std::string bytes;
+    MonotonicTime send_time;
+    BlockState state = BlockState::acknowledged;
+  };
+
+  void set_state(Block& block, BlockState state);
+  [[nodiscard]] bool has_sendable_block() const;
+
+  MessageQueue queue_;
+  CongestionWindow window_;
+  std::deque<Block> blocks_;
+  std::uint64_t first_block_number_ = 0;
+  std::size_t retained_byte_count_ = 0;
+  std::size_t in_flight_byte_count_ = 0;
+  std::size_t lost_block_count_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstddef>
+
+#include "transport/path_estimator.h"
+
+namespace quorate {
+
+struct CongestionOptions {
+  std::size_t initial_byte_count = 0;
+  // A standing queue longer than this means congestion. A flow with a lower limit yields to one
+  // with a higher limit.
+  Duration max_queue_delay{};
+};
+
+// Limits the bytes in flight on one channel, and paces them. It backs off on queueing delay and on
+// heavy loss, but not on the sparse random loss that parity repairs, and it never drains the path
+// to measure it. See journal/lossy-links.md for why no existing algorithm is used.
+class CongestionWindow {
+ public:
+  static constexpr std::size_t min_byte_count = std::size_t{128} << 10U;
+  static constexpr std::size_t max_byte_count = std::size_t{16} << 20U;
+
+  explicit CongestionWindow(CongestionOptions options);
+
+  // Whether a block may be sent now. Call it only when one is waiting.
+  bool admit_block(std::size_t in_flight_byte_count, MonotonicTime now);
+  // `in_flight_byte_count` includes the block.
+  void record_block(std::size_t block_byte_count, std::size_t in_flight_byte_count,
+                    MonotonicTime now);
+  void handle_sample(const PathSample& sample, Duration round_trip_time, MonotonicTime now);
+  // Forgets the delays of the previous route.
+  void restart(MonotonicTime now);
+
+  // The earliest time at which pacing admits a block.
+  [[nodiscard]] MonotonicTime get_release_time() const;
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  // The observations on packets sent with one window size.
+  struct Round {
+    MonotonicTime start_time;
+    Duration min_delay = Duration::max();
+    std::uint64_t sent_shard_count = 0;
+    std::uint64_t lost_shard_count = 0;
+    std::size_t peak_in_flight_byte_count = 0;
+    bool is_limited = false;
+  };
+
+  void update_base_delay(Duration delay, MonotonicTime now);
+  void finish_round();
+  [[nodiscard]] Duration get_pacing_time(std::size_t byte_count) const;
+
+  CongestionOptions options_;
+  std::size_t byte_count_;
+  Duration round_trip_time_;
+  MonotonicTime pacing_time_;  // When the bytes sent so far would finish at the pacing rate.
+  Round round_;
+  // The minimum delays of the current and the previous period.
+  Duration base_delay_ = Duration::max();
+  Duration previous_base_delay_ = Duration::max();
+  MonotonicTime base_period_end_;
+  int uncongested_round_count_;
+  // Consecutive reductions that did not lower the delay below unreduced_delay_.
+  int ineffective_reduction_count_ = 0;
+  Duration unreduced_delay_{};
+};
+
+}  // namespace quorate

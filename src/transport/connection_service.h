@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "transport/admin.h"
+#include "transport/network.h"
+#include "transport/packet_cipher.h"
+#include "transport/socket_address.h"
+#include "transport/tls_credentials.h"
+
+namespace quorate {
+
+// The outcome of one handshake: a key for the client's datagrams to the server.
+struct KeyAgreement {
+  PacketKey key;
+  BootId remote_boot_id;
+  SocketAddress remote_address;
+};
+
+// The TCP side of the peer port: key agreements with peers, and administrative calls. It has its
+// own thread, so that handshakes and large responses never delay datagrams. Thread-safe.
+class ConnectionService {
+ public:
+  // Invoked on the service's thread.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Returns false to refuse the node.
+    virtual bool accept_key(NodeId peer, const KeyAgreement& agreement) = 0;
+    virtual void handle_dial_result(const PeerAddress& peer,
+                                    absl::StatusOr<KeyAgreement> agreement) = 0;
+    virtual void handle_admin_request(std::string request, AdminResponder responder) = 0;
+  };
+
+  // Binds `address`. `listener` must outlive the result.
+  static absl::StatusOr<std::unique_ptr<ConnectionService>> create(
+      const std::string& address, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
+      Listener& listener);
+  virtual ~ConnectionService() = default;
+
+  virtual void start() = 0;
+  // Starts one handshake, independent of any still in progress.
+  virtual void dial(PeerAddress peer) = 0;
+  [[nodiscard]] virtual SocketAddress get_local_address() const = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,77 @@
+#include "transport/datagram_protocol.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+// Links between sites carry parity before any loss has been measured on them.
+constexpr double min_inter_site_loss_probability = 0.001;
+
+}  // namespace
+
+DatagramProtocol::DatagramProtocol(PeerAddress local_node, BootId local_boot_id,
+                                   ProtocolOutput& output)
+    : local_node_(std::move(local_node)),
+      last_session_id_{local_boot_id.value},
+      output_(output),
+      routes_(local_node_.site) {}
+
+void DatagramProtocol::set_peers(const std::vector<PeerAddress>& peers, MonotonicTime now) {
+  routes_.set_peers(peers);
+  std::erase_if(sessions_, [&](const auto& entry) {
+    return std::ranges::find(peers, entry.first, &PeerAddress::id) == peers.end();
+  });
+  for (const PeerAddress& peer : peers) {
+    last_session_id_ = last_session_id_ + 1;
+    sessions_.try_emplace(peer.id, local_node_.id, last_session_id_, peer.id, now, output_)
+        .first->second.set_min_loss_probability(
+            peer.site == local_node_.site ? 0 : min_inter_site_loss_probability);
+  }
+}
+
+void DatagramProtocol::enqueue_message(NodeId destination, Channel channel, SharedBytes message,
+                                       MonotonicTime now) {
+  if (const auto position = sessions_.find(destination); position != sessions_.end()) {
+    position->second.enqueue_message(channel, std::move(message), now);
+  }
+}
+
+void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packet,
+                                     MonotonicTime now) {
+  Decoder decoder(packet);
+  const PacketHeader header = read_packet_header(decoder);
+  if (!sessions_.contains(previous_hop)) {
+    return;
+  }
+  routes_.record_direct_packet(previous_hop, now);
+  if (header.destination != local_node_.id) {
+    if (header.source == previous_hop && sessions_.contains(header.destination)) {
+      output_.send_packet(header.destination, packet, {});
+    }
+    return;
+  }
+  const auto position = sessions_.find(header.source);
+  if (position == sessions_.end() || header.type == PacketType::probe) {
+    return;
+  }
+  if (std::optional<LinkState> link_state = position->second.handle_packet(header, decoder, now)) {
+    routes_.record_link_state(header.source, *std::move(link_state), now);
+  }
+}
+
+MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
+  const bool has_topology_changed = routes_.update_routes(now);
+  MonotonicTime deadline = MonotonicTime::max();
+  for (auto& [peer, session] : sessions_) {
+    session.set_next_hop(routes_.get_next_hop(peer), now);
+    session.transmit_blocks(now);
+    if (has_topology_changed || now >= session.get_report_deadline()) {
+      session.send_report(routes_.get_link_state(peer), now);
+    }
+    deadline = std::min({deadline, session.get_report_deadline(), session.get_transmit_deadline()});
+  }
+  return deadline;
+}
+
+}  // namespace quorate

@@ -1,0 +1,34 @@
+#pragma once
+
+// The frames that follow the TLS handshake on the peer port. See docs/formats/transport.md.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include <absl/status/statusor.h>
+
+#include "common/identifiers.h"
+
+namespace quorate {
+
+// Covers the transport's formats and every message that nodes exchange through it.
+inline constexpr std::uint32_t peer_protocol_version = 1;
+inline constexpr std::size_t max_hello_byte_count = 4096;
+
+// Sent by the client, then by the server inside a result. The version comes first in every release.
+struct Hello {
+  std::uint32_t protocol_version = peer_protocol_version;
+  BootId boot_id;  // Zero from an administrator.
+
+  void serialize(auto& archive) { archive(protocol_version, boot_id); }
+};
+
+// Fails, naming both versions, unless the frame has peer_protocol_version.
+absl::StatusOr<Hello> decode_hello(std::string_view frame);
+
+// A result frame is a status code, followed by the value or the error message.
+std::string encode_result(const absl::StatusOr<std::string>& result);
+absl::StatusOr<std::string> decode_result(std::string_view frame);
+
+}  // namespace quorate

@@ -1,0 +1,56 @@
+#include "transport/path_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace quorate {
+namespace {
+
+// The loss rate covers about this many of the latest shards.
+constexpr double loss_memory_shard_count = 30'000;
+constexpr int round_trip_smoothing_divisor = 8;
+
+}  // namespace
+
+std::optional<PathSample> PathEstimator::handle_feedback(const Feedback& feedback,
+                                                         MonotonicTime report_send_time,
+                                                         MonotonicTime now) {
+  if (feedback.latest_send_time < restart_time_ || feedback.latest_send_time > now) {
+    return std::nullopt;
+  }
+  const Duration hold_time =
+      std::max(report_send_time - feedback.latest_arrival_time, Duration::zero());
+  const Duration round_trip_time =
+      std::max(now - feedback.latest_send_time - hold_time, Duration(1));
+  const Duration previous_time = round_trip_time_.value_or(round_trip_time);
+  round_trip_time_ =
+      previous_time + (round_trip_time - previous_time) / round_trip_smoothing_divisor;
+
+  PathSample sample{.send_time = feedback.latest_send_time,
+                    .one_way_delay = feedback.latest_arrival_time - feedback.latest_send_time};
+  const ShardCounts counts{feedback.expected_shard_count, feedback.received_shard_count};
+  if (previous_counts_ && counts.expected >= previous_counts_->expected &&
+      counts.received >= previous_counts_->received) {
+    sample.sent_shard_count = counts.expected - previous_counts_->expected;
+    sample.lost_shard_count =
+        sample.sent_shard_count -
+        std::min(counts.received - previous_counts_->received, sample.sent_shard_count);
+    const auto sent_count = static_cast<double>(sample.sent_shard_count);
+    const double decay = std::exp(-sent_count / loss_memory_shard_count);
+    sent_shard_sum_ = sent_shard_sum_ * decay + sent_count;
+    lost_shard_sum_ = lost_shard_sum_ * decay + static_cast<double>(sample.lost_shard_count);
+  }
+  previous_counts_ = counts;
+  return sample;
+}
+
+void PathEstimator::restart(MonotonicTime now) {
+  restart_time_ = now;
+  previous_counts_.reset();
+}
+
+double PathEstimator::get_loss_probability() const {
+  return lost_shard_sum_ / sent_shard_sum_;
+}
+
+}  // namespace quorate

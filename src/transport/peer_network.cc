@@ -1,0 +1,409 @@
+#include "transport/peer_network.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <random>
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include "common/assert.h"
+#include "runtime/epoll_loop.h"
+#include "transport/connection_service.h"
+#include "transport/datagram_protocol.h"
+#include "transport/delivery_queue.h"
+#include "transport/link_keys.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t recommended_receive_buffer_byte_count = std::size_t{4} << 20U;
+constexpr Duration statistics_interval = 20ms;
+constexpr Duration log_interval = 10s;
+// After this many handshakes with no datagram confirmed, UDP itself is reported as blocked.
+constexpr int max_unconfirmed_key_count = 4;
+// Draining the socket first keeps a stalled thread from mistaking its backlog for silence.
+constexpr int max_receive_call_count = 8;
+
+BootId generate_boot_id() {
+  std::random_device random_device;
+  return {std::uniform_int_distribution<std::uint64_t>(1)(random_device)};
+}
+
+MonotonicTime get_current_time() {
+  return SystemClock().get_monotonic_time();
+}
+
+// Connects DatagramProtocol to a socket, to keys from the ConnectionService, and to the protocol
+// thread. Unless marked otherwise, members belong to the network thread, loop_.
+class UdpPeerNetwork final : public PeerNetwork,
+                             ProtocolOutput,
+                             ConnectionService::Listener,
+                             DescriptorHandler {
+ public:
+  UdpPeerNetwork(PeerNetworkOptions options, Executor& protocol_executor)
+      : local_node_(std::move(options.local_node)),
+        protocol_executor_(protocol_executor),
+        admin_handler_(std::make_shared<AdminHandler>(std::move(options.admin_handler))),
+        deliveries_(std::make_shared<DeliveryQueue>(protocol_executor)),
+        protocol_(local_node_, boot_id_, *this) {}
+
+  ~UdpPeerNetwork() override {
+    loop_.stop();
+    connections_.reset();
+  }
+
+  absl::Status bind_sockets(std::shared_ptr<TlsCredentials> credentials) {
+    auto connections =
+        ConnectionService::create(local_node_.address, std::move(credentials), boot_id_, *this);
+    if (!connections.ok()) {
+      return connections.status();
+    }
+    connections_ = *std::move(connections);
+    auto socket = UdpSocket::bind(connections_->get_local_address());
+    if (!socket.ok()) {
+      return absl::UnavailableError(fmt::format("cannot bind peer_address {} for UDP: {}",
+                                                local_node_.address,
+                                                std::string(socket.status().message())));
+    }
+    socket_.emplace(*std::move(socket));
+    if (socket_->get_receive_buffer_byte_count() < recommended_receive_buffer_byte_count) {
+      spdlog::warn(
+          "the UDP receive buffer may overflow under load; raise sysctl net.core.rmem_max: "
+          "byte_count={} recommended_byte_count={}",
+          socket_->get_receive_buffer_byte_count(), recommended_receive_buffer_byte_count);
+    }
+    loop_.post([this] {
+      const bool is_watched = loop_.watch_descriptor(socket_->get_descriptor(), EPOLLIN, *this);
+      QUORATE_ASSERT(is_watched, "cannot watch the UDP socket: errno={}", errno);
+    });
+    connections_->start();
+    return absl::OkStatus();
+  }
+
+  void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override {
+    std::unique_lock lock(mutex_);
+    const bool is_task_posted = !outbox_.empty();
+    for (const NodeId destination : destinations) {
+      if (const auto position = shared_peers_.find(destination); position != shared_peers_.end()) {
+        position->second.outbox_byte_counts[get_channel_index(channel)] += message.size();
+        outbox_.push_back({destination, channel, message});
+      }
+    }
+    if (!is_task_posted && !outbox_.empty()) {
+      lock.unlock();
+      loop_.post([this] { transmit_packets(); });
+    }
+  }
+
+  void set_peers(std::vector<PeerAddress> peers) override {
+    std::erase_if(peers, [&](const PeerAddress& peer) { return peer.id == local_node_.id; });
+    QUORATE_ASSERT(peers.size() <= max_peer_count, "peer_count={} exceeds max_peer_count={}",
+                   peers.size(), max_peer_count);
+    // The task is posted under the lock, so it precedes any task for a key that accept_key()
+    // admits.
+    const std::lock_guard lock(mutex_);
+    retain_peers(shared_peers_, peers);
+    for (const PeerAddress& peer : peers) {
+      LinkStatistics& statistics = shared_peers_[peer.id].statistics;
+      statistics.peer = peer.id;
+      statistics.peer_name = peer.name;
+    }
+    new_peers_ = std::move(peers);
+    loop_.post([this] { transmit_packets(); });
+  }
+
+  void set_receiver(Receiver receiver) override { deliveries_->set_receiver(std::move(receiver)); }
+
+  std::size_t get_queued_byte_count(NodeId destination, Channel channel) const override {
+    const std::lock_guard lock(mutex_);
+    const auto position = shared_peers_.find(destination);
+    const std::size_t index = get_channel_index(channel);
+    return position == shared_peers_.end() ? 0
+                                           : position->second.outbox_byte_counts[index] +
+                                                 position->second.queued_byte_counts[index];
+  }
+
+  std::vector<LinkStatistics> get_link_statistics() const override {
+    const std::lock_guard lock(mutex_);
+    std::vector<LinkStatistics> statistics;
+    statistics.reserve(shared_peers_.size());
+    for (const auto& [id, peer] : shared_peers_) {
+      statistics.push_back(peer.statistics);
+    }
+    std::ranges::sort(statistics, {}, &LinkStatistics::peer_name);
+    return statistics;
+  }
+
+ private:
+  struct OutboundMessage {
+    NodeId destination;
+    Channel channel;
+    SharedBytes message;
+  };
+  // What other threads may know about a peer.
+  struct SharedPeer {
+    std::array<std::size_t, channel_count> outbox_byte_counts{};
+    std::array<std::size_t, channel_count> queued_byte_counts{};
+    LinkStatistics statistics;
+  };
+  struct Link {
+    PeerAddress address;
+    LinkKeys keys;
+    int unconfirmed_key_count = 0;
+    std::string last_error;
+    MonotonicTime next_error_log_time;
+    NodeId logged_next_hop;
+  };
+
+  static void retain_peers(auto& entries_by_id, const std::vector<PeerAddress>& peers) {
+    std::erase_if(entries_by_id, [&](const auto& entry) {
+      return std::ranges::find(peers, entry.first, &PeerAddress::id) == peers.end();
+    });
+  }
+
+  // ConnectionService::Listener, on the connection thread.
+
+  bool accept_key(NodeId peer, const KeyAgreement& agreement) override {
+    const std::lock_guard lock(mutex_);
+    if (!shared_peers_.contains(peer)) {
+      return false;
+    }
+    post_link_task(peer, [agreement](Link& link) { link.keys.add_receive_key(agreement); });
+    return true;
+  }
+
+  void handle_dial_result(const PeerAddress& peer,
+                          absl::StatusOr<KeyAgreement> agreement) override {
+    post_link_task(peer.id, [peer, agreement = std::move(agreement)](Link& link) {
+      if (peer.address != link.address.address) {
+        return;
+      }
+      if (!agreement.ok()) {
+        record_error(link, std::string(agreement.status().message()));
+        return;
+      }
+      link.keys.set_send_key(*agreement, get_current_time());
+      if (++link.unconfirmed_key_count > max_unconfirmed_key_count) {
+        record_error(link, "TCP connects, but the peer confirms no datagram; is UDP blocked?");
+      }
+    });
+  }
+
+  void handle_admin_request(std::string request, AdminResponder responder) override {
+    protocol_executor_.post([weak_handler = std::weak_ptr(admin_handler_),
+                             request = std::move(request),
+                             responder = std::move(responder)]() mutable {
+      if (const auto handler = weak_handler.lock(); handler && *handler) {
+        (*handler)(std::move(request), std::move(responder));
+      }
+    });
+  }
+
+  void post_link_task(NodeId peer, auto task) {
+    loop_.post([this, peer, task = std::move(task)] {
+      if (const auto position = links_.find(peer); position != links_.end()) {
+        task(position->second);
+        transmit_packets();
+      }
+    });
+  }
+
+  // ProtocolOutput.
+
+  void send_packet(NodeId next_hop, std::string_view header, std::string_view body) override {
+    links_.at(next_hop).keys.send_packet(header, body, *socket_);
+  }
+  bool can_accept_messages(Channel channel) override { return !deliveries_->is_full(channel); }
+  void deliver_message(NodeId sender, Channel channel, SharedBytes message) override {
+    deliveries_->push_message(sender, channel, std::move(message));
+  }
+
+  // DescriptorHandler.
+
+  void handle_events(std::uint32_t /*events*/) override {
+    bool has_more_datagrams = true;
+    for (int call_count = 0; has_more_datagrams && call_count < max_receive_call_count;
+         ++call_count) {
+      // Read after the system call, so that no arrival time precedes the arrival.
+      std::optional<MonotonicTime> now;
+      has_more_datagrams = socket_->receive_datagrams([&](std::span<char> datagram) {
+        now = now ? now : get_current_time();
+        handle_datagram(datagram, *now);
+      });
+      deliveries_->flush();
+    }
+    transmit_packets();
+  }
+
+  void handle_datagram(std::span<char> datagram, MonotonicTime now) {
+    if (datagram.size() > max_datagram_byte_count) {
+      return;
+    }
+    for (auto& [peer, link] : links_) {
+      if (const std::optional<std::string_view> packet = link.keys.decrypt_datagram(datagram)) {
+        try {
+          protocol_.handle_packet(peer, *packet, now);
+        } catch (const DecodeError& error) {
+          record_error(link, fmt::format("malformed packet: {}", error.what()));
+        }
+        return;
+      }
+    }
+  }
+
+  void transmit_packets() {
+    const MonotonicTime now = get_current_time();
+    take_outbox(now);
+    const MonotonicTime deadline = protocol_.transmit_packets(now);
+    socket_->flush();
+    maintain_links(now);
+    publish_state(now);
+    if (deadline < timer_deadline_) {
+      timer_deadline_ = deadline;
+      loop_.post_after(deadline - get_current_time(), [this, deadline] {
+        if (deadline == timer_deadline_) {
+          timer_deadline_ = MonotonicTime::max();
+          transmit_packets();
+        }
+      });
+    }
+  }
+
+  void take_outbox(MonotonicTime now) {
+    std::optional<std::vector<PeerAddress>> peers;
+    {
+      const std::lock_guard lock(mutex_);
+      peers.swap(new_peers_);
+      taken_messages_.swap(outbox_);
+      for (auto& [id, peer] : shared_peers_) {
+        for (std::size_t index = 0; index < channel_count; ++index) {
+          peer.queued_byte_counts[index] += std::exchange(peer.outbox_byte_counts[index], 0);
+        }
+      }
+    }
+    if (peers) {
+      retain_peers(links_, *peers);
+      for (const PeerAddress& peer : *peers) {
+        links_[peer.id].address = peer;
+      }
+      protocol_.set_peers(*peers, now);
+    }
+    for (OutboundMessage& outbound : taken_messages_) {
+      protocol_.enqueue_message(outbound.destination, outbound.channel, std::move(outbound.message),
+                                now);
+    }
+    taken_messages_.clear();
+  }
+
+  void maintain_links(MonotonicTime now) {
+    for (auto& [peer, link] : links_) {
+      const bool is_neighbor = protocol_.get_routes().is_neighbor(peer);
+      if (is_neighbor) {
+        link.unconfirmed_key_count = 0;
+        link.last_error.clear();
+      }
+      if (link.keys.begin_dial_if_due(is_neighbor, now)) {
+        connections_->dial(link.address);
+      }
+      const NodeId next_hop = protocol_.get_routes().get_next_hop(peer);
+      if (std::exchange(link.logged_next_hop, next_hop) != next_hop) {
+        spdlog::info("route changed: peer={} next_hop={}", link.address.name,
+                     next_hop ? links_.at(next_hop).address.name : "none");
+      }
+    }
+  }
+
+  void publish_state(MonotonicTime now) {
+    const bool is_statistics_due = now >= next_statistics_time_;
+    if (is_statistics_due) {
+      next_statistics_time_ = now + statistics_interval;
+    }
+    const std::lock_guard lock(mutex_);
+    for (const auto& [peer, link] : links_) {
+      const auto position = shared_peers_.find(peer);
+      if (position == shared_peers_.end()) {
+        continue;
+      }
+      for (const Channel channel : {Channel::control, Channel::stream, Channel::transfer}) {
+        position->second.queued_byte_counts[get_channel_index(channel)] =
+            protocol_.get_session(peer).get_queued_byte_count(channel);
+      }
+      if (is_statistics_due) {
+        position->second.statistics = collect_statistics(link);
+      }
+    }
+  }
+
+  LinkStatistics collect_statistics(const Link& link) const {
+    const NodeId peer = link.address.id;
+    const NodeId next_hop = protocol_.get_routes().get_next_hop(peer);
+    const PeerSession& session = protocol_.get_session(peer);
+    const SessionCounters& counters = session.get_counters();
+    return {.peer = peer,
+            .peer_name = link.address.name,
+            .is_connected = static_cast<bool>(next_hop),
+            .relay_name = next_hop && next_hop != peer ? links_.at(next_hop).address.name : "",
+            .round_trip_time = next_hop ? session.get_path().get_round_trip_time() : std::nullopt,
+            .sent_byte_count = counters.sent_byte_count,
+            .received_byte_count = counters.received_byte_count,
+            .dropped_message_count = counters.dropped_message_count,
+            .retransmitted_packet_count = counters.retransmitted_packet_count,
+            .last_error = link.last_error};
+  }
+
+  static void record_error(Link& link, std::string message) {
+    if (const MonotonicTime now = get_current_time(); now >= link.next_error_log_time) {
+      link.next_error_log_time = now + log_interval;
+      spdlog::warn("link failure: peer={} address={} reason={}", link.address.name,
+                   link.address.address, message);
+    }
+    link.last_error = std::move(message);
+  }
+
+  // Any thread.
+  const PeerAddress local_node_;
+  const BootId boot_id_ = generate_boot_id();
+  Executor& protocol_executor_;
+  const std::shared_ptr<AdminHandler> admin_handler_;
+  const std::shared_ptr<DeliveryQueue> deliveries_;
+  std::unique_ptr<ConnectionService> connections_;
+
+  // Guarded by mutex_. A task is posted whenever outbox_ is not empty.
+  mutable std::mutex mutex_;
+  std::map<NodeId, SharedPeer> shared_peers_;
+  std::optional<std::vector<PeerAddress>> new_peers_;
+  std::vector<OutboundMessage> outbox_;
+
+  std::optional<UdpSocket> socket_;
+  DatagramProtocol protocol_;
+  std::map<NodeId, Link> links_;
+  std::vector<OutboundMessage> taken_messages_;
+  MonotonicTime timer_deadline_ = MonotonicTime::max();
+  MonotonicTime next_statistics_time_;
+  EpollLoop loop_{"peer-udp"};
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::start(PeerNetworkOptions options,
+                                                                Executor& protocol_executor) {
+  const Identity expected{options.cluster_name, Role::node, options.local_node.name};
+  const Identity& identity = options.credentials->get_identity();
+  if (identity != expected) {
+    return absl::FailedPreconditionError(fmt::format("the certificate identifies {}, expected {}",
+                                                     format_identity(identity),
+                                                     format_identity(expected)));
+  }
+  std::shared_ptr<TlsCredentials> credentials = options.credentials;
+  auto network = std::make_unique<UdpPeerNetwork>(std::move(options), protocol_executor);
+  if (absl::Status status = network->bind_sockets(std::move(credentials)); !status.ok()) {
+    return status;
+  }
+  return network;
+}
+
+}  // namespace quorate

@@ -1,0 +1,96 @@
+#include "transport/route_table.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+// A link that was down for some time must stay up as long, up to this limit, before it is used.
+constexpr Duration max_hold_down_time = std::chrono::milliseconds(500);
+
+}  // namespace
+
+void RouteTable::set_peers(const std::vector<PeerAddress>& peers) {
+  std::map<NodeId, Link> links;
+  for (const PeerAddress& peer : peers) {
+    Link& link = links[peer.id] = std::move(links_[peer.id]);
+    link.site = peer.site;
+  }
+  links_ = std::move(links);
+}
+
+void RouteTable::record_direct_packet(NodeId peer, MonotonicTime now) {
+  links_.at(peer).receiving_expiry_time = now + link_timeout;
+}
+
+void RouteTable::record_link_state(NodeId peer, LinkState link_state, MonotonicTime now) {
+  Link& link = links_.at(peer);
+  link.advertisement = std::move(link_state);
+  link.advertisement_expiry_time = now + link_timeout;
+}
+
+bool RouteTable::update_routes(MonotonicTime now) {
+  bool has_changed = false;
+  const auto update_value = [&](auto& variable, auto value) {
+    has_changed = std::exchange(variable, value) != value || has_changed;
+  };
+  for (auto& [peer, link] : links_) {
+    update_value(link.is_receiving, now < link.receiving_expiry_time);
+    update_value(link.is_neighbor,
+                 now < link.advertisement_expiry_time && link.advertisement.is_receiving_directly);
+  }
+  for (auto& [peer, link] : links_) {
+    if (!link.next_hop || link.next_hop == peer) {
+      link.relay_start_time = now;
+    }
+    if (!link.is_neighbor) {
+      link.hold_down_end_time = now + std::min(now - link.relay_start_time, max_hold_down_time);
+    }
+    update_value(link.next_hop, choose_next_hop(peer, link, now));
+  }
+  return has_changed;
+}
+
+LinkState RouteTable::get_link_state(NodeId peer) const {
+  LinkState link_state{.is_receiving_directly = links_.at(peer).is_receiving};
+  for (const auto& [node, link] : links_) {
+    if (link.is_neighbor) {
+      link_state.neighbors.push_back(node);
+    }
+  }
+  return link_state;
+}
+
+bool RouteTable::can_relay(NodeId relay, NodeId peer) const {
+  const auto position = links_.find(relay);
+  if (relay == peer || position == links_.end() || !position->second.is_neighbor) {
+    return false;
+  }
+  const std::vector<NodeId>& neighbors = position->second.advertisement.neighbors;
+  return std::ranges::find(neighbors, peer) != neighbors.end();
+}
+
+NodeId RouteTable::choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const {
+  if (link.is_neighbor && now >= link.hold_down_end_time) {
+    return peer;
+  }
+  if (can_relay(link.next_hop, peer)) {
+    return link.next_hop;
+  }
+  if (link.is_neighbor) {
+    return peer;
+  }
+  // A node in either end's site probably shares the failed link and has not noticed yet.
+  NodeId relay;
+  for (const auto& [candidate, candidate_link] : links_) {
+    if (can_relay(candidate, peer)) {
+      relay = candidate;
+      if (candidate_link.site != local_site_ && candidate_link.site != link.site) {
+        break;
+      }
+    }
+  }
+  return relay;
+}
+
+}  // namespace quorate

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "transport/packet.h"
+
+namespace quorate {
+
+// Chooses the next hop to each peer from the link states that peers advertise. Each direction of a
+// link is judged separately, and a route has at most one relay. Every `peer` must be in
+// set_peers().
+class RouteTable {
+ public:
+  // A link or a report that is silent for this long is stale. It covers three idle reports.
+  static constexpr Duration link_timeout = std::chrono::milliseconds(65);
+
+  explicit RouteTable(std::string local_site) : local_site_(std::move(local_site)) {}
+
+  void set_peers(const std::vector<PeerAddress>& peers);
+  void record_direct_packet(NodeId peer, MonotonicTime now);
+  void record_link_state(NodeId peer, LinkState link_state, MonotonicTime now);
+  // Returns whether any peer's link state or next hop changed.
+  bool update_routes(MonotonicTime now);
+
+  // The peer itself, a relay, or none if the peer is unreachable.
+  [[nodiscard]] NodeId get_next_hop(NodeId peer) const { return links_.at(peer).next_hop; }
+  // Whether the peer confirms that packets sent directly to it arrive.
+  [[nodiscard]] bool is_neighbor(NodeId peer) const { return links_.at(peer).is_neighbor; }
+  [[nodiscard]] LinkState get_link_state(NodeId peer) const;
+
+ private:
+  struct Link {
+    std::string site;
+    MonotonicTime receiving_expiry_time;
+    MonotonicTime advertisement_expiry_time;
+    LinkState advertisement;
+    bool is_receiving = false;
+    bool is_neighbor = false;
+    NodeId next_hop;
+    MonotonicTime relay_start_time;
+    // While relayed: when the route may become direct again, if the link stays up.
+    MonotonicTime hold_down_end_time;
+  };
+
+  [[nodiscard]] bool can_relay(NodeId relay, NodeId peer) const;
+  [[nodiscard]] NodeId choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const;
+
+  std::string local_site_;
+  std::map<NodeId, Link> links_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,186 @@
+#include "transport/tls_connection.h"
+
+#include <array>
+#include <vector>
+
+#include <absl/strings/escaping.h>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+
+#include "common/assert.h"
+#include "common/codec.h"
+#include "transport/openssl.h"
+#include "transport/socket_address.h"
+
+namespace quorate {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+auto store_error(boost::system::error_code& error) {
+  return asio::redirect_error(asio::use_awaitable, error);
+}
+
+}  // namespace
+
+TlsConnection::TlsConnection(tcp::socket socket, const TlsCredentials& credentials)
+    : cluster_name_(credentials.get_identity().cluster_name),
+      stream_(std::move(socket), SSL_new(credentials.get_peer_context().get())),
+      timer_(stream_.get_executor()) {
+  stream_.set_verify_callback([this](bool is_trusted, asio::ssl::verify_context& context) {
+    return verify_certificate(is_trusted, *context.native_handle());
+  });
+  boost::system::error_code ignored;
+  remote_endpoint_ = stream_.next_layer().remote_endpoint(ignored);
+}
+
+void TlsConnection::set_timeout(Duration timeout) {
+  timer_.expires_after(timeout);
+  timer_.async_wait([weak_self = weak_from_this(), timeout](boost::system::error_code) {
+    // A handler that was already queued cannot be cancelled, so the expiry time decides.
+    const auto self = weak_self.lock();
+    if (self && self->timer_.expiry() <= std::chrono::steady_clock::now()) {
+      self->close(absl::DeadlineExceededError(
+          fmt::format("timed out after {} ms", timeout / std::chrono::milliseconds(1))));
+    }
+  });
+}
+
+void TlsConnection::cancel_timeout() {
+  timer_.expires_at(asio::steady_timer::time_point::max());
+}
+
+void TlsConnection::close(absl::Status reason) {
+  failure_.Update(std::move(reason));
+  boost::system::error_code ignored;
+  stream_.next_layer().close(ignored);
+}
+
+asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
+                                              BootId local_boot_id) {
+  co_await connect_socket(std::move(address));
+  const Identity identity = co_await run_handshake(asio::ssl::stream_base::client);
+  if (identity.role != Role::node || identity.name != node_name) {
+    throw ConnectionError(absl::PermissionDeniedError(
+        fmt::format(R"(the certificate identifies {} "{}", expected node "{}")",
+                    get_role_name(identity.role), absl::CEscape(identity.name), node_name)));
+  }
+  const std::string hello = encode(Hello{.boot_id = local_boot_id});
+  co_await write_frame(hello);
+  const std::string reply = co_await read_frame(max_hello_byte_count);
+  co_return get_value_or_throw(decode_hello(get_value_or_throw(decode_result(reply))));
+}
+
+asio::awaitable<Identity> TlsConnection::accept() {
+  return run_handshake(asio::ssl::stream_base::server);
+}
+
+asio::awaitable<void> TlsConnection::connect_socket(std::string address) {
+  const HostAndPort target = get_value_or_throw(parse_host_and_port(address));
+  boost::system::error_code error;
+  std::vector<tcp::endpoint> endpoints;
+  // Numeric addresses bypass the resolver's single thread, where a slow look-up would delay them.
+  if (const auto numeric_address = asio::ip::make_address(target.host, error); !error) {
+    endpoints.emplace_back(numeric_address, target.port);
+  } else {
+    tcp::resolver resolver(stream_.get_executor());
+    const auto results =
+        co_await resolver.async_resolve(target.host, std::to_string(target.port),
+                                        tcp::resolver::numeric_service, store_error(error));
+    throw_if_failed(error);
+    endpoints.assign(results.begin(), results.end());
+  }
+  std::erase_if(endpoints, [&](const tcp::endpoint& endpoint) {
+    return address_family_ != AF_UNSPEC && endpoint.protocol().family() != address_family_;
+  });
+  if (endpoints.empty()) {
+    throw ConnectionError(absl::FailedPreconditionError(
+        fmt::format("host \"{}\" has no IPv{} address, which the local peer_address requires",
+                    target.host, address_family_ == AF_INET ? 4 : 6)));
+  }
+  remote_endpoint_ =
+      co_await asio::async_connect(stream_.next_layer(), endpoints, store_error(error));
+  throw_if_failed(error);
+}
+
+asio::awaitable<Identity> TlsConnection::run_handshake(
+    asio::ssl::stream_base::handshake_type type) {
+  boost::system::error_code error;
+  stream_.next_layer().set_option(tcp::no_delay(true), error);
+  throw_if_failed(error);
+  co_await stream_.async_handshake(type, store_error(error));
+  throw_if_failed(error);
+  const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
+  QUORATE_ASSERT(certificate != nullptr, "the peer context requires a certificate");
+  co_return get_value_or_throw(get_certificate_identity(*certificate));
+}
+
+bool TlsConnection::verify_certificate(bool is_trusted, X509_STORE_CTX& context) {
+  // Another cluster has another authority as well; its name is the more useful diagnosis.
+  const std::string cluster_name =
+      get_subject_attribute(*X509_STORE_CTX_get0_cert(&context), NID_organizationName);
+  if (cluster_name != cluster_name_) {
+    failure_.Update(absl::PermissionDeniedError(
+        fmt::format(R"(the remote certificate has cluster_name "{}", expected "{}")",
+                    absl::CEscape(cluster_name), cluster_name_)));
+    return false;
+  }
+  if (!is_trusted) {
+    failure_.Update(absl::PermissionDeniedError(
+        fmt::format("the remote certificate is not trusted: {}",
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(&context)))));
+  }
+  return is_trusted;
+}
+
+asio::awaitable<std::string> TlsConnection::read_frame(std::size_t max_byte_count) {
+  boost::system::error_code error;
+  std::uint32_t byte_count = 0;
+  co_await asio::async_read(stream_, asio::buffer(&byte_count, sizeof(byte_count)),
+                            store_error(error));
+  throw_if_failed(error);
+  if (byte_count > max_byte_count) {
+    throw ConnectionError(absl::ResourceExhaustedError(
+        fmt::format("frame of {} bytes exceeds the limit of {}", byte_count, max_byte_count)));
+  }
+  std::string frame(byte_count, '\0');
+  co_await asio::async_read(stream_, asio::buffer(frame), store_error(error));
+  throw_if_failed(error);
+  co_return frame;
+}
+
+asio::awaitable<void> TlsConnection::write_frame(std::string_view frame) {
+  const auto byte_count = static_cast<std::uint32_t>(frame.size());
+  const std::array<asio::const_buffer, 2> buffers{asio::buffer(&byte_count, sizeof(byte_count)),
+                                                  asio::buffer(frame)};
+  boost::system::error_code error;
+  co_await asio::async_write(stream_, buffers, store_error(error));
+  throw_if_failed(error);
+}
+
+PacketKey TlsConnection::export_packet_key() {
+  constexpr std::string_view label = "EXPERIMENTAL quorate packet key";
+  PacketKey key;
+  if (SSL_export_keying_material(stream_.native_handle(), reinterpret_cast<unsigned char*>(&key),
+                                 sizeof(key), label.data(), label.size(), nullptr, 0, 0) != 1) {
+    throw ConnectionError(absl::InternalError("cannot export a key: " + take_openssl_error()));
+  }
+  return key;
+}
+
+void TlsConnection::throw_if_failed(const boost::system::error_code& error) const {
+  if (!failure_.ok()) {
+    throw ConnectionError(failure_);
+  }
+  if (error) {
+    const bool is_closed = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
+    throw ConnectionError(absl::UnavailableError(is_closed ? "the remote end closed the connection"
+                                                           : error.message()));
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "transport/handshake.h"
+#include "transport/packet_cipher.h"
+#include "transport/tls_credentials.h"
+
+namespace quorate {
+
+// A connection failed or was refused.
+class ConnectionError : public std::runtime_error {
+ public:
+  explicit ConnectionError(absl::Status status)
+      : std::runtime_error(std::string(status.message())), status_(std::move(status)) {}
+  [[nodiscard]] const absl::Status& get_status() const { return status_; }
+
+ private:
+  absl::Status status_;
+};
+
+template <typename T>
+T get_value_or_throw(absl::StatusOr<T> result) {
+  if (!result.ok()) {
+    throw ConnectionError(result.status());
+  }
+  return *std::move(result);
+}
+
+// A mutually authenticated connection that carries length-prefixed frames. Must be owned by a
+// shared_ptr and used on its socket's thread. The coroutines throw ConnectionError.
+class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
+ public:
+  template <typename T>
+  using Awaitable = boost::asio::awaitable<T>;
+
+  TlsConnection(boost::asio::ip::tcp::socket socket, const TlsCredentials& credentials);
+
+  // Closes the connection after `timeout`, unless this method is called again before then.
+  void set_timeout(Duration timeout);
+  void cancel_timeout();
+  // Pending and later operations fail with `reason`.
+  void close(absl::Status reason);
+
+  // Connects to `address`, checks that it is the node `node_name`, and returns its hello.
+  Awaitable<Hello> connect(std::string node_name, std::string address, BootId local_boot_id);
+  // Completes the server's side of the TLS handshake and returns the client's identity.
+  Awaitable<Identity> accept();
+
+  Awaitable<std::string> read_frame(std::size_t max_byte_count);
+  Awaitable<void> write_frame(std::string_view frame);
+
+  // Both ends derive the same key, which protects the client's datagrams to the server.
+  [[nodiscard]] PacketKey export_packet_key();
+  [[nodiscard]] const boost::asio::ip::tcp::endpoint& get_remote_endpoint() const {
+    return remote_endpoint_;
+  }
+  // Restricts connect() to addresses of this protocol's family.
+  void set_address_family(boost::asio::ip::tcp protocol) { address_family_ = protocol.family(); }
+
+ private:
+  Awaitable<void> connect_socket(std::string address);
+  Awaitable<Identity> run_handshake(boost::asio::ssl::stream_base::handshake_type type);
+  bool verify_certificate(bool is_trusted, X509_STORE_CTX& context);
+  void throw_if_failed(const boost::system::error_code& error) const;
+
+  std::string cluster_name_;
+  boost::asio::ssl::stream<boost::asio::ip::tcp::socket> stream_;
+  boost::asio::steady_timer timer_;
+  boost::asio::ip::tcp::endpoint remote_endpoint_;
+  int address_family_ = AF_UNSPEC;
+  absl::Status failure_;
+};
+
+}  // namespace quorate

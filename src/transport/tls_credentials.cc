@@ -1,0 +1,136 @@
+#include "transport/tls_credentials.h"
+
+#include <ctime>
+
+#include <fmt/format.h>
+#include <openssl/ssl.h>
+
+#include "transport/openssl.h"
+
+namespace quorate {
+namespace {
+
+absl::StatusOr<std::shared_ptr<SSL_CTX>> create_context(const CredentialFiles& files,
+                                                        X509& certificate, EVP_PKEY& private_key,
+                                                        int minimum_version) {
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  if (!context || SSL_CTX_set_min_proto_version(context.get(), minimum_version) != 1 ||
+      SSL_CTX_use_certificate(context.get(), &certificate) != 1 ||
+      SSL_CTX_use_PrivateKey(context.get(), &private_key) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot use certificate {} with private key {}: {}", files.certificate.string(),
+                    files.private_key.string(), take_openssl_error()));
+  }
+  // Without resumption, every connection is checked against the current certificates.
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  // Idle connections hold no record buffers.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  return context;
+}
+
+// Makes `context` require a certificate from an authority, and checks that `certificate` is one.
+absl::Status trust_authorities(SSL_CTX& context, const CredentialFiles& files, X509& certificate) {
+  if (SSL_CTX_load_verify_file(&context, files.authority_certificate.c_str()) != 1) {
+    return absl::FailedPreconditionError(fmt::format("cannot read certificate {}: {}",
+                                                     files.authority_certificate.string(),
+                                                     take_openssl_error()));
+  }
+  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
+  if (!verification || X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(&context),
+                                           &certificate, nullptr) != 1) {
+    return absl::InternalError(take_openssl_error());
+  }
+  if (X509_verify_cert(verification.get()) != 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("certificate {} is not valid under authority {}: {}",
+                    files.certificate.string(), files.authority_certificate.string(),
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get()))));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::string format_identity(const Identity& identity) {
+  return fmt::format(R"({} "{}" of cluster "{}")", get_role_name(identity.role), identity.name,
+                     identity.cluster_name);
+}
+
+absl::StatusOr<std::shared_ptr<TlsCredentials>> TlsCredentials::load(CredentialFiles files) {
+  auto contents = read_contents(files);
+  if (!contents.ok()) {
+    return contents.status();
+  }
+  return std::shared_ptr<TlsCredentials>(
+      new TlsCredentials(std::move(files), *std::move(contents)));
+}
+
+TlsCredentials::TlsCredentials(CredentialFiles files, Contents contents)
+    : files_(std::move(files)), identity_(contents.identity), contents_(std::move(contents)) {}
+
+absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
+    const CredentialFiles& files) {
+  const auto certificate = read_certificate(files.certificate);
+  if (!certificate.ok()) {
+    return certificate.status();
+  }
+  const auto private_key = read_private_key(files.private_key);
+  if (!private_key.ok()) {
+    return private_key.status();
+  }
+  const auto identity = get_certificate_identity(**certificate);
+  if (!identity.ok()) {
+    return absl::FailedPreconditionError(fmt::format("{}: {}", files.certificate.string(),
+                                                     std::string(identity.status().message())));
+  }
+  const auto peer_context = create_context(files, **certificate, **private_key, TLS1_3_VERSION);
+  const auto sql_context = create_context(files, **certificate, **private_key, TLS1_2_VERSION);
+  if (!peer_context.ok() || !sql_context.ok()) {
+    return peer_context.ok() ? sql_context.status() : peer_context.status();
+  }
+  if (auto status = trust_authorities(**peer_context, files, **certificate); !status.ok()) {
+    return status;
+  }
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate->get()), &expiry);
+  return Contents{.identity = *identity,
+                  .expiry_time = WallTime(std::chrono::seconds(::timegm(&expiry))),
+                  .peer_context = *peer_context,
+                  .sql_context = *sql_context};
+}
+
+absl::Status TlsCredentials::reload() {
+  auto contents = read_contents(files_);
+  if (!contents.ok()) {
+    return contents.status();
+  }
+  if (contents->identity != identity_) {
+    return absl::FailedPreconditionError(
+        fmt::format("certificate {} identifies {}, expected {}", files_.certificate.string(),
+                    format_identity(contents->identity), format_identity(identity_)));
+  }
+  const std::lock_guard lock(mutex_);
+  contents_ = *std::move(contents);
+  return absl::OkStatus();
+}
+
+WallTime TlsCredentials::get_expiry_time() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.expiry_time;
+}
+
+std::shared_ptr<SSL_CTX> TlsCredentials::get_peer_context() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.peer_context;
+}
+
+std::shared_ptr<SSL_CTX> TlsCredentials::get_sql_context() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.sql_context;
+}
+
+}  // namespace quorate
