@@ -1,0 +1,313 @@
+#include "storage/database.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <rocksdb/convenience.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/utilities/checkpoint.h>
+#include <rocksdb/version.h>
+
+#include "storage/layered_snapshot.h"
+#include "storage/stored_value.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::string_view state_key = "\xFFstate";
+constexpr std::uint32_t storage_format_version = 1;
+// Ingestion bypasses RocksDB's own write stalls.
+constexpr int max_level_zero_file_count = 36;
+// RocksDB ignores files without one of its own suffixes.
+constexpr const char* flush_file_name = "flush.partial";
+
+absl::Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) {
+    return absl::OkStatus();
+  }
+  const std::string message = "RocksDB: " + status.ToString();
+  if (status.IsNoSpace()) {
+    return absl::ResourceExhaustedError(message);
+  }
+  return status.IsCorruption() || status.IsPathNotFound() ? absl::DataLossError(message)
+                                                          : absl::InternalError(message);
+}
+
+rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
+                             std::unique_ptr<rocksdb::DB>& database) {
+#if ROCKSDB_MAJOR >= 10
+  return rocksdb::DB::Open(options, directory, &database);
+#else
+  rocksdb::DB* opened = nullptr;
+  rocksdb::Status status = rocksdb::DB::Open(options, directory, &opened);
+  database.reset(opened);
+  return status;
+#endif
+}
+
+class DatabaseIterator final : public RowIterator {
+ public:
+  DatabaseIterator(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRange range,
+                   ScanDirection direction, WallTime timestamp)
+      : begin_(range.begin),
+        end_(std::min(range.end, key_space_end)),
+        is_forward_(direction == ScanDirection::forward),
+        timestamp_(timestamp) {
+    if (begin_ < end_) {
+      options.iterate_lower_bound = &lower_bound_;
+      options.iterate_upper_bound = &upper_bound_;
+      iterator_.reset(database.NewIterator(options));
+    }
+  }
+
+  const StoredRow* read_next() override {
+    while (iterator_ != nullptr && advance()) {
+      row_ =
+          decode_stored_value(iterator_->key().ToStringView(), iterator_->value().ToStringView());
+      if (row_.version.is_live_at(timestamp_)) {
+        return &row_;
+      }
+    }
+    return nullptr;
+  }
+  [[nodiscard]] absl::Status get_status() const override {
+    return iterator_ == nullptr ? absl::OkStatus() : convert_status(iterator_->status());
+  }
+
+ private:
+  bool advance() {
+    if (!std::exchange(is_started_, true)) {
+      is_forward_ ? iterator_->Seek(lower_bound_) : iterator_->SeekToLast();
+    } else if (iterator_->Valid()) {
+      is_forward_ ? iterator_->Next() : iterator_->Prev();
+    }
+    return iterator_->Valid();
+  }
+
+  std::string begin_;
+  std::string end_;
+  rocksdb::Slice lower_bound_{begin_};
+  rocksdb::Slice upper_bound_{end_};
+  bool is_forward_;
+  bool is_started_ = false;
+  WallTime timestamp_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+  StoredRow row_;
+};
+
+}  // namespace
+
+class Database::DatabaseSnapshot final : public Snapshot {
+ public:
+  DatabaseSnapshot(std::shared_ptr<Database> database, const StorageState& state)
+      : database_(std::move(database)),
+        sequence_number_(state.position.sequence_number),
+        timestamp_(state.timestamp) {
+    database_->expiry_horizon_->add_reader(timestamp_);
+    options_.snapshot = database_->rocksdb_->GetSnapshot();
+  }
+  ~DatabaseSnapshot() override {
+    database_->rocksdb_->ReleaseSnapshot(options_.snapshot);
+    database_->expiry_horizon_->remove_reader(timestamp_);
+  }
+
+  [[nodiscard]] SequenceNumber get_sequence_number() const override { return sequence_number_; }
+  [[nodiscard]] WallTime get_timestamp() const override { return timestamp_; }
+  [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
+    return sequence_number_;
+  }
+  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
+                                               std::string* value) const override {
+    if (!is_valid_key(key)) {
+      return RowVersion{};
+    }
+    rocksdb::DB& database = *database_->rocksdb_;
+    rocksdb::PinnableSlice stored_value;
+    const rocksdb::Status status =
+        database.Get(options_, database.DefaultColumnFamily(), key, &stored_value);
+    if (status.IsNotFound()) {
+      return RowVersion{};
+    }
+    if (!status.ok()) {
+      return convert_status(status);
+    }
+    const StoredRow row = decode_stored_value(key, stored_value.ToStringView());
+    if (value != nullptr) {
+      value->assign(row.value);
+    }
+    return row.version.is_live_at(timestamp_) ? row.version : RowVersion{};
+  }
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                  ScanDirection direction) const override {
+    return std::make_unique<DatabaseIterator>(*database_->rocksdb_, options_, range, direction,
+                                              timestamp_);
+  }
+
+ private:
+  std::shared_ptr<Database> database_;
+  SequenceNumber sequence_number_;
+  WallTime timestamp_;
+  rocksdb::ReadOptions options_;
+};
+
+Database::Database(std::filesystem::path directory, rocksdb::Options options)
+    : directory_(std::move(directory)), options_(std::move(options)) {
+  configure_reclamation(options_, expiry_horizon_);
+}
+
+Database::~Database() {
+  rocksdb_.reset();
+  if (is_obsolete_) {
+    std::error_code ignored;  // The next start removes what is left.
+    std::filesystem::remove_all(directory_, ignored);
+  }
+}
+
+absl::Status Database::create(const std::filesystem::path& directory, rocksdb::Options options) {
+  options.create_if_missing = true;
+  options.error_if_exists = true;
+  return open(directory, std::move(options)).status();
+}
+
+absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::path& directory,
+                                                         rocksdb::Options options) {
+  std::shared_ptr<Database> database(new Database(directory, std::move(options)));
+  const rocksdb::Status status = open_rocksdb(database->options_, directory, database->rocksdb_);
+  if (status.IsInvalidArgument()) {  // The file CURRENT is missing.
+    return absl::DataLossError(convert_status(status).message());
+  }
+  if (!status.ok()) {
+    return convert_status(status);
+  }
+  return database;
+}
+
+rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator& rows,
+                                            const std::vector<DiscardedRange>& discarded_ranges,
+                                            const StorageState& state) {
+  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options_), options_, nullptr,
+                                /*invalidate_page_cache=*/false);
+  rocksdb::Status status = writer.Open(path);
+  std::string stored_value;
+  for (const StoredRow* row = nullptr; status.ok() && (row = rows.read_next()) != nullptr;) {
+    // A range tombstone hides only the rows of earlier files.
+    if (is_discarded(discarded_ranges, *row)) {
+      continue;
+    }
+    if (row->version.is_present()) {
+      encode_stored_value(stored_value, *row);
+      status = writer.Put(row->key, stored_value);
+    } else {
+      status = writer.Delete(row->key);
+    }
+  }
+  if (status.ok()) {
+    status = writer.Put(state_key, encode(storage_format_version, state));
+  }
+  for (auto range = discarded_ranges.begin(); status.ok() && range != discarded_ranges.end();
+       ++range) {
+    status = writer.DeleteRange(range->begin, range->end);
+  }
+  return status.ok() ? writer.Finish() : status;
+}
+
+absl::Status Database::ingest(RowIterator& rows,
+                              const std::vector<DiscardedRange>& discarded_ranges,
+                              const StorageState& state) {
+  if (count_level_zero_files() >= max_level_zero_file_count) {
+    const rocksdb::Status status = rocksdb_->Resume();
+    return status.ok() || status.IsBusy() ? absl::UnavailableError("level 0 is full")
+                                          : convert_status(status);
+  }
+  // A crash during ingestion can leave this name as a second link to a live file, which writing
+  // to it would destroy.
+  const std::string path = directory_ / flush_file_name;
+  std::error_code error;
+  if (std::filesystem::remove(path, error); error) {
+    return absl::ErrnoToStatus(error.value(), "cannot remove " + path);
+  }
+  rocksdb::Status status = write_sorted_file(path, rows, discarded_ranges, state);
+  if (status.ok()) {
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;
+    status = rocksdb_->IngestExternalFile({path}, options);
+  }
+  if (status.IsNoSpace()) {
+    std::filesystem::remove(path, error);
+    rocksdb_->Resume().PermitUncheckedError();
+  }
+  return convert_status(status);
+}
+
+absl::StatusOr<StorageState> Database::read_state() const {
+  std::string encoded;
+  const rocksdb::Status status = rocksdb_->Get({}, state_key, &encoded);
+  if (status.IsNotFound()) {
+    return StorageState{};
+  }
+  if (!status.ok()) {
+    return convert_status(status);
+  }
+  try {
+    Decoder decoder{std::string_view(encoded)};
+    if (const std::uint64_t version = decoder.read_varint(); version != storage_format_version) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} has storage format version {}, expected {}", directory_.string(), version,
+                      storage_format_version));
+    }
+    return decode<StorageState>(decoder.get_remaining());
+  } catch (const DecodeError& error) {
+    return absl::DataLossError(
+        fmt::format("{} has a malformed state: {}", directory_.string(), error.what()));
+  }
+}
+
+std::shared_ptr<const Snapshot> Database::take_snapshot(const StorageState& state) {
+  return std::make_shared<DatabaseSnapshot>(shared_from_this(), state);
+}
+
+absl::Status Database::write_checkpoint(const std::filesystem::path& directory) {
+  rocksdb::Checkpoint* checkpoint = nullptr;
+  const rocksdb::Status status = rocksdb::Checkpoint::Create(rocksdb_.get(), &checkpoint);
+  const std::unique_ptr<rocksdb::Checkpoint> owner(checkpoint);
+  return convert_status(status.ok() ? checkpoint->CreateCheckpoint(directory) : status);
+}
+
+absl::Status Database::verify_checksums() {
+  rocksdb::ReadOptions options;
+  options.readahead_size = std::size_t{2} << 20U;
+  return convert_status(rocksdb_->VerifyChecksum(options));
+}
+
+void Database::compact_expired_files() {
+  quorate::compact_expired_files(*rocksdb_, expiry_horizon_->get_timestamp(), is_stopping_);
+}
+
+int Database::count_level_zero_files() const {
+  std::string count;
+  return rocksdb_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count)
+             ? std::stoi(count)
+             : 0;
+}
+
+StorageStatistics Database::get_statistics() const {
+  using Properties = rocksdb::DB::Properties;
+  const auto get_property = [this](const std::string& name) {
+    std::uint64_t value = 0;
+    rocksdb_->GetIntProperty(name, &value);
+    return value;
+  };
+  return {
+      .disk_byte_count = get_property(Properties::kTotalSstFilesSize),
+      .memory_byte_count = get_property(Properties::kBlockCacheUsage) +
+                           get_property(Properties::kEstimateTableReadersMem),
+      .pending_compaction_byte_count = get_property(Properties::kEstimatePendingCompactionBytes)};
+}
+
+void Database::stop_background_work() {
+  is_stopping_ = true;
+  rocksdb::CancelAllBackgroundWork(rocksdb_.get(), /*wait=*/false);
+}
+
+}  // namespace quorate

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include <rocksdb/db.h>
+
+#include "storage/recent_table.h"
+#include "storage/reclamation.h"
+#include "storage/storage.h"
+
+namespace quorate {
+
+// One RocksDB directory. It changes only by ingesting sorted files, each with its StorageState, so
+// it needs neither RocksDB's write-ahead log nor its memtable. Thread-safe.
+class Database : public std::enable_shared_from_this<Database> {
+ public:
+  // Creates an empty database in a directory that does not exist.
+  static absl::Status create(const std::filesystem::path& directory, rocksdb::Options options);
+  static absl::StatusOr<std::shared_ptr<Database>> open(const std::filesystem::path& directory,
+                                                        rocksdb::Options options);
+  ~Database();
+
+  // Durably adds `rows`, where an absent row is a removal. One call at a time.
+  // The call may be repeated after Unavailable (compactions are behind) and ResourceExhausted (the
+  // disk is full).
+  absl::Status ingest(RowIterator& rows, const std::vector<DiscardedRange>& discarded_ranges,
+                      const StorageState& state);
+  [[nodiscard]] absl::StatusOr<StorageState> read_state() const;
+  // Precondition: `state` is what the last ingest() wrote. The snapshot keeps the database open.
+  [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot(const StorageState& state);
+
+  // Fills `directory`, which must not exist, with hard links. Must not overlap ingest().
+  absl::Status write_checkpoint(const std::filesystem::path& directory);
+  // Reads every block.
+  absl::Status verify_checksums();
+  void compact_expired_files();
+  [[nodiscard]] StorageStatistics get_statistics() const;
+
+  // Ends compactions for good.
+  void stop_background_work();
+  // Makes the destructor remove the directory.
+  void mark_obsolete() { is_obsolete_ = true; }
+
+ private:
+  class DatabaseSnapshot;
+
+  Database(std::filesystem::path directory, rocksdb::Options options);
+  [[nodiscard]] int count_level_zero_files() const;
+  rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
+                                    const std::vector<DiscardedRange>& discarded_ranges,
+                                    const StorageState& state);
+
+  std::filesystem::path directory_;
+  rocksdb::Options options_;
+  std::shared_ptr<ExpiryHorizon> expiry_horizon_ = std::make_shared<ExpiryHorizon>();
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_obsolete_ = false;
+  std::unique_ptr<rocksdb::DB> rocksdb_;
+};
+
+}  // namespace quorate

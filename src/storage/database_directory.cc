@@ -1,0 +1,125 @@
+#include "storage/database_directory.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/numbers.h>
+
+namespace quorate {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view database_prefix = "database-";
+constexpr std::string_view temporary_prefix = "temporary-";
+
+}  // namespace
+
+DatabaseDirectory::DatabaseDirectory(fs::path path, rocksdb::Options options)
+    : path_(std::move(path)), options_(std::move(options)), staging_(path_ / "staging") {}
+
+fs::path DatabaseDirectory::get_database_path() const {
+  return path_ / fmt::format("{}{}", database_prefix, database_number_);
+}
+
+absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current() {
+  std::vector<fs::path> paths;
+  try {
+    fs::create_directories(path_);
+    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+      const std::string name = entry.path().filename();
+      std::uint64_t number = 0;
+      if (name.starts_with(temporary_prefix) ||
+          (name.starts_with(database_prefix) &&
+           absl::SimpleAtoi(name.substr(database_prefix.size()), &number))) {
+        database_number_ = std::max(database_number_, number);
+        paths.push_back(entry.path());
+      }
+    }
+  } catch (const fs::filesystem_error& error) {
+    return absl::ErrnoToStatus(error.code().value(), "cannot open " + path_.string());
+  }
+  // The previous process may have ended between a rename and its sync.
+  absl::Status status = sync_path(path_);
+  status.Update(sync_path(path_ / ".."));
+  for (const fs::path& path : paths) {
+    if (status.ok() && path != get_database_path()) {
+      status = remove_tree(path);
+    }
+  }
+  if (!status.ok()) {
+    return status;
+  }
+  return database_number_ == 0 ? replace_with_empty()
+                               : Database::open(get_database_path(), options_);
+}
+
+absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_empty() {
+  const fs::path source = path_ / fmt::format("{}database", temporary_prefix);
+  if (absl::Status status = Database::create(source, options_); !status.ok()) {
+    return status;
+  }
+  return replace_with(source);
+}
+
+absl::Status DatabaseDirectory::verify_staged() {
+  const absl::StatusOr<StorageState> expected_state = staging_.finish();
+  if (!expected_state.ok()) {
+    return expected_state.status();
+  }
+  rocksdb::Options options = options_;
+  options.disable_auto_compactions = true;
+  const auto database = Database::open(staging_.get_path(), std::move(options));
+  if (!database.ok()) {
+    return database.status();
+  }
+  const absl::StatusOr<StorageState> state = (*database)->read_state();
+  if (!state.ok()) {
+    return state.status();
+  }
+  if (*state != *expected_state) {
+    return absl::DataLossError(fmt::format("it holds position {}, expected {}", state->position,
+                                           expected_state->position));
+  }
+  return (*database)->verify_checksums();
+}
+
+absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_staged() {
+  if (const absl::Status status = verify_staged(); !status.ok()) {
+    remove_tree(staging_.get_path()).IgnoreError();
+    return absl::DataLossError("staged checkpoint is unusable: " + std::string(status.message()));
+  }
+  return replace_with(staging_.get_path());
+}
+
+absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const fs::path& source) {
+  ++database_number_;
+  std::error_code error;
+  fs::rename(source, get_database_path(), error);
+  const absl::Status status =
+      error ? absl::ErrnoToStatus(error.value(), "cannot rename " + source.string())
+            : sync_path(path_);
+  auto database = status.ok() ? Database::open(get_database_path(), options_) : status;
+  if (!database.ok()) {
+    // Not DataLoss, which would tell the caller that the previous database is still current.
+    return absl::InternalError(database.status().message());
+  }
+  return database;
+}
+
+absl::StatusOr<std::shared_ptr<const Checkpoint>> DatabaseDirectory::create_checkpoint(
+    Database& database, const StorageState& state) {
+  // Before RocksDB 9.6, a checkpoint fails if a compaction replaces the manifest meanwhile.
+  constexpr int max_attempt_count = 3;
+  absl::Status status;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    fs::path path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
+    if (status = database.write_checkpoint(path); status.ok()) {
+      return open_checkpoint(std::move(path), state);
+    }
+  }
+  return status;
+}
+
+}  // namespace quorate

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "storage/checkpoint_files.h"
+#include "storage/database.h"
+
+namespace quorate {
+
+// The storage's directory. The current database is the subdirectory `database-N` with the highest
+// N, so one rename replaces it atomically, and the old one stays readable until it is closed.
+class DatabaseDirectory {
+ public:
+  DatabaseDirectory(std::filesystem::path path, rocksdb::Options options);
+
+  // One thread at a time calls these three. The first also removes what a crash left behind.
+  absl::StatusOr<std::shared_ptr<Database>> open_current();
+  absl::StatusOr<std::shared_ptr<Database>> replace_with_empty();
+  // DataLoss: the staged checkpoint is damaged and has been removed; nothing else changed.
+  absl::StatusOr<std::shared_ptr<Database>> replace_with_staged();
+
+  // Precondition: `database` holds `state` and ingests nothing during the call.
+  absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint(Database& database,
+                                                                      const StorageState& state);
+  [[nodiscard]] StagingDirectory& get_staging() { return staging_; }
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  [[nodiscard]] std::filesystem::path get_database_path() const;
+  absl::Status verify_staged();
+  absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
+
+  std::filesystem::path path_;
+  rocksdb::Options options_;
+  StagingDirectory staging_;
+  std::uint64_t database_number_ = 0;
+  std::atomic<std::uint64_t> checkpoint_count_ = 0;
+};
+
+}  // namespace quorate

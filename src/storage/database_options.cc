@@ -1,0 +1,63 @@
+#include "storage/database_options.h"
+
+#include <algorithm>
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t mebibyte = std::size_t{1} << 20U;
+// Bounds the log that a restart replays to two tables, about a second each.
+constexpr std::size_t max_recent_table_size = 256 * mebibyte;
+
+rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
+  rocksdb::BlockBasedTableOptions options;
+  options.block_cache = rocksdb::NewLRUCache(plan.block_cache_size);
+  options.format_version = 5;
+  options.checksum = rocksdb::kXXH3;
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.optimize_filters_for_memory = true;
+  // Indexes and filters are partitioned and cached, so that memory does not grow with the data.
+  options.cache_index_and_filter_blocks = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  options.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  return options;
+}
+
+}  // namespace
+
+MemoryPlan::MemoryPlan(std::size_t memory_budget)
+    : recent_table_size(std::min<std::size_t>(memory_budget / 10, max_recent_table_size)),
+      // An eighth remains for compaction buffers and the filters being built.
+      block_cache_size(memory_budget - memory_budget / 8 - 4 * recent_table_size) {}
+
+rocksdb::Options make_database_options(const DiskStorageOptions& storage_options) {
+  const MemoryPlan plan(storage_options.memory_budget);
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
+  options.compression = rocksdb::kNoCompression;
+
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = 4 * plan.recent_table_size;
+  options.target_file_size_base = 64 * mebibyte;
+  options.max_background_jobs = storage_options.background_thread_count;
+  options.compaction_readahead_size = 2 * mebibyte;
+  // Writes files out steadily, so that their final sync does not delay the log's.
+  options.bytes_per_sync = mebibyte;
+  // Rewriting files by age would reclaim nothing that reclamation.h does not.
+  options.ttl = 0;
+  options.periodic_compaction_seconds = 0;
+
+  options.avoid_unnecessary_blocking_io = true;
+  options.skip_stats_update_on_db_open = true;
+  options.max_manifest_file_size = 16 * mebibyte;
+  options.max_log_file_size = 8 * mebibyte;
+  options.keep_log_file_num = 3;
+  return options;
+}
+
+}  // namespace quorate

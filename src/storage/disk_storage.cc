@@ -1,0 +1,384 @@
+// Commits are applied to a RecentTable. A full table is sealed, written as one sorted file and
+// ingested into RocksDB together with its log position. See journal/apply-path.md.
+
+#include "storage/disk_storage.h"
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "common/assert.h"
+#include "storage/database_directory.h"
+#include "storage/database_options.h"
+#include "storage/layered_snapshot.h"
+#include "storage/retired_tables.h"
+
+namespace quorate {
+namespace {
+
+using SteadyClock = std::chrono::steady_clock;
+
+// apply() waits while this many sealed tables are unflushed.
+constexpr std::size_t max_sealed_table_count = 2;
+// A table has address space for one apply() of this size beyond its nominal size.
+constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
+constexpr std::chrono::milliseconds poll_interval{200};
+constexpr std::chrono::milliseconds full_disk_retry_interval{2000};
+
+struct UnflushedTable {
+  std::shared_ptr<RecentTable> rows;
+  std::vector<DiscardedRange> discarded_ranges;
+  // After the table's last commit.
+  StorageState state;
+  std::size_t used_size = 0;
+};
+
+class DiskStorage final : public Storage {
+ public:
+  explicit DiskStorage(const DiskStorageOptions& options)
+      : options_(options),
+        table_size_(MemoryPlan(options.memory_budget).recent_table_size),
+        directory_(options.directory, make_database_options(options)) {}
+  ~DiskStorage() override;
+
+  absl::Status open();
+
+  absl::Status apply(std::span<const CommittedMutations> commits,
+                     const StorageState& state) override;
+  [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {
+    const std::scoped_lock lock(snapshot_mutex_);
+    return snapshot_;
+  }
+  [[nodiscard]] StorageState get_applied_state() const override {
+    const std::scoped_lock lock(mutex_);
+    return active_.state;
+  }
+  [[nodiscard]] LogPosition get_flushed_position() const override {
+    const std::scoped_lock lock(mutex_);
+    return flushed_state_.position;
+  }
+  void request_flush() override {
+    const std::scoped_lock lock(mutex_);
+    is_flush_requested_ = true;
+    changed_.notify_all();
+  }
+  absl::Status flush() override;
+  [[nodiscard]] StorageStatistics get_statistics() const override;
+
+  absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() override;
+  absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
+    return directory_.get_staging().begin(manifest);
+  }
+  absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override {
+    return directory_.get_staging().append_chunk(offset, chunk);
+  }
+  absl::Status install_staged_checkpoint() override {
+    return switch_database(directory_.replace_with_staged());
+  }
+  absl::Status discard_all() override { return switch_database(directory_.replace_with_empty()); }
+
+ private:
+  absl::Status switch_database(absl::StatusOr<std::shared_ptr<Database>> database);
+  void run_flush_thread();
+  absl::Status flush_oldest_table();
+  void run_reclamation_thread();
+  [[nodiscard]] std::shared_ptr<Database> get_database() const {
+    const std::scoped_lock lock(mutex_);
+    return database_;
+  }
+
+  // These require mutex_.
+  void begin_active_table(std::size_t apply_size);
+  void seal_if_due();
+  void rebuild_layers();
+  void publish_snapshot();
+
+  const DiskStorageOptions options_;
+  const std::size_t table_size_;
+  DatabaseDirectory directory_;
+  RetiredTables retired_{options_.directory, table_size_};
+
+  // Held while the database's contents change or must not. Acquired before mutex_.
+  std::mutex ingestion_mutex_;
+  // Never held during I/O or insertion.
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::shared_ptr<Database> database_;
+  StorageState flushed_state_;
+  std::shared_ptr<const Snapshot> flushed_snapshot_;
+  std::deque<UnflushedTable> sealed_;
+  UnflushedTable active_;
+  std::shared_ptr<const Layers> layers_;
+  SequenceNumber catalog_version_;
+  // Tables sealed so far, including those that a switch of the database dropped.
+  std::uint64_t sealed_count_ = 0;
+  SteadyClock::time_point flush_deadline_;
+  bool has_active_changes_ = false;
+  bool is_applying_ = false;
+  bool is_flush_requested_ = false;
+  bool is_stopping_ = false;
+  absl::Status failure_;
+  Duration stall_duration_{0};
+
+  mutable std::mutex snapshot_mutex_;
+  std::shared_ptr<const Snapshot> snapshot_;
+
+  std::thread flush_thread_;
+  std::thread reclamation_thread_;
+};
+
+absl::Status DiskStorage::open() {
+  if (absl::Status status = switch_database(directory_.open_current()); !status.ok()) {
+    return status;
+  }
+  flush_thread_ = std::thread([this] { run_flush_thread(); });
+  reclamation_thread_ = std::thread([this] { run_reclamation_thread(); });
+  return absl::OkStatus();
+}
+
+DiskStorage::~DiskStorage() {
+  if (!flush_thread_.joinable()) {
+    return;
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    changed_.notify_all();
+  }
+  flush_thread_.join();
+  database_->stop_background_work();
+  reclamation_thread_.join();
+}
+
+absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Database>> database) {
+  const absl::StatusOr<StorageState> state =
+      database.ok() ? (*database)->read_state() : database.status();
+  if (!state.ok()) {
+    return state.status();
+  }
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  // Declared before the lock, because closing a database takes long.
+  const std::shared_ptr<Database> previous = get_database();
+  if (previous != nullptr) {
+    previous->stop_background_work();
+    previous->mark_obsolete();
+  }
+  const std::scoped_lock lock(mutex_);
+  database_ = *std::move(database);
+  flushed_state_ = active_.state = *state;
+  flushed_snapshot_ = database_->take_snapshot(*state);
+  catalog_version_ = state->position.sequence_number;
+  sealed_.clear();
+  begin_active_table(0);
+  publish_snapshot();
+  changed_.notify_all();
+  return absl::OkStatus();
+}
+
+void DiskStorage::begin_active_table(std::size_t apply_size) {
+  active_ = {.rows = std::make_shared<RecentTable>(
+                 table_size_ + RecentTable::get_max_growth(std::max(apply_size, usual_apply_size))),
+             .state = active_.state};
+  has_active_changes_ = false;
+  flush_deadline_ = SteadyClock::now() + options_.max_flush_interval;
+  rebuild_layers();
+}
+
+void DiskStorage::seal_if_due() {
+  if (is_applying_ || sealed_.size() >= max_sealed_table_count ||
+      !(is_flush_requested_ || active_.used_size >= table_size_)) {
+    return;
+  }
+  is_flush_requested_ = false;
+  if (has_active_changes_) {
+    sealed_.push_back(active_);
+    ++sealed_count_;
+    begin_active_table(0);
+  }
+  changed_.notify_all();
+}
+
+void DiskStorage::rebuild_layers() {
+  auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_});
+  const auto add_table = [&](const UnflushedTable& table) {
+    layers->tables.push_back(table.rows);
+    std::ranges::copy(table.discarded_ranges, std::back_inserter(layers->discarded_ranges));
+  };
+  std::ranges::for_each(sealed_, add_table);
+  add_table(active_);
+  layers_ = std::move(layers);
+}
+
+void DiskStorage::publish_snapshot() {
+  std::shared_ptr<const Snapshot> snapshot = std::make_shared<LayeredSnapshot>(
+      layers_, active_.state.position.sequence_number, active_.state.timestamp, catalog_version_);
+  const std::scoped_lock lock(snapshot_mutex_);
+  snapshot_.swap(snapshot);
+}
+
+absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
+                                const StorageState& state) {
+  std::size_t apply_size = 0;
+  for (const CommittedMutations& commit : commits) {
+    apply_size += commit.mutations.size();
+  }
+
+  std::unique_lock lock(mutex_);
+  QUORATE_ASSERT(state.position >= active_.state.position &&
+                     (commits.empty() ||
+                      commits.front().sequence_number > active_.state.position.sequence_number),
+                 "commits through position={} do not follow applied position={}", state.position,
+                 active_.state.position);
+  while (failure_.ok() &&
+         (active_.used_size >= table_size_ || !active_.rows->has_room_for(apply_size))) {
+    if (!has_active_changes_) {
+      begin_active_table(apply_size);
+    } else if (sealed_.size() < max_sealed_table_count) {
+      is_flush_requested_ = true;
+      seal_if_due();
+    } else {
+      const auto start_time = SteadyClock::now();
+      changed_.wait(lock);
+      stall_duration_ += std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
+    }
+  }
+  if (!failure_.ok()) {
+    return failure_;
+  }
+  is_applying_ = true;
+  RecentTable& rows = *active_.rows;
+  lock.unlock();
+  InsertSummary summary = rows.insert(commits);
+  lock.lock();
+  is_applying_ = false;
+
+  has_active_changes_ = true;
+  active_.state = state;
+  active_.used_size = rows.get_used_size();
+  catalog_version_ = std::max(catalog_version_, summary.last_catalog_change);
+  if (!summary.discarded_ranges.empty()) {
+    std::ranges::move(summary.discarded_ranges, std::back_inserter(active_.discarded_ranges));
+    rebuild_layers();
+  }
+  seal_if_due();
+  publish_snapshot();
+  return absl::OkStatus();
+}
+
+absl::Status DiskStorage::flush() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Database> database = database_;
+  const std::uint64_t target_count = sealed_count_ + (has_active_changes_ ? 1 : 0);
+  is_flush_requested_ = true;
+  changed_.notify_all();
+  changed_.wait(lock, [&] {
+    return sealed_count_ - sealed_.size() >= target_count || database_ != database ||
+           !failure_.ok();
+  });
+  return failure_;
+}
+
+void DiskStorage::run_flush_thread() {
+  pthread_setname_np(pthread_self(), "storage-flush");
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_ && failure_.ok()) {
+    is_flush_requested_ |= has_active_changes_ && SteadyClock::now() >= flush_deadline_;
+    seal_if_due();
+    if (sealed_.empty()) {
+      changed_.wait_for(lock, poll_interval);
+    }
+    lock.unlock();
+    const absl::Status status = flush_oldest_table();
+    retired_.release_memory();
+    lock.lock();
+    if (absl::IsUnavailable(status) || absl::IsResourceExhausted(status)) {
+      changed_.wait_for(lock,
+                        absl::IsUnavailable(status) ? poll_interval : full_disk_retry_interval,
+                        [this] { return is_stopping_; });
+    } else if (!status.ok()) {
+      failure_ = status;
+      changed_.notify_all();
+    }
+  }
+}
+
+// Unavailable: compactions are behind. ResourceExhausted: the disk is full.
+absl::Status DiskStorage::flush_oldest_table() {
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  std::unique_lock lock(mutex_);
+  if (sealed_.empty()) {
+    return absl::OkStatus();
+  }
+  const UnflushedTable table = sealed_.front();
+  const std::shared_ptr<Database> database = database_;
+  lock.unlock();
+
+  const auto rows = table.rows->scan({}, ScanDirection::forward,
+                                     {.through = table.state.position.sequence_number});
+  if (absl::Status status = database->ingest(*rows, table.discarded_ranges, table.state);
+      !status.ok()) {
+    spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,
+                "storage flush failed position={} error={}", table.state.position,
+                status.ToString());
+    return status;
+  }
+  std::shared_ptr<const Snapshot> snapshot = database->take_snapshot(table.state);
+  retired_.add(table.rows);
+
+  lock.lock();
+  flushed_state_ = table.state;
+  flushed_snapshot_ = std::move(snapshot);
+  sealed_.pop_front();
+  rebuild_layers();
+  publish_snapshot();
+  changed_.notify_all();
+  return absl::OkStatus();
+}
+
+void DiskStorage::run_reclamation_thread() {
+  pthread_setname_np(pthread_self(), "storage-reclaim");
+  std::unique_lock lock(mutex_);
+  while (!changed_.wait_for(lock, options_.reclamation_interval, [this] { return is_stopping_; })) {
+    lock.unlock();
+    get_database()->compact_expired_files();
+    lock.lock();
+  }
+}
+
+StorageStatistics DiskStorage::get_statistics() const {
+  StorageStatistics statistics = get_database()->get_statistics();
+  const std::scoped_lock lock(mutex_);
+  statistics.unflushed_byte_count = active_.used_size;
+  for (const UnflushedTable& table : sealed_) {
+    statistics.unflushed_byte_count += table.used_size;
+  }
+  statistics.memory_byte_count += statistics.unflushed_byte_count + retired_.get_memory_usage();
+  statistics.stall_duration = stall_duration_;
+  return statistics;
+}
+
+absl::StatusOr<std::shared_ptr<const Checkpoint>> DiskStorage::create_checkpoint() {
+  if (absl::Status status = flush(); !status.ok()) {
+    return status;
+  }
+  // database_ and flushed_state_ change only under this mutex as well.
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  return directory_.create_checkpoint(*database_, flushed_state_);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Storage>> open_disk_storage(const DiskStorageOptions& options) {
+  auto storage = std::make_unique<DiskStorage>(options);
+  if (absl::Status status = storage->open(); !status.ok()) {
+    return status;
+  }
+  return storage;
+}
+
+}  // namespace quorate

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "storage/recent_table.h"
+
+namespace quorate {
+
+// Flushed tables that old snapshots may still read. Holding the last reference here keeps the cost
+// of freeing one away from readers. Not thread-safe, except for get_memory_usage().
+class RetiredTables {
+ public:
+  RetiredTables(std::filesystem::path spill_directory, std::size_t memory_limit)
+      : spill_directory_(std::move(spill_directory)), memory_limit_(memory_limit) {}
+
+  void add(std::shared_ptr<RecentTable> table) { tables_.push_back({std::move(table)}); }
+  // Frees the tables without readers. Beyond the memory limit, spills the oldest others to files.
+  void release_memory();
+  [[nodiscard]] std::size_t get_memory_usage() const { return memory_usage_; }
+
+ private:
+  struct RetiredTable {
+    std::shared_ptr<RecentTable> rows;
+    bool is_spill_attempted = false;
+    bool is_spilled = false;
+  };
+
+  std::filesystem::path spill_directory_;
+  std::size_t memory_limit_;
+  std::vector<RetiredTable> tables_;
+  std::atomic<std::size_t> memory_usage_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,107 @@
+#include "certification/conflict_index.h"
+
+#include <random>
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "certification/write_set.h"
+
+namespace quorate {
+namespace {
+
+struct RecordedWrite {
+  std::uint64_t sequence_number;
+  std::string key;
+  bool is_removal;
+};
+
+bool is_conflict(const RecordedWrite& write, const CertifiedRead& read) {
+  return read.kind == ReadKind::range
+             ? KeyRange{read.key, read.range_end}.contains(write.key)
+             : write.key == read.key && (read.kind == ReadKind::key || write.is_removal);
+}
+
+TEST(ConflictIndexTest, VerdictsMatchALinearSearchWithinTheMemoryLimit) {
+  constexpr std::size_t memory_limit = 32768;
+  ConflictIndex index({}, memory_limit);
+  std::mt19937 random(1);
+  std::vector<RecordedWrite> history;
+  std::map<VerdictKind, int> verdict_counts;
+  for (std::uint64_t last = 0; last < 20'000;) {
+    const std::uint64_t snapshot = last - std::min<std::uint64_t>(last, random() % 300);
+    std::string read_set = begin_read_set({SequenceNumber{snapshot}});
+    const auto conflicts_with_history = [&](const CertifiedRead& read) {
+      for (auto write = history.rbegin();
+           write != history.rend() && write->sequence_number > snapshot; ++write) {
+        if (is_conflict(*write, read)) {
+          return true;
+        }
+      }
+      return false;
+    };
+    bool expects_conflict = false;
+    for (auto count = random() % 3; count > 0; --count) {
+      const auto number = 10'000'000 + random() % 2000;
+      const std::string key = std::to_string(number);
+      const std::string end = std::to_string(number + random() % 5);
+      const CertifiedRead read{static_cast<ReadKind>(random() % 3), key, end};
+      append_read(read_set, read);
+      expects_conflict |= conflicts_with_history(read);
+    }
+    std::set<std::string> keys;
+    for (auto count = random() % 5; count > 0; --count) {
+      keys.insert(std::to_string(10'000'000 + random() % 2000));
+    }
+    std::string mutations;
+    for (const std::string& key : keys) {
+      append_mutation(mutations, {static_cast<MutationKind>(random() % 2), key});
+      expects_conflict |= conflicts_with_history({.key = key});
+    }
+
+    const Verdict verdict = index.certify(read_set, mutations, {});
+    ++verdict_counts[verdict.kind];
+    if (snapshot < index.get_horizon().value) {
+      ASSERT_EQ(verdict.kind, VerdictKind::snapshot_too_old);
+    } else if (expects_conflict) {
+      ASSERT_EQ(verdict.kind, VerdictKind::conflict);
+      ASSERT_GT(verdict.winning_sequence_number.value, snapshot);
+    } else {
+      ASSERT_EQ(verdict.kind, VerdictKind::commit);
+      index.record(mutations, SequenceNumber{++last});
+      for (const Mutation& mutation : MutationReader(mutations)) {
+        history.push_back({last, std::string(mutation.key), mutation.kind == MutationKind::remove});
+      }
+      ASSERT_LE(index.get_memory_usage(), memory_limit + 100);
+    }
+  }
+  for (const auto kind :
+       {VerdictKind::commit, VerdictKind::conflict, VerdictKind::snapshot_too_old}) {
+    EXPECT_GT(verdict_counts[kind], 1000);
+  }
+}
+
+TEST(ConflictIndexTest, RowThatExpiresAtTheBatchTimestampConflicts) {
+  const ConflictIndex index({}, 4096);
+  const WallTime deadline(Duration(100));
+  const std::string read_set = begin_read_set({.earliest_expiry = deadline});
+  EXPECT_EQ(index.certify(read_set, {}, deadline - Duration(1)).kind, VerdictKind::commit);
+  EXPECT_EQ(index.certify(read_set, {}, deadline).kind, VerdictKind::conflict);
+}
+
+TEST(ConflictIndexTest, MalformedWriteSetsThrow) {
+  const ConflictIndex index({}, 4096);
+  const std::string read_set = begin_read_set({});
+  EXPECT_THROW((void)index.certify("", {}, {}), DecodeError);
+  EXPECT_THROW((void)index.certify(read_set + "\x09", {}, {}), DecodeError);
+  EXPECT_THROW((void)index.certify(read_set, "\x01\x05z", {}), DecodeError);
+  for (const Mutation& invalid : {Mutation{.key = ""}, Mutation{.key = key_space_end},
+                                  Mutation{MutationKind::discard_range, "b", "a"}}) {
+    std::string mutations;
+    append_mutation(mutations, invalid);
+    EXPECT_THROW((void)index.certify(read_set, mutations, {}), DecodeError);
+  }
+}
+
+}  // namespace
+}  // namespace quorate

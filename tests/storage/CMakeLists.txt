@@ -1,0 +1,4 @@
+quorate_add_tests(quorate_storage)
+
+add_executable(storage_benchmark storage_benchmark.cc)
+target_link_libraries(storage_benchmark PRIVATE quorate_certification quorate_storage jemalloc)

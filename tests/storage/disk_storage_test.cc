@@ -1,0 +1,292 @@
+#include "storage/disk_storage.h"
+
+#include <atomic>
+#include <fstream>
+#include <map>
+#include <random>
+#include <thread>
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "storage/memory_storage.h"
+
+namespace quorate {
+namespace {
+
+namespace fs = std::filesystem;
+
+#define ASSERT_OK(expression) ASSERT_EQ((expression), absl::OkStatus())
+
+std::vector<std::string> read_rows(const Snapshot& snapshot, KeyRange range,
+                                   ScanDirection direction) {
+  std::vector<std::string> rows;
+  const auto iterator = snapshot.scan(range, direction);
+  while (const StoredRow* row = iterator->read_next()) {
+    rows.push_back(encode(row->key, row->value, row->version.sequence_number, row->version.expiry));
+  }
+  EXPECT_EQ(iterator->get_status(), absl::OkStatus());
+  return rows;
+}
+
+// The in-memory storage is the model. The tiny budget makes tables fill, flush and spill often.
+class DiskStorageTest : public testing::Test {
+ protected:
+  DiskStorageTest() { storage = open_storage("node"); }
+  ~DiskStorageTest() override {
+    storage.reset();
+    fs::remove_all(root);
+  }
+
+  [[nodiscard]] DiskStorageOptions make_options(const char* name) const {
+    return {.directory = root / name,
+            .memory_budget = std::size_t{2} << 20U,
+            .reclamation_interval = std::chrono::milliseconds(20)};
+  }
+  [[nodiscard]] std::unique_ptr<Storage> open_storage(const char* name) const {
+    return open_disk_storage(make_options(name)).value();
+  }
+
+  // Covers keys that are shorter and longer than a tree slot, and prefixes of one another.
+  std::string make_key() {
+    std::string key(std::array{0U, 1U, 12U, 20U}[random() % 4], 'p');
+    for (auto count = 1 + random() % 5; count > 0; --count) {
+      key.push_back(std::array{'\0', 'a', 'p', '\xFE'}[random() % 4]);
+    }
+    return key;
+  }
+  std::string make_random_mutations() {
+    std::map<std::string, std::string> values;
+    for (auto count = random() % 6; count > 0; --count) {
+      values[make_key()] = std::string(random() % 200, static_cast<char>(random()));
+    }
+    std::string mutations;
+    for (const auto& [key, value] : values) {
+      const auto choice = random() % 4;
+      append_mutation(mutations,
+                      {choice == 0 ? MutationKind::remove : MutationKind::put, key,
+                       choice == 0 ? std::string_view() : value,
+                       choice == 1 ? state.timestamp + Duration(random() % 300) : no_expiry});
+    }
+    if (const std::string begin = make_key(); random() % 200 == 0) {
+      append_mutation(mutations, {MutationKind::discard_range, begin, begin + "\xFF"});
+    }
+    return mutations;
+  }
+  void apply(const std::vector<std::string>& transactions) {
+    std::vector<CommittedMutations> commits;
+    for (const std::string& mutations : transactions) {
+      state.position = {Epoch{1}, state.position.sequence_number + 1};
+      commits.push_back({state.position.sequence_number, mutations});
+    }
+    state.timestamp += Duration(1);
+    state.metadata = fmt::format("metadata {}", state.position);
+    ASSERT_OK(storage->apply(commits, state));
+    ASSERT_OK(model->apply(commits, state));
+  }
+  void apply_random_batches(int batch_count) {
+    for (; batch_count > 0; --batch_count) {
+      std::vector<std::string> transactions(random() % 20);
+      std::ranges::generate(transactions, [this] { return make_random_mutations(); });
+      apply(transactions);
+    }
+  }
+  void expect_equal_snapshots(const Snapshot& actual, const Snapshot& expected) {
+    ASSERT_EQ(actual.get_sequence_number(), expected.get_sequence_number());
+    ASSERT_EQ(compute_checksum(actual).value(), compute_checksum(expected).value());
+    for (int count = 0; count < 10; ++count) {
+      const std::string key = make_key();
+      std::string actual_value;
+      std::string expected_value;
+      const RowVersion version = expected.get(key, &expected_value).value();
+      ASSERT_EQ(actual.get(key, &actual_value).value(), version);
+      ASSERT_TRUE(!version.is_present() || actual_value == expected_value);
+      const std::string end = make_key();
+      const auto direction = count % 2 == 0 ? ScanDirection::forward : ScanDirection::reverse;
+      ASSERT_EQ(read_rows(actual, {key, end}, direction),
+                read_rows(expected, {key, end}, direction));
+    }
+  }
+  static void stage_until(const Checkpoint& checkpoint, Storage& joiner, std::uint64_t end) {
+    std::uint64_t offset = joiner.begin_staging(checkpoint.get_manifest()).value();
+    while (offset < end) {
+      const std::string chunk = checkpoint.read_chunk(offset, 5000).value();
+      ASSERT_OK(joiner.stage_chunk(offset, chunk));
+      offset += chunk.size();
+    }
+  }
+  void wait_until_disk_usage_is_below(std::uint64_t byte_count) {
+    // Level 0 is compacted only once it has several files.
+    while (storage->get_statistics().disk_byte_count >= byte_count) {
+      apply({{}});
+      ASSERT_OK(storage->flush());
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  }
+  void load_rows(WallTime expiry) {
+    for (int index = 0; index < 20'000; ++index) {
+      std::string mutations;
+      append_mutation(mutations,
+                      {MutationKind::put, fmt::format("a{:06}", index),
+                       fmt::format("{:x}{:x}{:x}", random(), random(), random()), expiry});
+      apply({mutations});
+    }
+    ASSERT_OK(storage->flush());
+    ASSERT_GT(storage->get_statistics().disk_byte_count, 500'000U);
+  }
+
+  const fs::path root = fs::path(testing::TempDir()) / fmt::format("storage-test-{}", getpid());
+  std::mt19937_64 random{1};
+  StorageState state;
+  std::unique_ptr<Storage> storage;
+  std::unique_ptr<MemoryStorage> model = make_memory_storage();
+};
+
+TEST_F(DiskStorageTest, OldAndNewSnapshotsMatchTheModel) {
+  std::vector<std::pair<std::shared_ptr<const Snapshot>, std::shared_ptr<const Snapshot>>> retained;
+  for (int round = 0; round < 100; ++round) {
+    apply_random_batches(15);
+    if (round % 10 == 0) {
+      storage->request_flush();
+    }
+    retained.emplace_back(storage->get_snapshot(), model->get_snapshot());
+    ASSERT_EQ(retained.back().first->get_catalog_version(),
+              retained.back().second->get_catalog_version());
+    for (const std::size_t index : {retained.size() - 1, random() % retained.size()}) {
+      ASSERT_NO_FATAL_FAILURE(
+          expect_equal_snapshots(*retained[index].first, *retained[index].second));
+    }
+  }
+  ASSERT_OK(storage->flush());
+  EXPECT_LT(storage->get_statistics().memory_byte_count, make_options("").memory_budget);
+}
+
+TEST_F(DiskStorageTest, RestartRecoversTheFlushedState) {
+  apply_random_batches(300);
+  ASSERT_OK(storage->flush());
+  const StorageState flushed_state = state;
+  const auto expected = model->get_snapshot();
+  EXPECT_EQ(storage->get_flushed_position(), state.position);
+  apply_random_batches(3);
+  storage.reset();
+  storage = open_storage("node");
+  EXPECT_EQ(storage->get_applied_state(), flushed_state);
+  expect_equal_snapshots(*storage->get_snapshot(), *expected);
+}
+
+TEST_F(DiskStorageTest, AppliesACommitLargerThanATable) {
+  std::string mutations;
+  for (int index = 0; index < 100'000; ++index) {
+    append_mutation(mutations,
+                    {MutationKind::put, fmt::format("a{:06}", index), std::string(99, 'v')});
+  }
+  apply_random_batches(3);
+  apply({mutations});
+  apply_random_batches(3);
+  ASSERT_OK(storage->flush());
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
+TEST_F(DiskStorageTest, CheckpointTransferResumesAfterARestartAndKeepsOldSnapshots) {
+  apply_random_batches(300);
+  const auto checkpoint = storage->create_checkpoint().value();
+  const auto expected = model->get_snapshot();
+  EXPECT_EQ(checkpoint->get_manifest().state, state);
+  apply_random_batches(300);
+
+  const std::uint64_t total_size = checkpoint->get_manifest().get_total_size();
+  stage_until(*checkpoint, *open_storage("joiner"), total_size / 2);
+  auto joiner = open_storage("joiner");
+  EXPECT_GE(joiner->begin_staging(checkpoint->get_manifest()).value(), total_size / 2);
+  EXPECT_FALSE(joiner->stage_chunk(0, "x").ok());
+  stage_until(*checkpoint, *joiner, total_size);
+  ASSERT_OK(joiner->install_staged_checkpoint());
+  joiner.reset();
+  joiner = open_storage("joiner");
+  EXPECT_EQ(joiner->get_applied_state(), checkpoint->get_manifest().state);
+
+  auto installed = joiner->get_snapshot();
+  ASSERT_OK(joiner->discard_all());
+  expect_equal_snapshots(*installed, *expected);
+  EXPECT_EQ(compute_checksum(*joiner->get_snapshot()).value(), DataChecksum{});
+  installed.reset();
+  joiner.reset();
+  EXPECT_EQ(open_storage("joiner")->get_applied_state(), StorageState{});
+}
+
+TEST_F(DiskStorageTest, DamagedCheckpointIsRejectedAndKeepsTheCurrentData) {
+  apply_random_batches(100);
+  const auto checkpoint = storage->create_checkpoint().value();
+  apply_random_batches(10);
+  stage_until(*checkpoint, *storage, checkpoint->get_manifest().get_total_size());
+  const auto largest =
+      std::ranges::max(checkpoint->get_manifest().files, {}, &CheckpointFile::size);
+  std::fstream(root / "node/staging" / largest.name).seekp(1000).write("damage", 6);
+  EXPECT_TRUE(absl::IsDataLoss(storage->install_staged_checkpoint()));
+  EXPECT_EQ(storage->begin_staging(checkpoint->get_manifest()).value(), 0U);
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
+TEST_F(DiskStorageTest, RejectsAManifestWithAPathAsFileName) {
+  EXPECT_TRUE(absl::IsInvalidArgument(storage->begin_staging({.files = {{"a/b", 1}}}).status()));
+}
+
+TEST_F(DiskStorageTest, MissingFileIsDataLoss) {
+  storage.reset();
+  fs::remove(root / "node/database-1/CURRENT");
+  EXPECT_TRUE(absl::IsDataLoss(open_disk_storage(make_options("node")).status()));
+}
+
+TEST_F(DiskStorageTest, ExpiredRowsAreReclaimedOnceNoSnapshotSeesThem) {
+  const WallTime deadline(std::chrono::hours(1));
+  load_rows(deadline);
+  auto old_snapshot = storage->get_snapshot();
+  state.timestamp = deadline;
+  for (int count = 0; count < 20; ++count) {
+    apply_random_batches(1);
+    ASSERT_OK(storage->flush());
+  }
+  EXPECT_EQ(compute_checksum(*old_snapshot).value().row_count, 20'000U);
+  old_snapshot.reset();
+  wait_until_disk_usage_is_below(200'000);
+}
+
+TEST_F(DiskStorageTest, DiscardedRangeIsReclaimed) {
+  load_rows(no_expiry);
+  std::string mutations;
+  append_mutation(mutations, {MutationKind::discard_range, "a", "b"});
+  apply({mutations});
+  wait_until_disk_usage_is_below(200'000);
+}
+
+// Commit N adds one row with value N, so a snapshot's sequence number determines its rows.
+TEST_F(DiskStorageTest, ConcurrentReadersSeeExactlyTheirSnapshot) {
+  const auto get_key = [](std::uint64_t number) {
+    return fmt::format("{:x}", number * 0x9E3779B97F4A7C15 >> (number % 2 * 8));
+  };
+  std::atomic<bool> is_done = false;
+  const auto read_until_done = [&](ScanDirection direction) {
+    while (!is_done) {
+      const auto snapshot = storage->get_snapshot();
+      const std::uint64_t last = snapshot->get_sequence_number().value;
+      for (std::uint64_t number = std::max<std::uint64_t>(last, 200) - 199; number < last + 50;
+           ++number) {
+        ASSERT_EQ(snapshot->get(get_key(number), nullptr)->is_present(), number <= last);
+      }
+      if (last < 3000 || last % 16 == 0) {
+        ASSERT_EQ(read_rows(*snapshot, {}, direction).size(), last);
+      }
+    }
+  };
+  std::jthread forward_reader(read_until_done, ScanDirection::forward);
+  std::jthread reverse_reader(read_until_done, ScanDirection::reverse);
+  for (std::uint64_t number = 1; number <= 100'000; ++number) {
+    std::string mutations;
+    append_mutation(mutations, {MutationKind::put, get_key(number), "v"});
+    apply({mutations});
+  }
+  is_done = true;
+}
+
+}  // namespace
+}  // namespace quorate
