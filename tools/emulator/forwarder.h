@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "emulator/link_table.h"
+#include "emulator/site_network.h"
+
+namespace quorate::emulator {
+
+// Moves packets between the sites under the conditions in `links`, on the calling thread, until
+// `should_stop` returns true. It is asked about ten times per second.
+void forward_packets(const SiteNetwork& network, Links& links,
+                     absl::FunctionRef<bool()> should_stop);
+
+}  // namespace quorate::emulator
