@@ -142,6 +142,11 @@ class Database::DatabaseSnapshot final : public Snapshot {
     return std::make_unique<DatabaseIterator>(*database_->rocksdb_, options_, range, direction,
                                               timestamp_);
   }
+  [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
+    const rocksdb::Range bounds(range.begin, std::max(range.begin, range.end));
+    std::uint64_t size = 0;
+    return database_->rocksdb_->GetApproximateSizes(&bounds, 1, &size).ok() ? size : 0;
+  }
 
  private:
   std::shared_ptr<Database> database_;

@@ -181,9 +181,11 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
 }
 
 void DiskStorage::begin_active_table(std::size_t apply_size) {
-  active_ = {.rows = std::make_shared<RecentTable>(
-                 table_size_ + RecentTable::get_max_growth(std::max(apply_size, usual_apply_size))),
-             .state = active_.state};
+  active_ = {.rows = apply_size == 0 ? retired_.take_spare() : nullptr, .state = active_.state};
+  if (active_.rows == nullptr) {
+    active_.rows = std::make_shared<RecentTable>(
+        table_size_ + RecentTable::get_max_growth(std::max(apply_size, usual_apply_size)));
+  }
   has_active_changes_ = false;
   flush_deadline_ = SteadyClock::now() + options_.max_flush_interval;
   rebuild_layers();

@@ -79,4 +79,12 @@ std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection
   return rows;
 }
 
+std::uint64_t LayeredSnapshot::estimate_size(KeyRange range) const {
+  std::uint64_t size = layers_->base->estimate_size(range);
+  for (const auto& table : layers_->tables) {
+    size += table->estimate_size(range);
+  }
+  return size;
+}
+
 }  // namespace quorate

@@ -35,6 +35,7 @@ class LayeredSnapshot final : public Snapshot {
                                                std::string* value) const override;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override;
+  [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override;
 
  private:
   [[nodiscard]] bool is_visible(const StoredRow& row) const;

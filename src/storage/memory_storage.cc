@@ -65,6 +65,14 @@ class MemorySnapshot final : public Snapshot {
                                                   ScanDirection direction) const override {
     return std::make_unique<Iterator>(*this, range, direction);
   }
+  [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
+    std::uint64_t size = 0;
+    for (Iterator rows(*this, range, ScanDirection::forward);
+         const StoredRow* row = rows.read_next();) {
+      size += row->key.size() + row->value.size();
+    }
+    return size;
+  }
 
   [[nodiscard]] const StorageState& get_state() const { return state_; }
   [[nodiscard]] const std::shared_ptr<VersionTable>& get_table() const { return table_; }

@@ -211,10 +211,15 @@ std::size_t RecentTable::get_max_growth(std::size_t mutation_byte_count) {
   return 24 * mutation_byte_count + 16 * sizeof(InnerNode);
 }
 
-RecentTable::RecentTable(std::size_t reserved_size)
-    : region_(reserved_size + get_max_growth(0)), used_size_(cache_line_size) {
+RecentTable::RecentTable(std::size_t reserved_size) : region_(reserved_size + get_max_growth(0)) {
   QUORATE_ASSERT(region_.get_size() / offset_unit <= std::numeric_limits<Offset>::max(),
                  "reserved_size={} exceeds the range of offsets", reserved_size);
+  clear();
+}
+
+void RecentTable::clear() {
+  used_size_ = cache_line_size;
+  published_used_size_ = 0;
   root_.store(allocate_node(0));
 }
 
@@ -339,6 +344,30 @@ std::unique_ptr<RowIterator> RecentTable::scan(KeyRange range, ScanDirection dir
   return std::make_unique<Iterator>(*this, range, direction, interval);
 }
 
+// Assumes that siblings are equally large. A race with the writer only makes it less accurate.
+double RecentTable::estimate_fraction_before(std::string_view key) const {
+  const SearchKey search_key(key);
+  double fraction = 0;
+  double slot_share = 1;
+  for (const Node* node = &resolve<Node>(root_.load(std::memory_order_acquire));;) {
+    slot_share /= std::max(node->slot_count.load(), 1U);
+    const std::uint32_t index = count_slots_before(*node, search_key, false);
+    if (node->height == 0) {
+      return fraction + slot_share * index;
+    }
+    const std::uint32_t child_index = std::max(index, 1U) - 1;
+    fraction += slot_share * child_index;
+    node = &resolve<Node>(static_cast<const InnerNode*>(node)->children[child_index].load());
+  }
+}
+
+std::uint64_t RecentTable::estimate_size(KeyRange range) const {
+  const double fraction =
+      estimate_fraction_before(range.end) - estimate_fraction_before(range.begin);
+  return static_cast<std::uint64_t>(std::max(fraction, 0.0) *
+                                    static_cast<double>(published_used_size_.load()));
+}
+
 InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits) {
   InsertSummary summary;
   std::array<Offset, insert_group_size> group{};
@@ -361,6 +390,7 @@ InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits) {
     }
   }
   insert_group({group.data(), group_size});
+  published_used_size_.store(used_size_, std::memory_order_relaxed);
   return summary;
 }
 

@@ -38,6 +38,8 @@ class RecentTable {
   // Reserves address space only. Precondition: reserved_size is at most 32 GiB.
   explicit RecentTable(std::size_t reserved_size);
 
+  // Removes every version and keeps the memory. Precondition: no readers, and not spilled.
+  void clear();
   [[nodiscard]] bool has_room_for(std::size_t mutation_byte_count) const;
   // Precondition: has_room_for() the commits, whose sequence numbers exceed all earlier ones.
   InsertSummary insert(std::span<const CommittedMutations> commits);
@@ -58,6 +60,7 @@ class RecentTable {
   [[nodiscard]] std::optional<StoredRow> find(std::string_view key, Interval interval) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   Interval interval) const;
+  [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const;
 
  private:
   // A position in region_, in units of 8 bytes. Zero means none.
@@ -79,6 +82,7 @@ class RecentTable {
   [[nodiscard]] std::uint32_t count_slots_before(const Node& node, const SearchKey& key,
                                                  bool includes_equal) const;
   [[nodiscard]] LeafPosition find_leaf(const SearchKey& key, bool includes_equal) const;
+  [[nodiscard]] double estimate_fraction_before(std::string_view key) const;
   [[nodiscard]] const Entry* find_version(Offset newest, Interval interval) const;
 
   void insert_group(std::span<const Offset> entries);
@@ -89,7 +93,8 @@ class RecentTable {
   MemoryRegion region_;
   std::atomic<Offset> root_;
   // On its own cache line, because readers load the two members above.
-  alignas(64) std::size_t used_size_;
+  alignas(64) std::size_t used_size_ = 0;
+  std::atomic<std::size_t> published_used_size_ = 0;
 };
 
 }  // namespace quorate

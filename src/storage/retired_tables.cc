@@ -4,8 +4,25 @@
 
 namespace quorate {
 
+std::shared_ptr<RecentTable> RetiredTables::take_spare() {
+  const std::scoped_lock lock(spare_mutex_);
+  return std::exchange(spare_, nullptr);
+}
+
 void RetiredTables::release_memory() {
-  std::erase_if(tables_, [](const RetiredTable& table) { return table.rows.use_count() == 1; });
+  for (RetiredTable& table : tables_) {
+    // Copying synchronizes with the last reader's release of its reference; use_count() does not.
+    if (table.rows.use_count() > 1 || std::shared_ptr(table.rows) == nullptr) {
+      continue;
+    }
+    std::shared_ptr<RecentTable> rows = std::exchange(table.rows, nullptr);
+    if (!table.is_spilled && rows->get_used_size() <= memory_limit_ + memory_limit_ / 4) {
+      rows->clear();
+      const std::scoped_lock lock(spare_mutex_);
+      spare_.swap(rows);
+    }
+  }
+  std::erase_if(tables_, [](const RetiredTable& table) { return table.rows == nullptr; });
   std::size_t memory_usage = 0;
   for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
     // The newest table's readers are nearly always about to finish.

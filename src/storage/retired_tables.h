@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "storage/recent_table.h"
@@ -11,7 +12,7 @@
 namespace quorate {
 
 // Flushed tables that old snapshots may still read. Holding the last reference here keeps the cost
-// of freeing one away from readers. Not thread-safe, except for get_memory_usage().
+// of freeing one away from readers. Only take_spare() and get_memory_usage() are thread-safe.
 class RetiredTables {
  public:
   RetiredTables(std::filesystem::path spill_directory, std::size_t memory_limit)
@@ -20,6 +21,9 @@ class RetiredTables {
   void add(std::shared_ptr<RecentTable> table) { tables_.push_back({std::move(table)}); }
   // Frees the tables without readers. Beyond the memory limit, spills the oldest others to files.
   void release_memory();
+  // Returns an empty table whose memory is already mapped, or null. Page faults would otherwise be
+  // a large part of the cost of applying.
+  [[nodiscard]] std::shared_ptr<RecentTable> take_spare();
   [[nodiscard]] std::size_t get_memory_usage() const { return memory_usage_; }
 
  private:
@@ -33,6 +37,8 @@ class RetiredTables {
   std::size_t memory_limit_;
   std::vector<RetiredTable> tables_;
   std::atomic<std::size_t> memory_usage_ = 0;
+  std::mutex spare_mutex_;
+  std::shared_ptr<RecentTable> spare_;
 };
 
 }  // namespace quorate

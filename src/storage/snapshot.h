@@ -63,6 +63,8 @@ class Snapshot {
   // Copies the bounds of `range`.
   [[nodiscard]] virtual std::unique_ptr<RowIterator> scan(KeyRange range,
                                                           ScanDirection direction) const = 0;
+  // The bytes of the rows in `range`, for query planning. It may count old versions and overhead.
+  [[nodiscard]] virtual std::uint64_t estimate_size(KeyRange range) const = 0;
 };
 
 struct DataChecksum {

@@ -16,6 +16,7 @@ class CommitChannel {
   [[nodiscard]] virtual bool can_serve_stale_reads() const = 0;
   virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
   virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
+  virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;
   virtual void submit_barrier(OutcomeCallback callback) = 0;
   virtual void set_forwarded_request_handler(ForwardedRequestHandler handler) = 0;
 };

@@ -93,8 +93,9 @@ class LocalSequencer final : public OrderingService {
 
 class LocalChannel final : public CommitChannel {
  public:
-  explicit LocalChannel(std::shared_ptr<LocalSequencer> sequencer)
-      : sequencer_(std::move(sequencer)) {}
+  // `manager` is used only after its construction.
+  LocalChannel(std::shared_ptr<LocalSequencer> sequencer, TransactionManager* manager)
+      : sequencer_(std::move(sequencer)), manager_(manager) {}
 
   [[nodiscard]] NodeState get_state() const override { return NodeState::synced; }
   [[nodiscard]] bool can_serve_stale_reads() const override { return false; }
@@ -105,6 +106,10 @@ class LocalChannel final : public CommitChannel {
     handler_(sequencer_, {{sequencer_->register_callback(std::move(callback)),
                            SharedBytes(std::move(request))}});
   }
+  void submit_marker(std::string payload, OutcomeCallback callback) override {
+    manager_->handle_marker(payload);
+    submit_barrier(std::move(callback));
+  }
   void submit_barrier(OutcomeCallback callback) override {
     callback({OutcomeKind::committed, sequencer_->advance_clock({})});
   }
@@ -114,6 +119,7 @@ class LocalChannel final : public CommitChannel {
 
  private:
   std::shared_ptr<LocalSequencer> sequencer_;
+  TransactionManager* manager_;
   ForwardedRequestHandler handler_;
 };
 
@@ -122,7 +128,7 @@ class LocalChannel final : public CommitChannel {
 struct LocalDatabase::State {
   explicit State(std::size_t conflict_index_size)
       : sequencer(std::make_shared<LocalSequencer>(*storage, conflict_index_size)),
-        manager(std::make_unique<LocalChannel>(sequencer), *storage) {}
+        manager(std::make_unique<LocalChannel>(sequencer, &manager), *storage) {}
 
   std::unique_ptr<Storage> storage = make_memory_storage();
   std::shared_ptr<LocalSequencer> sequencer;

@@ -21,6 +21,9 @@ class ReplicaChannel final : public CommitChannel {
   void submit_forwarded_request(std::string request, OutcomeCallback callback) override {
     replica_.submit_forwarded_request(std::move(request), std::move(callback));
   }
+  void submit_marker(std::string payload, OutcomeCallback callback) override {
+    replica_.submit_marker(std::move(payload), std::move(callback));
+  }
   void submit_barrier(OutcomeCallback callback) override {
     replica_.submit_barrier(std::move(callback));
   }

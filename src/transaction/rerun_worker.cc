@@ -47,20 +47,37 @@ void RerunWorker::enqueue(std::shared_ptr<OrderingService> service,
   });
   thread_.post([this, service = std::move(service), requests = std::move(requests)] {
     for (const ForwardedRequest& request : requests) {
-      if (!order_request(*service, request)) {
-        service->decline(request.id);
-      }
-      queued_cost_ -= get_cost(request);
+      process_request({service, request});
     }
   });
 }
 
-bool RerunWorker::order_request(OrderingService& service, const ForwardedRequest& request) {
+void RerunWorker::process_request(const QueuedRequest& queued) {
+  const Progress progress = order_request(queued);
+  if (progress == Progress::declined) {
+    queued.service->decline(queued.request.id);
+  }
+  if (progress != Progress::deferred) {
+    queued_cost_ -= get_cost(queued.request);
+  }
+}
+
+bool RerunWorker::defer_if_reserved(const QueuedRequest& queued, const WriteBuffer& writes) {
+  return !queued.was_deferred &&
+         manager_.reservations.defer_if_reserved(writes, 0, [this, deferred = queued]() mutable {
+           deferred.was_deferred = true;
+           thread_.post([this, deferred] { process_request(deferred); });
+         });
+}
+
+RerunWorker::Progress RerunWorker::order_request(const QueuedRequest& queued) {
+  OrderingService& service = *queued.service;
+  const ForwardedRequest& request = queued.request;
   const std::scoped_lock lock(executor_mutex_);
   for (int count = 0; executor_ != nullptr && count < max_execution_count; ++count) {
     std::shared_ptr<const Snapshot> snapshot = overlay_.get_snapshot(service);
     if (snapshot == nullptr) {
-      return false;
+      return Progress::declined;
     }
     Transaction transaction(std::make_unique<Transaction::State>(manager_, std::move(snapshot),
                                                                  IsolationLevel::serializable));
@@ -74,19 +91,22 @@ bool RerunWorker::order_request(OrderingService& service, const ForwardedRequest
       spdlog::debug("forwarded request declined error={}", error.what());
     }
     if (!result || state.must_be_declined || result->size() > max_result_size) {
-      return false;
+      return Progress::declined;
+    }
+    if (defer_if_reserved(queued, state.writes)) {
+      return Progress::deferred;
     }
     const std::optional<Verdict> verdict =
         service.try_order(request.id, state.make_write_set(), *result);
     if (!verdict) {
-      return false;
+      return Progress::declined;
     }
     if (verdict->kind == VerdictKind::commit) {
       ++manager_.rerun_count;
-      return true;
+      return Progress::ordered;
     }
   }
-  return false;
+  return Progress::declined;
 }
 
 }  // namespace quorate

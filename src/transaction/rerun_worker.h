@@ -10,6 +10,7 @@
 #include "runtime/worker_thread.h"
 #include "transaction/tail_overlay.h"
 #include "transaction/transaction_manager.h"
+#include "transaction/write_buffer.h"
 
 namespace quorate {
 
@@ -29,8 +30,17 @@ class RerunWorker {
   void stop();
 
  private:
-  // Returns false if the request has to be declined.
-  [[nodiscard]] bool order_request(OrderingService& service, const ForwardedRequest& request);
+  enum class Progress : std::uint8_t { ordered, deferred, declined };
+  struct QueuedRequest {
+    std::shared_ptr<OrderingService> service;
+    ForwardedRequest request;
+    // A request waits for one reservation at most.
+    bool was_deferred = false;
+  };
+
+  void process_request(const QueuedRequest& queued);
+  [[nodiscard]] Progress order_request(const QueuedRequest& queued);
+  [[nodiscard]] bool defer_if_reserved(const QueuedRequest& queued, const WriteBuffer& writes);
 
   TransactionManager::State& manager_;
   TailOverlay overlay_;

@@ -5,6 +5,7 @@
 #include "common/assert.h"
 #include "storage/overlay_iterator.h"
 #include "transaction/limits.h"
+#include "transaction/reservations.h"
 #include "transaction/revalidation.h"
 #include "transaction/transaction_state.h"
 
@@ -163,6 +164,14 @@ Cursor Transaction::scan_prefix(std::string_view prefix, ScanDirection direction
   return scan({prefix, get_prefix_end(prefix)}, direction, mode);
 }
 
+std::uint64_t Transaction::estimate_range_size(KeyRange range) const {
+  const WriteBuffer& writes = state_->writes;
+  const bool has_written_rows =
+      writes.scan(range, ScanDirection::forward, writes.get_position()) != nullptr;
+  return state_->snapshot->estimate_size(range) +
+         (has_written_rows ? writes.get_encoded_size() : 0);
+}
+
 void Transaction::certify_key(std::string_view key) {
   state_->reads.add({.key = key});
 }
@@ -236,14 +245,17 @@ SequenceNumber Transaction::commit() {
   if (state.writes.is_empty() && !state.requires_certification) {
     return {};
   }
+  wait_for_reserved_keys(state);
   try {
     const SequenceNumber sequence_number = submit_until_decided(state);
+    end_reservation(state);
     state.manager.commit_count.fetch_add(1, std::memory_order_relaxed);
     return sequence_number;
   } catch (const ConflictError& conflict) {
     ++state.manager.conflict_count;
     state.manager.contention.record_conflict(conflict.key,
                                              state.manager.storage.get_snapshot()->get_timestamp());
+    reserve_if_starving(state, conflict.key);
     throw;
   }
 }

@@ -97,6 +97,8 @@ class Transaction {
   [[nodiscard]] Cursor scan_prefix(std::string_view prefix,
                                    ScanDirection direction = ScanDirection::forward,
                                    ReadMode mode = {});
+  // The approximate bytes of the rows in `range`, for planning. Not certified.
+  [[nodiscard]] std::uint64_t estimate_range_size(KeyRange range) const;
   // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "transaction/rerun_worker.h"
+#include "transaction/reservations.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -54,8 +55,10 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
   if (snapshot->get_sequence_number() < std::max(barrier_sequence_number, SequenceNumber{1})) {
     throw NotSyncedError();
   }
-  return Transaction(
-      std::make_unique<Transaction::State>(*state_, std::move(snapshot), options.isolation_level));
+  auto transaction =
+      std::make_unique<Transaction::State>(*state_, std::move(snapshot), options.isolation_level);
+  transaction->retry_state = options.retry_state;
+  return Transaction(std::move(transaction));
 }
 
 std::optional<std::string> TransactionManager::forward_to_sequencer(std::string request) {
@@ -79,12 +82,17 @@ void TransactionManager::set_forwarded_request_executor(ForwardedRequestExecutor
   state_->rerun_worker->set_executor(executor);
 }
 
+bool TransactionManager::handle_marker(std::string_view payload) {
+  return apply_reservation_marker(*state_, payload);
+}
+
 TransactionStatistics TransactionManager::get_statistics() const {
   return {.commit_count = state_->commit_count,
           .conflict_count = state_->conflict_count,
           .revalidation_count = state_->revalidation_count,
           .forwarded_count = state_->forwarded_count,
-          .rerun_count = state_->rerun_count};
+          .rerun_count = state_->rerun_count,
+          .reservation_count = state_->reservation_count};
 }
 
 std::vector<KeyConflictCount> TransactionManager::get_most_conflicting_keys() const {

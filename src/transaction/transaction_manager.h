@@ -16,6 +16,16 @@ class CommitChannel;
 class Replica;
 class Storage;
 
+// One client's consecutive lost commits. After a few, commit() reserves the keys that were lost on
+// before it throws, and other commits of those keys wait briefly for the client's next attempts.
+// Only Transaction uses the fields.
+struct RetryState {
+  int consecutive_conflict_count = 0;
+  std::vector<std::string> conflicting_keys;
+  // Zero without a reservation.
+  std::uint64_t reservation_id = 0;
+};
+
 struct TransactionOptions {
   IsolationLevel isolation_level = IsolationLevel::serializable;
   // The snapshot includes every commit acknowledged, on any node, before begin() was called.
@@ -24,6 +34,8 @@ struct TransactionOptions {
   bool allows_stale_reads = false;
   // Outside the primary component, begin() then throws NotPrimaryError instead of NotSyncedError.
   bool starts_with_write = false;
+  // The connection's, for transactions that the client has to retry. Must outlive commit().
+  RetryState* retry_state = nullptr;
 };
 
 // Executes forwarded implicit transactions on the sequencer.
@@ -46,6 +58,7 @@ struct TransactionStatistics {
   std::uint64_t forwarded_count = 0;
   // Forwarded requests that this node executed as the sequencer.
   std::uint64_t rerun_count = 0;
+  std::uint64_t reservation_count = 0;
 };
 
 struct KeyConflictCount {
@@ -73,6 +86,9 @@ class TransactionManager {
   [[nodiscard]] std::optional<std::string> forward_to_sequencer(std::string request);
   // Without an executor, every request is declined. Passing null waits for a running execute().
   void set_forwarded_request_executor(ForwardedRequestExecutor* executor);
+
+  // Call from ReplicaHooks::handle_marker. Returns false if the marker is another module's.
+  bool handle_marker(std::string_view payload);
 
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.

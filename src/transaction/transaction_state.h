@@ -15,6 +15,7 @@
 #include "transaction/commit_channel.h"
 #include "transaction/contention_tracker.h"
 #include "transaction/read_set.h"
+#include "transaction/reservation_table.h"
 #include "transaction/transaction_manager.h"
 #include "transaction/write_buffer.h"
 
@@ -28,12 +29,14 @@ struct TransactionManager::State {
   // Shared with the channel's handler, which may outlive the manager.
   std::shared_ptr<RerunWorker> rerun_worker;
   ContentionTracker contention;
+  ReservationTable reservations;
 
   std::atomic<std::uint64_t> commit_count = 0;
   std::atomic<std::uint64_t> conflict_count = 0;
   std::atomic<std::uint64_t> revalidation_count = 0;
   std::atomic<std::uint64_t> forwarded_count = 0;
   std::atomic<std::uint64_t> rerun_count = 0;
+  std::atomic<std::uint64_t> reservation_count = 0;
 };
 
 // Calls `submit` with an OutcomeCallback and waits for the outcome.
@@ -77,6 +80,7 @@ struct Transaction::State {
   TransactionManager::State& manager;
   std::shared_ptr<const Snapshot> snapshot;
   IsolationLevel isolation_level;
+  RetryState* retry_state = nullptr;
   WriteBuffer writes;
   ReadSet reads{writes};
   WritePosition statement_start;

@@ -251,6 +251,21 @@ TEST_F(DiskStorageTest, ExpiredRowsAreReclaimedOnceNoSnapshotSeesThem) {
   wait_until_disk_usage_is_below(200'000);
 }
 
+TEST_F(DiskStorageTest, EstimatesTheSizeOfFlushedAndUnflushedRanges) {
+  load_rows(no_expiry);
+  for (int index = 0; index < 500; ++index) {
+    std::string mutations;
+    append_mutation(mutations,
+                    {MutationKind::put, fmt::format("b{}", index), std::string(200, 'v')});
+    apply({mutations});
+  }
+  for (const KeyRange range : {KeyRange{"a", "a01"}, {"a", "b"}, {"b", "c"}}) {
+    const std::uint64_t expected = model->get_snapshot()->estimate_size(range);
+    EXPECT_THAT(storage->get_snapshot()->estimate_size(range),
+                testing::AllOf(testing::Gt(expected / 3), testing::Lt(expected * 3)));
+  }
+}
+
 TEST_F(DiskStorageTest, DiscardedRangeIsReclaimed) {
   load_rows(no_expiry);
   std::string mutations;
