@@ -37,3 +37,15 @@ function(quorate_add_tests)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 1200)
 endfunction()
+
+# Builds <name>.cc as a libFuzzer program, linked to the other arguments, with a short seeded run
+# as a test. The libraries have coverage instrumentation only under the `fuzz` preset.
+function(quorate_add_fuzzer name)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND NOT QUORATE_SANITIZERS STREQUAL "thread")
+    add_executable(${name} ${name}.cc)
+    target_compile_options(${name} PRIVATE -fsanitize=fuzzer)
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    target_link_libraries(${name} PRIVATE ${ARGN})
+    add_test(NAME ${name} COMMAND ${name} -seed=1 -runs=20000)
+  endif()
+endfunction()

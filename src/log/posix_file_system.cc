@@ -13,6 +13,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "common/file_descriptor.h"
 #include "log/file_system.h"
 #include "log/status_macros.h"
 
@@ -27,21 +28,6 @@ absl::Status make_system_error(int error_number, std::string_view operation,
 absl::Status check_result(int result, std::string_view operation, std::string_view path) {
   return result == 0 ? absl::OkStatus() : make_system_error(errno, operation, path);
 }
-
-class FileDescriptor {
- public:
-  explicit FileDescriptor(int value) : value_(value) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
-  ~FileDescriptor() {
-    if (value_ >= 0) {
-      ::close(value_);
-    }
-  }
-  [[nodiscard]] int get() const { return value_; }
-
- private:
-  int value_;
-};
 
 absl::StatusOr<FileDescriptor> open_descriptor(const std::string& path, int flags) {
   const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0600);

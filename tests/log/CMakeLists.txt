@@ -3,3 +3,7 @@ target_include_directories(quorate_simulated_file_system PUBLIC ${CMAKE_CURRENT_
 target_link_libraries(quorate_simulated_file_system PUBLIC quorate_log)
 
 quorate_add_tests(quorate_simulated_file_system)
+quorate_add_fuzzer(log_fuzzer quorate_simulated_file_system)
+
+add_executable(log_benchmark log_benchmark.cc)
+target_link_libraries(log_benchmark PRIVATE quorate_log)
