@@ -1,6 +1,7 @@
 #include "certification/conflict_index.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <deque>
 #include <vector>
@@ -17,32 +18,45 @@ namespace {
 
 constexpr std::size_t max_generation_size = std::size_t{512} << 10U;
 constexpr std::size_t min_generation_count = 8;
-constexpr std::size_t max_filter_slot_count = std::size_t{1} << 16U;
+constexpr std::size_t max_filter_line_count = 8192;
 
-// An upper bound on each key's last write, by hash. It clears almost every key of a recent
-// snapshot with one memory access.
+// An upper bound on each key's last write: the lesser of two slots of one cache line, chosen by
+// hash. It clears almost every key of a recent snapshot with one memory access.
 class LastWriteFilter {
  public:
   explicit LastWriteFilter(std::size_t memory_limit)
-      : slots_(std::bit_floor(std::clamp<std::size_t>(memory_limit / sizeof(SequenceNumber), 1,
-                                                      max_filter_slot_count))) {}
+      : lines_(std::bit_floor(
+            std::clamp<std::size_t>(memory_limit / sizeof(Line), 1, max_filter_line_count))) {}
 
   void record(std::string_view key, SequenceNumber sequence_number) {
-    slots_[get_slot_index(key)] = sequence_number;
+    const Position position = locate_key(key);
+    Line& line = lines_[position.line_index];
+    line.first[position.first_index] = line.second[position.second_index] = sequence_number;
   }
   [[nodiscard]] SequenceNumber get_upper_bound(std::string_view key) const {
-    return slots_[get_slot_index(key)];
+    const Position position = locate_key(key);
+    const Line& line = lines_[position.line_index];
+    return std::min(line.first[position.first_index], line.second[position.second_index]);
   }
-  [[nodiscard]] std::size_t get_memory_usage() const {
-    return slots_.size() * sizeof(SequenceNumber);
-  }
+  [[nodiscard]] std::size_t get_memory_usage() const { return lines_.size() * sizeof(Line); }
 
  private:
-  [[nodiscard]] std::size_t get_slot_index(std::string_view key) const {
-    return XXH3_64bits(key.data(), key.size()) & (slots_.size() - 1);
+  struct alignas(64) Line {
+    std::array<SequenceNumber, 4> first;
+    std::array<SequenceNumber, 4> second;
+  };
+  struct Position {
+    std::size_t line_index;
+    std::size_t first_index;
+    std::size_t second_index;
+  };
+
+  [[nodiscard]] Position locate_key(std::string_view key) const {
+    const std::uint64_t hash = XXH3_64bits(key.data(), key.size());
+    return {(hash / 16) & (lines_.size() - 1), hash % 4, hash / 4 % 4};
   }
 
-  std::vector<SequenceNumber> slots_;
+  std::vector<Line> lines_;
 };
 
 // Searches the generations that hold commits after one snapshot. Each method returns a key that
@@ -57,14 +71,16 @@ class ConflictSearch {
     if (unwritten_range_.contains(key) || filter_.get_upper_bound(key) <= snapshot_) {
       return nullptr;
     }
+    const Generation::SearchKey search_key(key);
     std::string_view next_key = key_space_end;
     const RecordedKey* conflict = search_generations([&](const Generation::KeySet& keys) {
-      const auto found = keys.lower_bound(key);
+      const auto found = keys.lower_bound(search_key);
       if (found == keys.end()) {
         return static_cast<RecordedKey*>(nullptr);
       }
-      next_key = std::min(next_key, (*found)->get_key());
-      return (*found)->get_key() == key && (*found)->*change > snapshot_ ? *found : nullptr;
+      next_key = std::min(next_key, found->get_key());
+      return found->get_key() == key && found->recorded->*change > snapshot_ ? found->recorded
+                                                                             : nullptr;
     });
     unwritten_range_ = {key, next_key};
     return conflict;
@@ -72,11 +88,12 @@ class ConflictSearch {
 
   // Only the one generation that spans the snapshot can hold keys in `range` that do not conflict.
   [[nodiscard]] const RecordedKey* find_range_conflict(KeyRange range) const {
+    const Generation::SearchKey begin(range.begin);
     return search_generations([&](const Generation::KeySet& keys) -> const RecordedKey* {
-      for (auto found = keys.lower_bound(range.begin);
-           found != keys.end() && (*found)->get_key() < range.end; ++found) {
-        if ((*found)->last_write > snapshot_) {
-          return *found;
+      for (auto found = keys.lower_bound(begin);
+           found != keys.end() && found->get_key() < range.end; ++found) {
+        if (found->recorded->last_write > snapshot_) {
+          return found->recorded;
         }
       }
       return nullptr;

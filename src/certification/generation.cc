@@ -6,9 +6,15 @@ namespace quorate {
 namespace {
 
 // The tree's slot, at its typical fill factor, and alignment padding.
-constexpr std::size_t overhead_per_key = 20;
+constexpr std::size_t overhead_per_key = 28;
 
 }  // namespace
+
+Generation::SearchKey::SearchKey(std::string_view full_key) : prefix(0), key(full_key) {
+  for (std::size_t index = 0; index < sizeof(prefix); ++index) {
+    prefix = prefix << 8U | (index < key.size() ? static_cast<unsigned char>(key[index]) : 0U);
+  }
+}
 
 void Generation::record(const Mutation& mutation, SequenceNumber sequence_number) {
   const std::size_t size = sizeof(RecordedKey) + mutation.key.size();
@@ -18,10 +24,11 @@ void Generation::record(const Mutation& mutation, SequenceNumber sequence_number
   memory_usage_ += size + overhead_per_key;
 
   // One commit's keys ascend, so a bulk load inserts in constant time per key.
+  const Slot slot{SearchKey(mutation.key).prefix, candidate};
   last_recorded_ = sequence_number == last_sequence_number_
-                       ? keys_.insert(std::next(last_recorded_), candidate)
-                       : keys_.insert(candidate).first;
-  RecordedKey& recorded = **last_recorded_;
+                       ? keys_.insert(std::next(last_recorded_), slot)
+                       : keys_.insert(slot).first;
+  RecordedKey& recorded = *last_recorded_->recorded;
   recorded.last_write = sequence_number;
   if (mutation.kind == MutationKind::remove) {
     recorded.last_removal = sequence_number;

@@ -27,16 +27,32 @@ struct RecordedKey {
 // while it is filled, and is freed as a whole.
 class Generation {
  public:
-  struct KeyOrder {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  // A key with its first eight bytes as an integer, which decides most comparisons.
+  struct SearchKey {
+    explicit SearchKey(std::string_view full_key);
+    [[nodiscard]] std::string_view get_key() const { return key; }
 
-    static std::string_view get_key(const RecordedKey* recorded) { return recorded->get_key(); }
-    static std::string_view get_key(std::string_view key) { return key; }
+    std::uint64_t prefix;
+    std::string_view key;
+  };
+  struct Slot {
+    [[nodiscard]] std::string_view get_key() const { return recorded->get_key(); }
+
+    std::uint64_t prefix;
+    RecordedKey* recorded;
+  };
+  struct KeyOrder {
+    // NOLINTBEGIN(readability-identifier-naming)
+    using is_transparent = void;
+    using absl_btree_prefer_linear_node_search = std::true_type;
+    // NOLINTEND(readability-identifier-naming)
+
     bool operator()(const auto& left, const auto& right) const {
-      return is_key_less(get_key(left), get_key(right));
+      return left.prefix != right.prefix ? left.prefix < right.prefix
+                                         : is_key_less(left.get_key(), right.get_key());
     }
   };
-  using KeySet = absl::btree_set<RecordedKey*, KeyOrder>;
+  using KeySet = absl::btree_set<Slot, KeyOrder>;
 
   void record(const Mutation& mutation, SequenceNumber sequence_number);
 

@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t offset_unit = 8;
 constexpr std::size_t cache_line_size = 64;
 constexpr std::uint32_t node_capacity = 24;
+constexpr std::uint32_t nodes_per_chunk = 64;
 // The cache misses of this many insertions overlap.
 constexpr std::size_t insert_group_size = 16;
 constexpr std::size_t inline_key_size = 15;
@@ -207,8 +208,8 @@ class RecentTable::Iterator final : public RowIterator {
 
 std::size_t RecentTable::get_max_growth(std::size_t mutation_byte_count) {
   // The shortest mutation has 4 bytes, and costs an entry and its share of half-full nodes. The
-  // constant covers one split at every height.
-  return 24 * mutation_byte_count + 16 * sizeof(InnerNode);
+  // constant covers unused chunks and one split at every height.
+  return 24 * mutation_byte_count + 3 * nodes_per_chunk * sizeof(InnerNode);
 }
 
 RecentTable::RecentTable(std::size_t reserved_size) : region_(reserved_size + get_max_growth(0)) {
@@ -220,6 +221,7 @@ RecentTable::RecentTable(std::size_t reserved_size) : region_(reserved_size + ge
 void RecentTable::clear() {
   used_size_ = cache_line_size;
   published_used_size_ = 0;
+  leaf_chunk_ = inner_chunk_ = {};
   root_.store(allocate_node(0));
 }
 
@@ -236,7 +238,14 @@ RecentTable::Offset RecentTable::allocate(std::size_t size, std::size_t alignmen
 }
 
 RecentTable::Offset RecentTable::allocate_node(std::uint32_t height) {
-  const Offset offset = allocate(height == 0 ? sizeof(Node) : sizeof(InnerNode), alignof(Node));
+  // Nodes are kept together, apart from the entries, so that a search touches few pages.
+  const std::size_t size = height == 0 ? sizeof(Node) : sizeof(InnerNode);
+  NodeChunk& chunk = height == 0 ? leaf_chunk_ : inner_chunk_;
+  if (chunk.free_node_count == 0) {
+    chunk = {allocate(nodes_per_chunk * size, alignof(Node)), nodes_per_chunk};
+  }
+  --chunk.free_node_count;
+  const Offset offset = std::exchange(chunk.next_node, chunk.next_node + size / offset_unit);
   void* address = &resolve<char>(offset);
   Node* node = height == 0 ? new (address) Node{} : new (address) InnerNode{};
   node->height = height;

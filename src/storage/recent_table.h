@@ -71,6 +71,10 @@ class RecentTable {
   struct SearchKey;
   struct LeafPosition;
   class Iterator;
+  struct NodeChunk {
+    Offset next_node = 0;
+    std::uint32_t free_node_count = 0;
+  };
 
   template <typename T>
   [[nodiscard]] T& resolve(Offset offset) const;
@@ -95,6 +99,8 @@ class RecentTable {
   // On its own cache line, because readers load the two members above.
   alignas(64) std::size_t used_size_ = 0;
   std::atomic<std::size_t> published_used_size_ = 0;
+  NodeChunk leaf_chunk_;
+  NodeChunk inner_chunk_;
 };
 
 }  // namespace quorate
