@@ -100,6 +100,8 @@ struct FunctionDefinition {
   std::optional<Comparison> comparison;
   // For calls in named notation; empty if the parameters have no names.
   std::vector<std::string> parameter_names;
+  // Resolution rejects an array argument whose elements have no ordering, such as json[].
+  bool requires_comparable_elements = false;
 };
 
 // Immutable; a plan stores it by value.

@@ -29,6 +29,41 @@ void append_code_point(std::string& output, char32_t code_point);
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
+// ASCII only, as under collation "C".
+[[nodiscard]] std::string convert_to_lower_case(std::string_view text);
+[[nodiscard]] std::string_view trim_whitespace(std::string_view text);
+[[nodiscard]] constexpr bool is_digit(char character) {
+  return character >= '0' && character <= '9';
+}
+[[nodiscard]] constexpr bool is_letter(char character) {
+  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z');
+}
+[[nodiscard]] constexpr bool is_whitespace(char character) {
+  return character == ' ' || (character >= '\t' && character <= '\r');
+}
+// Each removes a match from the front of `input`.
+[[nodiscard]] constexpr bool consume_character(std::string_view& input, char character) {
+  const bool is_match = input.starts_with(character);
+  input.remove_prefix(is_match ? 1 : 0);
+  return is_match;
+}
+constexpr std::string_view consume_while(std::string_view& input, auto predicate) {
+  std::size_t length = 0;
+  while (length < input.size() && predicate(input[length])) {
+    ++length;
+  }
+  const std::string_view prefix = input.substr(0, length);
+  input.remove_prefix(length);
+  return prefix;
+}
+// Returns whether the optional sign was '-'.
+[[nodiscard]] constexpr bool consume_sign(std::string_view& input) {
+  return !consume_character(input, '+') && consume_character(input, '-');
+}
+
+// Throws 22P02.
+[[noreturn]] void throw_invalid_input(std::string_view type_name, std::string_view text);
+
 // Adds quotes only where SQL needs them.
 [[nodiscard]] std::string quote_identifier(std::string_view identifier);
 [[nodiscard]] std::string quote_literal(std::string_view text);

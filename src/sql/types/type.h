@@ -16,6 +16,9 @@ using Oid = std::uint32_t;
 // its array type has the next OID, so classifying a type never needs the catalog.
 inline constexpr Oid first_user_oid = 16384;
 
+// The typmod of varchar(n) and char(n) is n plus this offset, and numeric's includes it too.
+inline constexpr std::int32_t typmod_offset = 4;
+
 // A PostgreSQL type OID and type modifier, exactly as they appear on the wire.
 struct Type {
   Oid oid = 0;
@@ -133,6 +136,11 @@ struct TypeInfo {
 [[nodiscard]] constexpr bool is_integer_type(Type type) {
   return type.is(types::int4) || type.is(types::int8) || type.is(types::int2);
 }
+[[nodiscard]] constexpr bool is_vector_type(Type type) {
+  return type.is(types::int2vector) || type.is(types::oidvector);
+}
+// oid and the reg* types.
+[[nodiscard]] bool is_oid_type(Type type);
 [[nodiscard]] TypeCategory get_type_category(Type type);
 [[nodiscard]] bool is_preferred_type(Type type);
 // The size in RowDescription.

@@ -1,0 +1,61 @@
+#pragma once
+
+// Shared by the files that implement built-in functions; make_builtin_registry() is the public
+// entry.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/functions/registry.h"
+
+namespace quorate::sql {
+
+inline constexpr FunctionOptions stable_options{.volatility = Volatility::stable};
+inline constexpr FunctionOptions volatile_options{.volatility = Volatility::volatile_call};
+inline constexpr FunctionOptions non_strict_options{.is_strict = false};
+inline constexpr FunctionOptions one_optional_parameter{.optional_parameter_count = 1};
+
+inline constexpr Type integer_types[] = {types::int2, types::int4, types::int8};
+inline constexpr Type float_types[] = {types::float4, types::float8};
+
+void register_aggregates(FunctionRegistry& registry);
+void register_arithmetic_operators(FunctionRegistry& registry);
+void register_array_functions(FunctionRegistry& registry);
+void register_binary_functions(FunctionRegistry& registry);
+void register_comparison_operators(FunctionRegistry& registry);
+void register_datetime_fields(FunctionRegistry& registry);
+void register_datetime_formatting(FunctionRegistry& registry);
+void register_datetime_functions(FunctionRegistry& registry);
+void register_json_construction(FunctionRegistry& registry);
+void register_json_functions(FunctionRegistry& registry);
+void register_math_functions(FunctionRegistry& registry);
+void register_miscellaneous_functions(FunctionRegistry& registry);
+void register_number_formatting(FunctionRegistry& registry);
+void register_numeric_math(FunctionRegistry& registry);
+void register_pattern_matching(FunctionRegistry& registry);
+void register_statistical_aggregates(FunctionRegistry& registry);
+void register_string_functions(FunctionRegistry& registry);
+
+// Whether PostgreSQL has a function of this name that is known to be missing here.
+[[nodiscard]] bool is_unimplemented_function(std::string_view name);
+
+// Fills each row with the next consecutive `values`.
+[[nodiscard]] std::unique_ptr<RowGenerator> make_list_generator(std::vector<Value> values);
+
+template <typename ConcreteAccumulator>
+[[nodiscard]] std::unique_ptr<Accumulator> make_accumulator(const ResolvedFunction& function) {
+  if constexpr (std::is_constructible_v<ConcreteAccumulator, const ResolvedFunction&>) {
+    return std::make_unique<ConcreteAccumulator>(function);
+  } else {
+    return std::make_unique<ConcreteAccumulator>();
+  }
+}
+
+// The text output of argument `index`, which must not be NULL.
+[[nodiscard]] std::string format_argument(const FunctionCall& call, std::size_t index);
+
+// Calls EvaluationContext::check_interrupts, if it is set.
+void check_interrupts(const FunctionCall& call);
+
+}  // namespace quorate::sql

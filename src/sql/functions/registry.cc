@@ -1,0 +1,160 @@
+#include "sql/functions/registry.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "sql/functions/builtins.h"
+#include "sql/functions/overload_resolution.h"
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+namespace {
+
+std::string describe_function(std::string_view name, std::span<const Type> argument_types,
+                              const TypeCatalog* catalog) {
+  std::vector<std::string> type_names;
+  for (const Type type : argument_types) {
+    type_names.push_back(format_type(type.drop_typmod(), catalog));
+  }
+  return fmt::format("{}({})", name, fmt::join(type_names, ", "));
+}
+
+std::string describe_operator(std::string_view name, std::span<const Type> argument_types,
+                              const TypeCatalog* catalog) {
+  const std::string suffix =
+      fmt::format("{} {}", name, format_type(argument_types.back().drop_typmod(), catalog));
+  return argument_types.size() == 1
+             ? suffix
+             : fmt::format("{} {}", format_type(argument_types[0].drop_typmod(), catalog), suffix);
+}
+
+}  // namespace
+
+FunctionDefinition& FunctionRegistry::add_definition(OverloadMap& overloads,
+                                                     FunctionDefinition definition) {
+  FunctionDefinition& stored = definitions_.emplace_back(std::move(definition));
+  overloads[stored.name].push_back(&stored);
+  return stored;
+}
+
+FunctionDefinition& FunctionRegistry::add_function(std::string name,
+                                                   std::vector<Type> parameter_types,
+                                                   Type result_type, ScalarFunction function,
+                                                   FunctionOptions options) {
+  return add_definition(functions_, {std::move(name), FunctionKind::scalar,
+                                     std::move(parameter_types), result_type, options, function});
+}
+
+FunctionDefinition& FunctionRegistry::add_operator(std::string name,
+                                                   std::vector<Type> parameter_types,
+                                                   Type result_type, ScalarFunction function,
+                                                   FunctionOptions options) {
+  return add_definition(operators_, {std::move(name), FunctionKind::scalar,
+                                     std::move(parameter_types), result_type, options, function});
+}
+
+FunctionDefinition& FunctionRegistry::add_aggregate(std::string name,
+                                                    std::vector<Type> parameter_types,
+                                                    Type result_type, AccumulatorFactory factory,
+                                                    FunctionOptions options) {
+  return add_definition(functions_,
+                        {std::move(name), FunctionKind::aggregate, std::move(parameter_types),
+                         result_type, options, nullptr, factory});
+}
+
+FunctionDefinition& FunctionRegistry::add_set_returning_function(
+    std::string name, std::vector<Type> parameter_types, std::vector<RecordField> output_columns,
+    GeneratorFactory factory, FunctionOptions options) {
+  const Type result_type = output_columns.size() == 1 ? output_columns[0].type : types::record;
+  return add_definition(
+      functions_, {std::move(name), FunctionKind::set_returning, std::move(parameter_types),
+                   result_type, options, nullptr, nullptr, factory, std::move(output_columns)});
+}
+
+FunctionDefinition& FunctionRegistry::add_window_function(std::string name,
+                                                          std::vector<Type> parameter_types,
+                                                          Type result_type) {
+  return add_definition(functions_, {std::move(name),
+                                     FunctionKind::window,
+                                     std::move(parameter_types),
+                                     result_type,
+                                     {.is_strict = false}});
+}
+
+std::span<const FunctionDefinition* const> FunctionRegistry::get_overloads(
+    std::string_view name) const {
+  const auto entry = functions_.find(name);
+  return entry == functions_.end() ? std::span<const FunctionDefinition* const>() : entry->second;
+}
+
+ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
+                                                    std::span<const Type> argument_types,
+                                                    const TypeCatalog* catalog) const {
+  const std::span<const FunctionDefinition* const> overloads = get_overloads(name);
+  if (overloads.empty() && is_unimplemented_function(name)) {
+    throw_unsupported(fmt::format("function {}", name));
+  }
+  const Overloads matches = select_overloads(overloads, argument_types);
+  if (matches.size() == 1) {
+    return instantiate_function(*matches[0], argument_types);
+  }
+  const std::string description = describe_function(name, argument_types, catalog);
+  if (matches.empty()) {
+    throw SqlError(SqlState::undefined_function,
+                   fmt::format("function {} does not exist", description))
+        .with_hint(
+            "No function matches the given name and argument types. You might need to add "
+            "explicit type casts.");
+  }
+  throw SqlError(SqlState::ambiguous_function,
+                 fmt::format("function {} is not unique", description))
+      .with_hint(
+          "Could not choose a best candidate function. You might need to add explicit type casts.");
+}
+
+ResolvedFunction FunctionRegistry::resolve_operator(std::string_view name,
+                                                    std::span<const Type> argument_types,
+                                                    const TypeCatalog* catalog) const {
+  Overloads matches;
+  if (const auto entry = operators_.find(name); entry != operators_.end()) {
+    // An exact match may assume that an unknown operand has the type of the other operand.
+    if (argument_types.size() == 2 &&
+        argument_types[0].is(types::unknown) != argument_types[1].is(types::unknown)) {
+      const Type known_type = argument_types[argument_types[0].is(types::unknown) ? 1 : 0];
+      const Type assumed_types[] = {known_type, known_type};
+      if (const FunctionDefinition* match = find_exact_overload(entry->second, assumed_types)) {
+        return instantiate_function(*match, argument_types);
+      }
+    }
+    matches = select_overloads(entry->second, argument_types);
+  } else if (name == "@@" || name == "@?") {
+    throw_unsupported(fmt::format("operator {}", name));
+  }
+  if (matches.size() == 1) {
+    return instantiate_function(*matches[0], argument_types);
+  }
+  const std::string description = describe_operator(name, argument_types, catalog);
+  if (matches.empty()) {
+    throw SqlError(SqlState::undefined_function,
+                   fmt::format("operator does not exist: {}", description))
+        .with_hint(
+            "No operator matches the given name and argument types. You might need to add "
+            "explicit type casts.");
+  }
+  throw SqlError(SqlState::ambiguous_function,
+                 fmt::format("operator is not unique: {}", description))
+      .with_hint(
+          "Could not choose a best candidate operator. You might need to add explicit type casts.");
+}
+
+FunctionRegistry make_builtin_registry() {
+  FunctionRegistry registry;
+  register_comparison_operators(registry);
+  register_arithmetic_operators(registry);
+  register_aggregates(registry);
+  return registry;
+}
+
+}  // namespace quorate::sql

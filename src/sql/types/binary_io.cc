@@ -1,0 +1,315 @@
+// The binary half of value_io.h.
+
+#include <bit>
+#include <charconv>
+
+#include <boost/endian/conversion.hpp>
+#include <fmt/format.h>
+
+#include "sql/types/binary_string.h"
+#include "sql/types/cast.h"
+#include "sql/types/catalog_types.h"
+#include "sql/types/datetime.h"
+#include "sql/types/numeric.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::uint16_t numeric_positive = 0x0000;
+constexpr std::uint16_t numeric_negative = 0x4000;
+constexpr std::uint16_t numeric_nan = 0xC000;
+constexpr std::uint16_t numeric_infinity = 0xD000;
+constexpr std::uint16_t numeric_negative_infinity = 0xF000;
+constexpr char jsonb_version = 1;
+
+std::string_view read_bytes(std::string_view& input, std::size_t byte_count) {
+  if (input.size() < byte_count) {
+    throw_sql_error(SqlState::protocol_violation, "insufficient data left in message");
+  }
+  const std::string_view bytes = input.substr(0, byte_count);
+  input.remove_prefix(byte_count);
+  return bytes;
+}
+
+template <typename Integer>
+Integer read_integer(std::string_view& input) {
+  Integer value = 0;
+  std::memcpy(&value, read_bytes(input, sizeof(value)).data(), sizeof(value));
+  return boost::endian::big_to_native(value);
+}
+
+template <typename Integer>
+void write_integer(std::string& output, auto value) {
+  const Integer big_endian_value = boost::endian::native_to_big(static_cast<Integer>(value));
+  output.append(reinterpret_cast<const char*>(&big_endian_value), sizeof(Integer));
+}
+
+[[noreturn]] void throw_invalid_binary(std::string_view reason) {
+  throw_sql_error(SqlState::invalid_binary_representation, "incorrect binary data format: {}",
+                  reason);
+}
+
+Value read_numeric(std::string_view& input) {
+  const int group_count = read_integer<std::uint16_t>(input);
+  const int weight = read_integer<std::int16_t>(input);
+  const auto sign = read_integer<std::uint16_t>(input);
+  const int scale = read_integer<std::uint16_t>(input);
+  NumericDigits number{.is_negative = sign == numeric_negative,
+                       .scale = 4 * (group_count - weight - 1)};
+  for (int index = 0; index < group_count; ++index) {
+    const auto group = read_integer<std::uint16_t>(input);
+    if (group > 9999) {
+      throw_invalid_binary("numeric digit exceeds 9999");
+    }
+    append_integer(number.digits, group, 4);
+  }
+  switch (sign) {
+    case numeric_nan:
+      return make_special_numeric(NumericClass::not_a_number);
+    case numeric_infinity:
+      return make_special_numeric(NumericClass::infinity);
+    case numeric_negative_infinity:
+      return make_special_numeric(NumericClass::negative_infinity);
+    case numeric_positive:
+    case numeric_negative:
+      break;
+    default:
+      throw_invalid_binary("unknown numeric sign");
+  }
+  if (scale > max_numeric_scale) {
+    throw_invalid_binary("numeric scale is out of range");
+  }
+  const auto digit_count = std::ssize(number.digits) + scale - number.scale;
+  number.digits.resize(static_cast<std::size_t>(std::max<std::ptrdiff_t>(digit_count, 0)), '0');
+  number.scale = scale;
+  return make_numeric_from_digits(std::move(number));
+}
+
+void write_numeric(std::string& output, const Value& value) {
+  if (!is_finite_numeric(value)) {
+    const int sign = get_numeric_sign(value);
+    write_integer<std::uint32_t>(output, 0);
+    write_integer<std::uint16_t>(output, sign == 0  ? numeric_nan
+                                         : sign > 0 ? numeric_infinity
+                                                    : numeric_negative_infinity);
+    // PostgreSQL reports this scale for the infinities.
+    write_integer<std::uint16_t>(output, sign == 0 ? 0 : 32);
+    return;
+  }
+  NumericDigits number = get_numeric_digits(value);
+  std::string& digits = number.digits;
+  std::int64_t weight = 0;
+  if (!digits.empty()) {
+    const std::int64_t exponent = std::ssize(digits) - number.scale - 1;
+    weight = divide_floor(exponent, 4);
+    digits.insert(0, static_cast<std::size_t>(3 - get_floor_remainder(exponent, 4)), '0');
+    digits.resize((digits.find_last_not_of('0') + 4) / 4 * 4, '0');
+  }
+  write_integer<std::uint16_t>(output, digits.size() / 4);
+  write_integer<std::int16_t>(output, weight);
+  write_integer<std::uint16_t>(output, number.is_negative ? numeric_negative : numeric_positive);
+  write_integer<std::uint16_t>(output, number.scale);
+  for (std::size_t offset = 0; offset < digits.size(); offset += 4) {
+    int group = 0;
+    std::from_chars(digits.data() + offset, digits.data() + offset + 4, group);
+    write_integer<std::uint16_t>(output, group);
+  }
+}
+
+Value read_array(std::string_view& input, Type array_type, const EvaluationContext& context) {
+  const Type element_type = get_element_type(array_type);
+  const auto dimension_count = read_integer<std::uint32_t>(input);
+  const auto flags = read_integer<std::uint32_t>(input);
+  const Oid element_oid = read_integer<Oid>(input);
+  if (dimension_count > 6 || flags > 1) {
+    throw_invalid_binary("invalid array header");
+  }
+  if (element_oid != element_type.oid) {
+    throw_sql_error(SqlState::datatype_mismatch,
+                    "binary data has array element type {} instead of expected {}", element_oid,
+                    element_type.oid);
+  }
+  if (dimension_count > 1) {
+    throw_unsupported("a multidimensional array");
+  }
+  if (dimension_count == 0) {
+    return Value::from_array({});
+  }
+  const auto element_count = read_integer<std::uint32_t>(input);
+  const auto lower_bound = read_integer<std::int32_t>(input);
+  if (element_count > max_array_element_count ||
+      !std::in_range<std::int32_t>(std::int64_t{lower_bound} + element_count)) {
+    throw_sql_error(SqlState::program_limit_exceeded, "array size exceeds the maximum allowed ({})",
+                    max_array_element_count);
+  }
+  std::vector<Value> elements;
+  elements.reserve(std::min<std::size_t>(element_count, input.size() / 4));
+  while (elements.size() < element_count) {
+    const auto size = read_integer<std::int32_t>(input);
+    if (size == -1 && is_vector_type(array_type)) {
+      throw_invalid_binary("vector contains NULL");
+    }
+    elements.push_back(size == -1
+                           ? Value()
+                           : parse_binary_value(read_bytes(input, static_cast<std::size_t>(size)),
+                                                element_type, context));
+  }
+  return Value::from_array(std::move(elements), lower_bound);
+}
+
+void write_sized_value(std::string& output, const Value& value, Type type,
+                       const EvaluationContext& context) {
+  write_integer<std::int32_t>(output, -1);
+  if (!value.is_null()) {
+    const std::size_t start_offset = output.size();
+    append_binary_value(output, value, type, context);
+    boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&output[start_offset - 4]),
+                                 static_cast<std::uint32_t>(output.size() - start_offset));
+  }
+}
+
+void write_array(std::string& output, const Value& array, Type array_type,
+                 const EvaluationContext& context) {
+  const Type element_type = get_element_type(array_type);
+  const std::span<const Value> elements = array.get_elements();
+  write_integer<std::int32_t>(output, !elements.empty());
+  write_integer<std::int32_t>(output, std::ranges::any_of(elements, &Value::is_null));
+  write_integer<Oid>(output, element_type.oid);
+  if (!elements.empty()) {
+    write_integer<std::int32_t>(output, elements.size());
+    write_integer<std::int32_t>(output, array.get_lower_bound());
+  }
+  for (const Value& element : elements) {
+    write_sized_value(output, element, element_type, context);
+  }
+}
+
+void write_record(std::string& output, const Value& record, const EvaluationContext& context) {
+  const std::span<const Value> fields = record.get_elements();
+  write_integer<std::int32_t>(output, fields.size());
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const Type type = (*record.get_record_shape())[index].type;
+    write_integer<Oid>(output, type.oid);
+    write_sized_value(output, fields[index], type, context);
+  }
+}
+
+Value read_value(std::string_view& input, Type type, const EvaluationContext& context) {
+  switch (type.oid) {
+    case types::boolean.oid:
+      return Value::from_bool(read_integer<std::uint8_t>(input) != 0);
+    case types::internal_char.oid:
+      return Value::from_integer(read_integer<std::uint8_t>(input));
+    case types::int2.oid:
+      return Value::from_integer(read_integer<std::int16_t>(input));
+    case types::int4.oid:
+      return Value::from_integer(read_integer<std::int32_t>(input));
+    case types::int8.oid:
+      return Value::from_integer(read_integer<std::int64_t>(input));
+    case types::float4.oid:
+      return Value::from_double(std::bit_cast<float>(read_integer<std::uint32_t>(input)));
+    case types::float8.oid:
+      return Value::from_double(std::bit_cast<double>(read_integer<std::uint64_t>(input)));
+    case types::numeric.oid:
+      return read_numeric(input);
+    case types::date.oid: {
+      const std::int64_t date = read_integer<std::int32_t>(input);
+      return Value::from_integer(is_finite_date(date) ? check_date_range(date) : date);
+    }
+    case types::time.oid: {
+      const auto time = read_integer<std::int64_t>(input);
+      if (time < 0 || time > microseconds_per_day) {
+        throw_sql_error(SqlState::datetime_field_overflow, "time out of range");
+      }
+      return Value::from_integer(time);
+    }
+    case types::timestamp.oid:
+    case types::timestamptz.oid: {
+      const auto timestamp = read_integer<std::int64_t>(input);
+      return Value::from_integer(is_finite_timestamp(timestamp) ? check_timestamp_range(timestamp)
+                                                                : timestamp);
+    }
+    case types::interval.oid:
+      return Value::from_interval({read_integer<std::int64_t>(input),
+                                   read_integer<std::int32_t>(input),
+                                   read_integer<std::int32_t>(input)});
+    case types::uuid.oid:
+      return Value::from_string(read_bytes(input, uuid_size));
+    case types::bytea.oid:
+      return Value::from_string(std::exchange(input, {}));
+    case types::jsonb.oid:
+      if (!consume_character(input, jsonb_version)) {
+        throw_invalid_binary("unsupported jsonb version number");
+      }
+      break;
+    default:
+      if (is_oid_type(type) || type.is(types::xid)) {
+        return Value::from_integer(read_integer<Oid>(input));
+      }
+      if (is_array_type(type)) {
+        return read_array(input, type, context);
+      }
+  }
+  return parse_text_value(std::exchange(input, {}), type.drop_typmod(), context);
+}
+
+void write_integer_kind(std::string& output, std::int64_t value, Type type,
+                        const EvaluationContext& context) {
+  if (is_enum_type(type)) {
+    output += get_enum_label(value, type, context);
+    return;
+  }
+  switch (get_type_length(type)) {
+    case 1:
+      return write_integer<std::uint8_t>(output, value);
+    case 2:
+      return write_integer<std::uint16_t>(output, value);
+    case 4:
+      return write_integer<std::uint32_t>(output, value);
+    default:
+      return write_integer<std::uint64_t>(output, value);
+  }
+}
+
+}  // namespace
+
+Value parse_binary_value(std::string_view bytes, Type type, const EvaluationContext& context) {
+  Value value = read_value(bytes, type, context);
+  if (!bytes.empty()) {
+    throw_invalid_binary(fmt::format("{} trailing bytes", bytes.size()));
+  }
+  return type.typmod < 0 ? value : apply_typmod(std::move(value), type, false);
+}
+
+void append_binary_value(std::string& output, const Value& value, Type type,
+                         const EvaluationContext& context) {
+  switch (value.get_kind()) {
+    case ValueKind::integer:
+      return write_integer_kind(output, value.get_integer(), type, context);
+    case ValueKind::floating:
+      if (type.is(types::float4)) {
+        return write_integer<std::uint32_t>(
+            output, std::bit_cast<std::uint32_t>(static_cast<float>(value.get_double())));
+      }
+      return write_integer<std::uint64_t>(output, std::bit_cast<std::uint64_t>(value.get_double()));
+    case ValueKind::numeric:
+      return write_numeric(output, value);
+    case ValueKind::interval:
+      write_integer<std::int64_t>(output, value.get_interval().microseconds);
+      write_integer<std::int32_t>(output, value.get_interval().days);
+      return write_integer<std::int32_t>(output, value.get_interval().months);
+    case ValueKind::array:
+      return write_array(output, value, type, context);
+    case ValueKind::record:
+      return write_record(output, value, context);
+    case ValueKind::jsonb:
+      output += jsonb_version;
+      [[fallthrough]];
+    default:
+      output += value.get_string();
+  }
+}
+
+}  // namespace quorate::sql

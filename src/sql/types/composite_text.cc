@@ -1,0 +1,216 @@
+#include "sql/types/composite_text.h"
+
+#include <algorithm>
+#include <optional>
+
+#include <fmt/format.h>
+
+#include "sql/types/integer.h"
+#include "sql/types/sql_error.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+bool is_null_keyword(std::string_view text) {
+  return text.size() == 4 && convert_to_lower_case(text) == "null";
+}
+
+// Splits an array literal into element texts, before any of them is converted.
+class ArraySplitter {
+ public:
+  explicit ArraySplitter(std::string_view text) : text_(text), input_(text) {}
+
+  // Returns the elements as strings or NULL.
+  Value split_elements() {
+    std::int64_t lower_bound = 1;
+    std::optional<std::int64_t> upper_bound;
+    if (consume_token('[')) {
+      upper_bound = consume_bound();
+      if (consume_token(':')) {
+        lower_bound = std::exchange(*upper_bound, consume_bound());
+      }
+      require_token(']');
+      if (consume_token('[')) {
+        throw_unsupported("a multidimensional array");
+      }
+      require_token('=');
+    }
+    require_token('{');
+    if (consume_token('{')) {
+      throw_unsupported("a multidimensional array");
+    }
+    std::vector<Value> elements;
+    if (!consume_token('}')) {
+      do {
+        elements.push_back(consume_element());
+      } while (elements.size() <= max_array_element_count && consume_token(','));
+      if (elements.size() <= max_array_element_count) {
+        require_token('}');
+      }
+    }
+    Value array = Value::from_array(std::move(elements), static_cast<std::int32_t>(lower_bound));
+    if (!trim_whitespace(input_).empty() ||
+        (upper_bound && *upper_bound - lower_bound + 1 != std::ssize(array.get_elements()))) {
+      throw_malformed();
+    }
+    return array;
+  }
+
+ private:
+  [[noreturn]] void throw_malformed() const {
+    throw_sql_error(SqlState::invalid_text_representation, "malformed array literal: \"{}\"",
+                    text_);
+  }
+
+  bool consume_token(char character) {
+    consume_while(input_, is_whitespace);
+    return consume_character(input_, character);
+  }
+
+  void require_token(char character) {
+    if (!consume_token(character)) {
+      throw_malformed();
+    }
+  }
+
+  std::int64_t consume_bound() {
+    return parse_integer(
+        consume_while(input_, [](char character) { return character != ':' && character != ']'; }),
+        types::int4);
+  }
+
+  char read_character() {
+    if (input_.empty()) {
+      throw_malformed();
+    }
+    const char character = input_[0];
+    input_.remove_prefix(1);
+    return character;
+  }
+
+  Value consume_element() {
+    element_.clear();
+    if (consume_token('"')) {
+      for (char character = read_character(); character != '"'; character = read_character()) {
+        element_ += character == '\\' ? read_character() : character;
+      }
+      return Value::from_string(element_);
+    }
+    std::size_t significant_size = 0;
+    bool has_escape = false;
+    while (!input_.starts_with(',') && !input_.starts_with('}')) {
+      const char character = read_character();
+      if (character == '"' || character == '{') {
+        throw_malformed();
+      }
+      has_escape |= character == '\\';
+      element_ += character == '\\' ? read_character() : character;
+      significant_size = is_whitespace(character) ? significant_size : element_.size();
+    }
+    if (significant_size == 0) {
+      throw_malformed();
+    }
+    element_.resize(significant_size);
+    return !has_escape && is_null_keyword(element_) ? Value() : Value::from_string(element_);
+  }
+
+  std::string_view text_;
+  std::string_view input_;
+  std::string element_;
+};
+
+bool contains_special_character(std::string_view text, std::string_view special_characters) {
+  return std::ranges::any_of(text, [special_characters](char character) {
+    return is_whitespace(character) || special_characters.find(character) != std::string_view::npos;
+  });
+}
+
+}  // namespace
+
+Value parse_array_text(std::string_view text, Type array_type, const EvaluationContext& context) {
+  const Type element_type = get_element_type(array_type);
+  std::vector<Value> elements;
+  if (is_vector_type(array_type)) {
+    for (consume_while(text, is_whitespace); !text.empty(); consume_while(text, is_whitespace)) {
+      elements.push_back(
+          parse_text_value(consume_while(text, std::not_fn(is_whitespace)), element_type, context));
+    }
+    return Value::from_array(std::move(elements), 0);
+  }
+  const Value texts = ArraySplitter(text).split_elements();
+  elements.reserve(texts.get_elements().size());
+  for (const Value& element : texts.get_elements()) {
+    elements.push_back(element.is_null()
+                           ? Value()
+                           : parse_text_value(element.get_string(), element_type, context));
+  }
+  return Value::from_array(std::move(elements), texts.get_lower_bound());
+}
+
+void append_array_text(std::string& output, const Value& array, Type array_type,
+                       const EvaluationContext& context) {
+  const Type element_type = get_element_type(array_type);
+  const std::span<const Value> elements = array.get_elements();
+  if (is_vector_type(array_type)) {
+    for (const Value& element : elements) {
+      output += &element == elements.data() ? "" : " ";
+      append_integer(output, element.get_integer());
+    }
+    return;
+  }
+  if (array.get_lower_bound() != 1) {
+    output += fmt::format("[{}:{}]=", array.get_lower_bound(),
+                          array.get_lower_bound() + std::ssize(elements) - 1);
+  }
+  output += '{';
+  std::string text;
+  for (const Value& element : elements) {
+    output += &element == elements.data() ? "" : ",";
+    if (element.is_null()) {
+      output += "NULL";
+      continue;
+    }
+    text.clear();
+    append_text_value(text, element, element_type, context);
+    if (!text.empty() && !is_null_keyword(text) && !contains_special_character(text, "\"\\{},")) {
+      output += text;
+      continue;
+    }
+    output += '"';
+    for (const char character : text) {
+      output.append(character == '"' || character == '\\' ? "\\" : "").push_back(character);
+    }
+    output += '"';
+  }
+  output += '}';
+}
+
+void append_record_text(std::string& output, const Value& record,
+                        const EvaluationContext& context) {
+  const std::span<const Value> fields = record.get_elements();
+  output += '(';
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    output += index == 0 ? "" : ",";
+    if (fields[index].is_null()) {
+      continue;
+    }
+    const std::string text =
+        format_value(fields[index], (*record.get_record_shape())[index].type, context);
+    // Each level of nesting doubles the quotes.
+    check_value_size(text.size());
+    if (!text.empty() && !contains_special_character(text, "\"\\(),")) {
+      output += text;
+      continue;
+    }
+    output += '"';
+    for (const char character : text) {
+      output.append(character == '"' || character == '\\' ? 2 : 1, character);
+    }
+    output += '"';
+  }
+  output += ')';
+}
+
+}  // namespace quorate::sql

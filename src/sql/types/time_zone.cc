@@ -1,0 +1,168 @@
+#include "sql/types/time_zone.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <filesystem>
+#include <map>
+
+#include <fast_float/fast_float.h>
+#include <fmt/format.h>
+
+#include "sql/types/datetime.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::int64_t epoch_unix_seconds = -unix_epoch_date * 86'400;
+constexpr int max_offset_hours = 167;
+
+struct Abbreviation {
+  std::string_view name;
+  int offset_minutes;
+};
+
+constexpr Abbreviation abbreviations[] = {
+    {"z", 0},      {"zulu", 0},   {"ut", 0},      {"utc", 0},     {"uct", 0},    {"gmt", 0},
+    {"wet", 0},    {"bst", 60},   {"cet", 60},    {"met", 60},    {"wat", 60},   {"cest", 120},
+    {"mest", 120}, {"eet", 120},  {"sast", 120},  {"ist", 120},   {"eest", 180}, {"eat", 180},
+    {"msk", 180},  {"pkt", 300},  {"hkt", 480},   {"sgt", 480},   {"awst", 480}, {"jst", 540},
+    {"kst", 540},  {"acst", 570}, {"aest", 600},  {"acdt", 630},  {"aedt", 660}, {"nzst", 720},
+    {"nzdt", 780}, {"ndt", -150}, {"brt", -180},  {"adt", -180},  {"nst", -210}, {"ast", -240},
+    {"edt", -240}, {"est", -300}, {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420},
+    {"pdt", -420}, {"pst", -480}, {"akdt", -480}, {"akst", -540}, {"hst", -600}};
+
+// Maps lower-case zone names to their spelling in the tz database. Abseil opens any path that it is
+// given, so a client's text reaches it only through this index.
+const std::map<std::string, std::string>& get_zone_names() {
+  static const auto zone_names = [] {
+    const std::filesystem::path directory = "/usr/share/zoneinfo";
+    std::map<std::string, std::string> names;
+    std::error_code error;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory, error)) {
+      const std::string name = entry.path().lexically_relative(directory).string();
+      if (name[0] >= 'A' && name[0] <= 'Z' && entry.is_regular_file(error)) {
+        names.emplace(convert_to_lower_case(name), name);
+      }
+    }
+    return names;
+  }();
+  return zone_names;
+}
+
+absl::Time convert_to_absolute_time(std::int64_t timestamp) {
+  return absl::FromUnixSeconds(divide_floor(timestamp, microseconds_per_second) +
+                               epoch_unix_seconds);
+}
+
+}  // namespace
+
+std::optional<TimeZone> TimeZone::find_in_database(std::string_view name) {
+  const std::string lower_case_name = convert_to_lower_case(name);
+  TimeZone zone;
+  if (lower_case_name == "utc") {
+    return zone;
+  }
+  const auto entry = get_zone_names().find(lower_case_name);
+  if (entry == get_zone_names().end() ||
+      !absl::LoadTimeZone(entry->second, &zone.rules_.emplace())) {
+    return std::nullopt;
+  }
+  zone.name_ = entry->second;
+  return zone;
+}
+
+std::optional<TimeZone> TimeZone::parse_posix_offset(std::string_view name) {
+  std::string_view input = name;
+  if (consume_character(input, '<')) {
+    consume_while(input, [](char character) { return character != '>'; });
+    if (!consume_character(input, '>')) {
+      return std::nullopt;
+    }
+  } else {
+    consume_while(input, is_letter);
+  }
+  const bool is_east = consume_sign(input);
+  std::int32_t offset_seconds = 0;
+  std::int32_t unit_seconds = 3600;
+  do {
+    const std::string_view digits = consume_while(input, is_digit);
+    int count = 0;
+    if (std::from_chars(digits.data(), digits.data() + digits.size(), count).ec != std::errc() ||
+        count > (unit_seconds == 3600 ? max_offset_hours : 59)) {
+      return std::nullopt;
+    }
+    offset_seconds += count * unit_seconds;
+    unit_seconds /= 60;
+  } while (unit_seconds > 0 && consume_character(input, ':'));
+  if (!input.empty()) {
+    return std::nullopt;
+  }
+  TimeZone zone;
+  zone.fixed_offset_seconds_ = is_east ? offset_seconds : -offset_seconds;
+  zone.name_ = name;
+  std::ranges::transform(zone.name_, zone.name_.begin(), [](char character) {
+    return character >= 'a' && character <= 'z' ? static_cast<char>(character - 'a' + 'A')
+                                                : character;
+  });
+  return zone;
+}
+
+std::optional<TimeZone> TimeZone::find_by_setting(std::string_view setting) {
+  const std::string_view number = setting.substr(setting.starts_with('+') ? 1 : 0);
+  const char* const end = number.data() + number.size();
+  double hours = 0;
+  if (const auto result = fast_float::from_chars(number.data(), end, hours);
+      result.ec == std::errc() && result.ptr == end && std::abs(hours) <= max_offset_hours) {
+    return from_offset(static_cast<std::int32_t>(hours * 3600));
+  }
+  std::optional<TimeZone> zone = find_in_database(setting);
+  return zone ? zone : parse_posix_offset(setting);
+}
+
+std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
+  const auto* abbreviation =
+      std::ranges::find(abbreviations, convert_to_lower_case(name), &Abbreviation::name);
+  if (abbreviation != std::end(abbreviations)) {
+    return from_offset(abbreviation->offset_minutes * 60);
+  }
+  std::optional<TimeZone> zone = find_in_database(name);
+  return zone ? zone : parse_posix_offset(name);
+}
+
+TimeZone TimeZone::from_offset(std::int32_t offset_seconds) {
+  std::string offset;
+  append_zone_offset(offset, offset_seconds, false);
+  TimeZone zone;
+  zone.fixed_offset_seconds_ = offset_seconds;
+  zone.name_ = fmt::format("<{}>{}{}", offset, offset_seconds < 0 ? '+' : '-', offset.substr(1));
+  return zone;
+}
+
+std::int32_t TimeZone::get_offset_at_utc(std::int64_t utc_timestamp) const {
+  return rules_ ? rules_->At(convert_to_absolute_time(utc_timestamp)).offset
+                : fixed_offset_seconds_;
+}
+
+std::int32_t TimeZone::get_offset_at_local(std::int64_t local_timestamp) const {
+  if (!rules_) {
+    return fixed_offset_seconds_;
+  }
+  const absl::Time local_as_utc = convert_to_absolute_time(local_timestamp);
+  const auto mapping = rules_->At(absl::ToCivilSecond(local_as_utc, absl::UTCTimeZone()));
+  const absl::Time time =
+      mapping.kind == absl::TimeZone::TimeInfo::REPEATED ? mapping.post : mapping.pre;
+  return static_cast<std::int32_t>(absl::ToInt64Seconds(local_as_utc - time));
+}
+
+std::string TimeZone::get_abbreviation(std::int64_t utc_timestamp) const {
+  if (rules_) {
+    return rules_->At(convert_to_absolute_time(utc_timestamp)).zone_abbr;
+  }
+  std::string_view name = name_;
+  return std::string(consume_character(name, '<') ? name.substr(0, name.find('>'))
+                                                  : consume_while(name, is_letter));
+}
+
+}  // namespace quorate::sql
