@@ -1,0 +1,39 @@
+# The log
+
+## Problem
+
+Every commit waits for one log sync on a quorum. The same files must hold an hour of changes for catch-up (about 100 GB at peak), open in constant time, and tell a torn tail from lost synced data: a node that has lost what it acknowledged must not vote.
+
+## Torn tail or damage
+
+| Option | Verdict |
+|---|---|
+| Treat the first bad checksum as the end | Silently forgets acknowledged entries. Rejected |
+| Scan past the bad batch for a later valid one | Unsynced sectors persist in any order, so a valid batch after a bad one is normal after a power loss. It also misses a truncated file. Rejected |
+| Sync a marker after each sync | Exact, but doubles the syncs per commit. Rejected |
+| A marker in a separate file, left to kernel write-back | No cost, but up to 30 s stale after a power loss |
+| **A marker in the segment's first sector, written after the sync and not synced** | One more dirty page per sync. Exact after a process crash, one sync stale after a power loss |
+
+The finding is stored in the manifest before the repair, and stays there until the caller has stored a new incarnation. Otherwise a crash between the repair and that write would turn a damaged log into an intact one.
+
+## Metadata
+
+Promises are on the failover path. Write-and-rename needs two journal commits. Two slots used alternately need one sync, but a corrupt newest slot looks like a torn write, and the node would go back to an older promise. Two copies, both overwritten in place, cost two syncs and survive damage to either: p50 0.55 to 1.0 ms with five processes on one disk. After a process crash the newer copy may exist only in the page cache, so recovery syncs it before it overwrites the other.
+
+## Preallocation
+
+`log_benchmark DIRECTORY MODE 12000 500 11`: 12 kB per sync, five processes on one ext4 virtual disk, alternating modes. The machine was shared with compilers and a model checker (load average 12), and neither mode kept the requested 2,000 syncs a second. Append plus sync of one process, in ms:
+
+| Run | Extend: p50 | p99 | p99.9 | Preallocate: p50 | p99 | p99.9 |
+|---|---|---|---|---|---|---|
+| 1 | 1.06 | 1.91 | 3.06 | 0.68 | 2.29 | 3.75 |
+| 2 | 0.71 | 3.19 | 23.8 | 0.51 | 1.78 | 2.70 |
+| 3 | 0.89 | 2.48 | 4.69 | 0.70 | 2.90 | 10.05 |
+
+A zero-filled spare segment gains 0.2 to 0.4 ms at the median. The tail differences are within this machine's noise. It doubles the bytes written.
+
+Two options were not built. `fallocate` leaves unwritten extents, whose conversion is again a journal commit. Recycling evicted segments saves the zero fill, but only once retention is full, and it leaves old user data after the tail, where a crafted row could parse as the next batch.
+
+## Stale batches
+
+Unsynced sectors after a torn batch can survive. If the next batch has the same size, an old one lines up behind it with a valid checksum and sequence number. So recovery and truncation cut the file and sync before anything is appended. Half of the crash test's seeds use equal-sized batches to provoke this.
