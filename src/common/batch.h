@@ -20,7 +20,7 @@ struct BatchHeader {
   Epoch epoch;
   SequenceNumber first_sequence_number;
   std::uint32_t entry_count = 1;
-  // The cluster's clock. Never decreases along the log.
+  // The cluster's clock. The time of an entry is the maximum over the log up to it.
   WallTime timestamp;
 };
 

@@ -113,6 +113,7 @@ class GroupMember {
   // The highest stable entry that this node has heard of, in its log or not.
   [[nodiscard]] SequenceNumber get_cluster_stable_sequence_number() const;
   [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const { return peers_; }
+  [[nodiscard]] std::string get_node_name(NodeId node) const;
 
  private:
   // What becomes true when the outstanding LogWrite is confirmed.
@@ -148,7 +149,6 @@ class GroupMember {
   // True if a quorum of `view` is reachable, has its voting incarnation and satisfies `predicate`.
   [[nodiscard]] bool has_voter_quorum(const View& view,
                                       absl::FunctionRef<bool(const MemberStatus&)> predicate) const;
-  [[nodiscard]] std::string get_node_name(NodeId node) const;
 
   // ordering.cc
   void handle_live_batch(const LiveBatch& live_batch);

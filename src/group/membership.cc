@@ -126,7 +126,6 @@ void GroupMember::update_view_nodes(View& view) const {
 
 void GroupMember::append_view(View view) {
   ++view.view_id;
-  view.previous_view_sequence_number = view.sequence_number;
   view.sequence_number = log_.get_last_position().sequence_number + 1;
   append_and_broadcast(encode_view_batch(view, state_.promised_epoch, log_.get_timestamp()));
 }

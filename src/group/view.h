@@ -53,7 +53,6 @@ struct View {
   // Counts view entries.
   std::uint64_t view_id = 0;
   SequenceNumber sequence_number;
-  SequenceNumber previous_view_sequence_number;
   // The last view entry that changed the nodes or their weights.
   SequenceNumber configuration_sequence_number;
   NodeId sequencer;
@@ -71,8 +70,8 @@ struct View {
   [[nodiscard]] bool is_seed() const;
 
   void serialize(auto& archive) {
-    archive(cluster_id, view_id, sequence_number, previous_view_sequence_number,
-            configuration_sequence_number, sequencer, nodes, reason);
+    archive(cluster_id, view_id, sequence_number, configuration_sequence_number, sequencer, nodes,
+            reason);
   }
 };
 

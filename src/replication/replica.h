@@ -34,6 +34,9 @@ struct ReplicaEnvironment {
   Executor& background_executor;
 };
 
+using MarkerHandler =
+    absl::AnyInvocable<void(std::string_view payload, std::shared_ptr<const Snapshot>)>;
+
 // All optional except handle_fatal_error.
 struct ReplicaHooks {
   // The log or storage failed. The replica has gone silent, and the process must exit.
@@ -43,7 +46,7 @@ struct ReplicaHooks {
   absl::AnyInvocable<void(NodeState)> handle_state_change;
   // Invoked on the applier thread of every node that applies a marker, with the storage at the end
   // of the marker's batch: the same sequence number on all nodes. Must not block.
-  absl::AnyInvocable<void(std::string_view payload, std::shared_ptr<const Snapshot>)> handle_marker;
+  MarkerHandler handle_marker;
 };
 
 // One node of the replicated state machine. Every method is thread-safe and does not block.
@@ -64,6 +67,9 @@ class Replica {
 
   // One atomic load. Serve clients only while it is `synced`, and read it before the snapshot.
   [[nodiscard]] NodeState get_state() const;
+  // True while the node is non_primary and was synced directly before, so that its storage holds a
+  // prefix that clients have already been served.
+  [[nodiscard]] bool can_serve_stale_reads() const;
   // At most a few ticks old.
   [[nodiscard]] ReplicaStatus get_status() const;
 

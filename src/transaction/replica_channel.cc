@@ -13,7 +13,7 @@ class ReplicaChannel final : public CommitChannel {
 
   [[nodiscard]] NodeState get_state() const override { return replica_.get_state(); }
   [[nodiscard]] bool can_serve_stale_reads() const override {
-    return replica_.get_state() == NodeState::non_primary;
+    return replica_.can_serve_stale_reads();
   }
   void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
     replica_.submit_write_set(std::move(write_set), std::move(callback));

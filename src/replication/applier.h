@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/batch_replay.h"
+#include "replication/replica_context.h"
+
+namespace quorate {
+
+class Origin;
+
+// Feeds stable, durable batches to the storage, from the cache or else from the log, one task at a
+// time, and reports their outcomes to the origin.
+class Applier {
+ public:
+  Applier(ReplicaContext& context, Origin& origin, MarkerHandler handle_marker);
+
+  void apply_stable_batches();
+  // Replaces the storage with the staged checkpoint, which is at `position`, unless the log has
+  // carried the storage past it meanwhile.
+  void install_checkpoint(LogPosition position, absl::AnyInvocable<void(absl::Status)> callback);
+
+  [[nodiscard]] const StorageState& get_state() const { return state_; }
+  [[nodiscard]] SequenceNumber get_sequence_number() const {
+    return state_.position.sequence_number;
+  }
+  [[nodiscard]] const View& get_view() const { return view_; }
+  // The stable entries, in the local log or not, that the storage lacks.
+  [[nodiscard]] std::uint64_t get_lag_entry_count() const;
+  [[nodiscard]] bool is_stalled() const;
+
+ private:
+  struct Installation {
+    LogPosition position;
+    absl::AnyInvocable<void(absl::Status)> callback;
+  };
+
+  void start_installation();
+  void complete_apply(absl::StatusOr<ReplayResult> result);
+
+  ReplicaContext& context_;
+  Origin& origin_;
+  MarkerHandler handle_marker_;
+  StorageState state_;
+  View view_;
+  bool is_busy_ = false;
+  std::optional<Installation> installation_;
+  MonotonicTime last_progress_time_;
+};
+
+}  // namespace quorate

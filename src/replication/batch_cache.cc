@@ -1,0 +1,71 @@
+#include "replication/batch_cache.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+
+namespace quorate {
+namespace {
+
+SequenceNumber get_first_sequence_number(const Batch& batch) {
+  return batch.get_header().first_sequence_number;
+}
+
+}  // namespace
+
+void BatchCache::record_write(const LogWrite& write) {
+  const std::optional<SequenceNumber> last_kept_sequence_number =
+      write.reset_position ? SequenceNumber{} : write.truncation_sequence_number;
+  while (last_kept_sequence_number && !batches_.empty() &&
+         get_first_sequence_number(batches_.back()) > *last_kept_sequence_number) {
+    byte_count_ -= batches_.back().get_bytes().size();
+    batches_.pop_back();
+  }
+  while (byte_count_ > max_byte_count_) {
+    byte_count_ -= batches_.front().get_bytes().size();
+    batches_.pop_front();
+  }
+  for (const Batch& batch : write.batches) {
+    byte_count_ += batch.get_bytes().size();
+    batches_.push_back(batch);
+  }
+}
+
+std::vector<Batch> BatchCache::read(SequenceNumber first_sequence_number,
+                                    SequenceNumber last_sequence_number,
+                                    std::size_t max_byte_count) const {
+  std::vector<Batch> result;
+  auto batch =
+      std::ranges::lower_bound(batches_, first_sequence_number, {}, get_first_sequence_number);
+  if (batch == batches_.end() || get_first_sequence_number(*batch) != first_sequence_number) {
+    return result;
+  }
+  for (std::size_t byte_count = 0;
+       batch != batches_.end() && get_first_sequence_number(*batch) <= last_sequence_number;
+       ++batch) {
+    byte_count += batch->get_bytes().size();
+    if (byte_count > max_byte_count && !result.empty()) {
+      break;
+    }
+    result.push_back(*batch);
+  }
+  return result;
+}
+
+std::vector<Batch> parse_batches(SharedBytes bytes, SequenceNumber last_sequence_number) {
+  std::vector<Batch> batches;
+  while (!bytes.empty()) {
+    std::optional<Batch> batch = Batch::parse_prefix(bytes);
+    if (!batch) {
+      throw DecodeError("a batch is truncated or fails its checksum");
+    }
+    if (get_first_sequence_number(*batch) > last_sequence_number) {
+      break;
+    }
+    bytes = bytes.share_subview(bytes.get_view().substr(batch->get_bytes().size()));
+    batches.push_back(*std::move(batch));
+  }
+  return batches;
+}
+
+}  // namespace quorate

@@ -1,0 +1,179 @@
+#include "replication/donor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/log.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t max_chunk_size = std::uint64_t{64} << 20U;
+
+absl::StatusOr<std::string> read_exact_chunk(const Checkpoint& checkpoint,
+                                             const ChunkRequest& request) {
+  const std::uint64_t total_size = checkpoint.get_manifest().get_total_size();
+  if (request.size > std::min(max_chunk_size, total_size) ||
+      request.offset > total_size - request.size) {
+    return absl::OutOfRangeError(fmt::format("offset={} size={} exceed checkpoint size {}",
+                                             request.offset, request.size, total_size));
+  }
+  std::string bytes;
+  while (bytes.size() < request.size) {
+    absl::StatusOr<std::string> part =
+        checkpoint.read_chunk(request.offset + bytes.size(), request.size - bytes.size());
+    if (!part.ok()) {
+      return part.status();
+    }
+    bytes = bytes.empty() ? *std::move(part) : std::move(bytes) + *part;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+bool Donor::is_verified_in(Epoch epoch) const {
+  return context_.group.is_verified() && context_.group.get_promised_epoch() == epoch;
+}
+
+void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
+  context_.counters.donated_byte_count += batches.size();
+  context_.send(joiner, FetchReply{.request = request, .batches = std::move(batches)});
+}
+
+void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
+  const GroupMember& group = context_.group;
+  const SequenceNumber first_sequence_number = request.first_sequence_number;
+  const SequenceNumber last_sequence_number = group.get_durable_sequence_number();
+  if (!is_verified_in(request.epoch) || first_sequence_number > last_sequence_number) {
+    send_batches(joiner, request, {});
+    return;
+  }
+  if (first_sequence_number <= group.get_log().get_base_position().sequence_number) {
+    context_.send(joiner, FetchReply{.request = request, .is_refused = true});
+    return;
+  }
+  Pin& pin = pins_[joiner];
+  pin.first_sequence_number = first_sequence_number;
+  pin.last_request_time = context_.current_time;
+  release_checkpoint(pin);
+
+  const std::size_t max_byte_count = context_.options.transfer_chunk_size;
+  std::string cached_bytes;
+  for (const Batch& batch :
+       context_.cache.read(first_sequence_number, last_sequence_number, max_byte_count)) {
+    cached_bytes += batch.get_bytes().get_view();
+  }
+  if (!cached_bytes.empty()) {
+    send_batches(joiner, request, SharedBytes(std::move(cached_bytes)));
+    return;
+  }
+  context_.run_async(
+      context_.environment.background_executor,
+      [=, &log = context_.environment.log] {
+        return log.read(first_sequence_number, max_byte_count);
+      },
+      [this, joiner, request](absl::StatusOr<SharedBytes> bytes) {
+        // A log stays verified until the next promise, so what was read in between is that epoch's.
+        if (!is_verified_in(request.epoch) || absl::IsAborted(bytes.status())) {
+          send_batches(joiner, request, {});
+        } else if (bytes.ok()) {
+          send_batches(joiner, request, *std::move(bytes));
+        } else {
+          spdlog::warn("cannot donate the log: joiner={} error=\"{}\"",
+                       context_.get_node_name(joiner), bytes.status().ToString());
+          context_.send(joiner, FetchReply{.request = request, .is_refused = true});
+        }
+      });
+}
+
+void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
+                           SequenceNumber applied_sequence_number) {
+  if (applied_sequence_number <= request.after_sequence_number) {
+    context_.send(joiner, ManifestReply{});
+    return;
+  }
+  Pin& pin = pins_[joiner];
+  pin.last_request_time = context_.current_time;
+  if (pin.is_creating_checkpoint) {
+    return;
+  }
+  if (pin.checkpoint) {
+    // A restarted joiner resumes the checkpoint that it was receiving.
+    const CheckpointManifest& manifest = pin.checkpoint->get_manifest();
+    if (manifest.state.position.sequence_number > request.after_sequence_number &&
+        context_.group.get_log().contains(manifest.state.position)) {
+      context_.send(joiner, ManifestReply{manifest});
+      return;
+    }
+    release_checkpoint(pin);
+  }
+  pin.is_creating_checkpoint = true;
+  pin.first_sequence_number = applied_sequence_number + 1;
+  context_.run_async(
+      context_.environment.background_executor,
+      [&storage = context_.environment.storage] { return storage.create_checkpoint(); },
+      [this, joiner](absl::StatusOr<std::shared_ptr<const Checkpoint>> checkpoint) {
+        Pin& pin = pins_.at(joiner);
+        pin.is_creating_checkpoint = false;
+        pin.last_request_time = context_.current_time;
+        if (!checkpoint.ok()) {
+          spdlog::warn("cannot create a checkpoint: joiner={} error=\"{}\"",
+                       context_.get_node_name(joiner), checkpoint.status().ToString());
+          context_.send(joiner, ManifestReply{});
+          return;
+        }
+        pin.checkpoint = *std::move(checkpoint);
+        context_.send(joiner, ManifestReply{pin.checkpoint->get_manifest()});
+      });
+}
+
+void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
+  const auto pin = pins_.find(joiner);
+  if (pin == pins_.end() || !pin->second.checkpoint ||
+      pin->second.checkpoint->get_manifest().checkpoint_id != request.checkpoint_id) {
+    context_.send(joiner, ChunkReply{.request = request});
+    return;
+  }
+  pin->second.last_request_time = context_.current_time;
+  context_.run_async(
+      context_.environment.background_executor,
+      [request, checkpoint = pin->second.checkpoint] {
+        return read_exact_chunk(*checkpoint, request);
+      },
+      [this, joiner, request](absl::StatusOr<std::string> bytes) {
+        if (!bytes.ok()) {
+          spdlog::warn("cannot donate a checkpoint: joiner={} error=\"{}\"",
+                       context_.get_node_name(joiner), bytes.status().ToString());
+          context_.send(joiner, ChunkReply{.request = request});
+          return;
+        }
+        context_.counters.donated_byte_count += bytes->size();
+        context_.send(joiner, ChunkReply{request, SharedBytes(*std::move(bytes))});
+      });
+}
+
+void Donor::release_checkpoint(Pin& pin) {
+  if (pin.checkpoint) {
+    // Destroying a checkpoint deletes files.
+    context_.environment.background_executor.post([checkpoint = std::move(pin.checkpoint)] {});
+  }
+}
+
+std::optional<SequenceNumber> Donor::update_pins() {
+  std::optional<SequenceNumber> pinned_sequence_number;
+  for (auto entry = pins_.begin(); entry != pins_.end();) {
+    Pin& pin = entry->second;
+    if (!pin.is_creating_checkpoint &&
+        context_.current_time - pin.last_request_time > context_.options.pin_timeout) {
+      release_checkpoint(pin);
+      entry = pins_.erase(entry);
+    } else {
+      pinned_sequence_number = std::min(pinned_sequence_number.value_or(pin.first_sequence_number),
+                                        pin.first_sequence_number);
+      ++entry;
+    }
+  }
+  return pinned_sequence_number;
+}
+
+}  // namespace quorate

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "replication/replica_context.h"
+
+namespace quorate {
+
+// Serves log ranges and checkpoints to peers. The joiner drives the transfer, so the only state
+// here is what must not be evicted. All disk work runs on the background executor.
+class Donor {
+ public:
+  explicit Donor(ReplicaContext& context) : context_(context) {}
+
+  void handle_request(NodeId joiner, const FetchRequest& request);
+  void handle_request(NodeId joiner, const ManifestRequest& request,
+                      SequenceNumber applied_sequence_number);
+  void handle_request(NodeId joiner, const ChunkRequest& request);
+  // Releases the pins of silent joiners, and returns the first entry that the others still need.
+  [[nodiscard]] std::optional<SequenceNumber> update_pins();
+
+ private:
+  struct Pin {
+    SequenceNumber first_sequence_number;
+    MonotonicTime last_request_time;
+    std::shared_ptr<const Checkpoint> checkpoint;
+    bool is_creating_checkpoint = false;
+  };
+
+  [[nodiscard]] bool is_verified_in(Epoch epoch) const;
+  void send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches);
+  void release_checkpoint(Pin& pin);
+
+  ReplicaContext& context_;
+  std::map<NodeId, Pin> pins_;
+};
+
+}  // namespace quorate

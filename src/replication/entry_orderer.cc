@@ -1,0 +1,167 @@
+#include "replication/entry_orderer.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/assert.h"
+
+namespace quorate {
+
+EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
+                           SequenceNumber opening_sequence_number, WallTime timestamp,
+                           Task request_flush)
+    : epoch_(group.get_promised_epoch()),
+      target_batch_size_(options.target_batch_size),
+      request_flush_(std::move(request_flush)),
+      conflict_index_(opening_sequence_number, options.conflict_index_byte_count),
+      last_sequence_number_(group.get_log().get_last_position().sequence_number),
+      timestamp_(timestamp),
+      discarded_sequence_number_(opening_sequence_number) {}
+
+std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
+                                GroupMember& group) {
+  const std::scoped_lock lock(mutex_);
+  const auto advance_timestamp = [&] {
+    timestamp_ = std::max(timestamp_, group.estimate_cluster_time());
+  };
+  if (open_batches_.empty()) {
+    advance_timestamp();
+  }
+  for (const AcceptedSubmission& accepted : submissions) {
+    order_submission(accepted);
+  }
+  std::size_t byte_count = 0;
+  for (const OpenBatch& batch : open_batches_) {
+    group.order_batch(batch.entry_count, timestamp_, batch.payload);
+    byte_count += batch.payload.size();
+  }
+  open_batches_.clear();
+  is_flush_requested_ = false;
+  const SequenceNumber logged_sequence_number = group.get_log().get_last_position().sequence_number;
+  QUORATE_ASSERT(logged_sequence_number == last_sequence_number_,
+                 "the log ends at {}, but entries were numbered through {}", logged_sequence_number,
+                 last_sequence_number_);
+  group.order_view_change();
+  last_sequence_number_ = group.get_log().get_last_position().sequence_number;
+  advance_timestamp();
+  return byte_count;
+}
+
+void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
+  const auto& [id, submission] = accepted;
+  if (submission.kind == SubmissionKind::barrier) {
+    append({.kind = EntryKind::barrier, .id = id});
+    return;
+  }
+  if (submission.kind == SubmissionKind::marker) {
+    append({.kind = EntryKind::marker, .id = id, .detail = submission.body.get_view()});
+    return;
+  }
+  Verdict verdict;
+  try {
+    verdict = conflict_index_.certify(submission.read_set.get_view(), submission.body.get_view(),
+                                      timestamp_);
+  } catch (const DecodeError& error) {
+    spdlog::error("declining a malformed write-set: boot={} error=\"{}\"", id.boot, error.what());
+    append({.kind = EntryKind::declined, .id = id});
+    return;
+  }
+  if (verdict.kind == VerdictKind::commit) {
+    append_commit(id, submission.body, {});
+  } else {
+    append({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
+  }
+}
+
+void EntryOrderer::append_commit(SubmissionId id, const SharedBytes& mutations,
+                                 std::string_view result) {
+  append(
+      {.kind = EntryKind::commit, .id = id, .mutations = mutations.get_view(), .detail = result});
+  if (!mutations.empty()) {
+    conflict_index_.record(mutations.get_view(), last_sequence_number_);
+    commits_.push_back({last_sequence_number_, mutations});
+  }
+}
+
+void EntryOrderer::append(const Entry& entry) {
+  if (open_batches_.empty() ||
+      open_batches_.back().payload.size() + entry.mutations.size() + entry.detail.size() >
+          target_batch_size_) {
+    open_batches_.emplace_back();
+  }
+  append_entry(open_batches_.back().payload, entry);
+  ++open_batches_.back().entry_count;
+  last_sequence_number_ = last_sequence_number_ + 1;
+}
+
+void EntryOrderer::request_flush_once() {
+  if (!std::exchange(is_flush_requested_, true)) {
+    request_flush_();
+  }
+}
+
+bool EntryOrderer::has_unflushed_entries() const {
+  const std::scoped_lock lock(mutex_);
+  return !open_batches_.empty();
+}
+
+void EntryOrderer::discard_applied_commits(SequenceNumber applied_sequence_number) {
+  const std::scoped_lock lock(mutex_);
+  while (!commits_.empty() && commits_.front().sequence_number <= applied_sequence_number) {
+    discarded_sequence_number_ = commits_.front().sequence_number;
+    commits_.pop_front();
+  }
+}
+
+void EntryOrderer::deactivate() {
+  const std::scoped_lock lock(mutex_);
+  is_active_ = false;
+}
+
+std::optional<OrderedTail> EntryOrderer::read_ordered_after(SequenceNumber sequence_number) const {
+  const std::scoped_lock lock(mutex_);
+  // A storage past the last entry has applied a later epoch, before this one was deactivated.
+  if (!is_active_ || sequence_number < discarded_sequence_number_ ||
+      sequence_number > last_sequence_number_) {
+    return std::nullopt;
+  }
+  return OrderedTail{.last_sequence_number = last_sequence_number_,
+                     .timestamp = timestamp_,
+                     .commits = {std::ranges::upper_bound(commits_, sequence_number, {},
+                                                          &OrderedCommit::sequence_number),
+                                 commits_.end()}};
+}
+
+bool EntryOrderer::is_active() const {
+  const std::scoped_lock lock(mutex_);
+  return is_active_;
+}
+
+std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& write_set,
+                                               std::string_view result) {
+  QUORATE_ASSERT(write_set.mutations.size() + result.size() <= max_submission_size,
+                 "mutations of {} bytes and a result of {} bytes", write_set.mutations.size(),
+                 result.size());
+  const SharedBytes mutations(write_set.mutations);
+  const std::scoped_lock lock(mutex_);
+  if (!is_active_) {
+    return std::nullopt;
+  }
+  Verdict verdict = conflict_index_.certify(write_set.read_set, write_set.mutations, timestamp_);
+  if (verdict.kind == VerdictKind::commit) {
+    append_commit(id, mutations, result);
+    request_flush_once();
+  }
+  return verdict;
+}
+
+void EntryOrderer::decline(SubmissionId id) {
+  const std::scoped_lock lock(mutex_);
+  if (is_active_) {
+    append({.kind = EntryKind::declined, .id = id});
+    request_flush_once();
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "certification/conflict_index.h"
+#include "common/executor.h"
+#include "group/group_member.h"
+#include "replication/entry.h"
+#include "replication/messages.h"
+#include "replication/options.h"
+
+namespace quorate {
+
+struct AcceptedSubmission {
+  SubmissionId id;
+  Submission submission;
+};
+
+// Certifies and numbers one epoch's entries. The protocol thread and the thread that runs forwarded
+// requests both order through it, so a rerun's verdict is immediate and the next rerun builds on
+// it.
+class EntryOrderer final : public OrderingService {
+ public:
+  // Only view entries lie between opening_sequence_number, which the storage has applied, and the
+  // end of the group's log. `request_flush` is thread-safe.
+  EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
+               SequenceNumber opening_sequence_number, WallTime timestamp, Task request_flush);
+
+  // The protocol thread's calls.
+  // Orders `submissions`, none of them a forwarded request, and hands everything ordered to the
+  // group, followed by any view change. Returns the number of bytes. Precondition: can_order().
+  std::size_t flush(std::span<const AcceptedSubmission> submissions, GroupMember& group);
+  [[nodiscard]] bool has_unflushed_entries() const;
+  void discard_applied_commits(SequenceNumber applied_sequence_number);
+  void deactivate();
+
+  [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
+  [[nodiscard]] std::optional<OrderedTail> read_ordered_after(
+      SequenceNumber sequence_number) const override;
+  [[nodiscard]] bool is_active() const override;
+  std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
+                                   std::string_view result) override;
+  void decline(SubmissionId id) override;
+
+ private:
+  struct OpenBatch {
+    std::uint32_t entry_count = 0;
+    std::string payload;
+  };
+
+  // These require mutex_.
+  void order_submission(const AcceptedSubmission& accepted);
+  void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
+  void append(const Entry& entry);
+  void request_flush_once();
+
+  const Epoch epoch_;
+  const std::size_t target_batch_size_;
+  mutable std::mutex mutex_;
+  Task request_flush_;
+  bool is_active_ = true;
+  bool is_flush_requested_ = false;
+  ConflictIndex conflict_index_;
+  SequenceNumber last_sequence_number_;
+  // Of the open batches. Certification and the log must agree on it, so it changes only in flush().
+  WallTime timestamp_;
+  std::vector<OpenBatch> open_batches_;
+  // Every commit with mutations after discarded_sequence_number_.
+  std::deque<OrderedCommit> commits_;
+  SequenceNumber discarded_sequence_number_;
+};
+
+}  // namespace quorate

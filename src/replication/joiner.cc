@@ -1,0 +1,154 @@
+#include "replication/joiner.h"
+
+#include <spdlog/spdlog.h>
+
+namespace quorate {
+namespace {
+
+constexpr unsigned max_timeout_factor = 8;
+// Round trips within one such step count as equal, so that a donor is not changed for noise.
+constexpr Duration round_trip_step = std::chrono::milliseconds(4);
+
+}  // namespace
+
+void Joiner::advance() {
+  if (snapshot_) {
+    advance_snapshot();
+    return;
+  }
+  const GroupMember& group = context_.group;
+  const ReplicaOptions& options = context_.options;
+  expire_fetch();
+  if (!group.is_fetch_needed()) {
+    no_donor_time_.reset();
+    return;
+  }
+  if (fetch_ || context_.current_time < next_fetch_time_) {
+    return;
+  }
+  const std::optional<NodeId> donor = select_donor(
+      [&](NodeId node, const MemberStatus& status) { return has_range(node, status); });
+  if (donor) {
+    no_donor_time_.reset();
+    // An unverified log waits for the donor's heartbeat. A restart reads the log that the storage
+    // lacks, so the fetch stays close to the storage unless commits wait for it.
+    const bool is_storage_behind =
+        group.get_stable_sequence_number() - applier_.get_sequence_number() >
+        options.max_apply_lag_entry_count;
+    if (!group.is_verified() || !group.has_write_capacity() || progress_.is_rate_limited() ||
+        (is_storage_behind && !progress_.is_needed_for_quorum())) {
+      return;
+    }
+    const FetchRequest request{group.get_promised_epoch(),
+                               group.get_log().get_last_position().sequence_number + 1};
+    fetch_ = {*donor, request, context_.current_time + timeout_factor_ * options.transfer_timeout};
+    context_.send(*donor, request);
+    return;
+  }
+  // After a start or an epoch change, a peer with the range may be about to report.
+  no_donor_time_ = no_donor_time_.value_or(context_.current_time);
+  if (context_.current_time - *no_donor_time_ < options.transfer_timeout) {
+    return;
+  }
+  const std::optional<NodeId> snapshot_donor =
+      select_donor([&](NodeId, const MemberStatus& status) {
+        return status.service.applied_sequence_number > group.get_stable_sequence_number();
+      });
+  if (snapshot_donor) {
+    spdlog::info("no reachable node has the log after position {}; taking a snapshot: donor={}",
+                 group.get_log().get_last_position(), context_.get_node_name(*snapshot_donor));
+    no_donor_time_.reset();
+    snapshot_ = std::make_shared<SnapshotReceiver>(context_, applier_, progress_, *snapshot_donor);
+    snapshot_->advance();
+  }
+}
+
+void Joiner::advance_snapshot() {
+  snapshot_->advance();
+  const std::optional<absl::Status>& result = snapshot_->get_result();
+  if (!result) {
+    return;
+  }
+  if (result->ok()) {
+    spdlog::info("snapshot installed: position={}", applier_.get_state().position);
+  } else {
+    spdlog::warn("snapshot transfer failed: donor={} error=\"{}\"",
+                 context_.get_node_name(snapshot_->get_donor()), result->ToString());
+    histories_[snapshot_->get_donor()].failure_time = context_.current_time;
+  }
+  snapshot_.reset();
+}
+
+void Joiner::expire_fetch() {
+  if (!fetch_) {
+    return;
+  }
+  if (context_.current_time >= fetch_->deadline) {
+    histories_[fetch_->donor].failure_time = context_.current_time;
+    timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
+    fetch_.reset();
+  } else if (fetch_->request.epoch != context_.group.get_promised_epoch() ||
+             fetch_->request.first_sequence_number <=
+                 context_.group.get_log().get_last_position().sequence_number ||
+             !context_.group.get_peers().at(fetch_->donor).is_reachable()) {
+    fetch_.reset();
+  }
+}
+
+bool Joiner::has_range(NodeId node, const MemberStatus& status) {
+  const GroupMember& group = context_.group;
+  const LogPosition last_position = group.get_log().get_last_position();
+  if (!group.is_verified()) {
+    return status.base_position.epoch <= last_position.epoch &&
+           status.last_position.epoch > last_position.epoch;
+  }
+  // The sequencer has every later entry, even if its last heartbeat does not show it.
+  return status.base_position.sequence_number <= last_position.sequence_number &&
+         (status.durable_sequence_number > last_position.sequence_number ||
+          node == group.get_sequencer()) &&
+         histories_[node].refused_sequence_number != last_position.sequence_number + 1;
+}
+
+std::optional<NodeId> Joiner::select_donor(
+    absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible) {
+  const GroupMember& group = context_.group;
+  std::optional<std::tuple<MonotonicTime, bool, std::int64_t, bool, NodeId>> best_rank;
+  for (const auto& [node, peer] : group.get_peers()) {
+    const MemberStatus& status = peer.get_status();
+    if (peer.is_reachable() && status.is_verified &&
+        status.promised_epoch == group.get_promised_epoch() && is_eligible(node, status)) {
+      const std::tuple rank(std::max(histories_[node].failure_time,
+                                     context_.current_time - context_.options.pin_timeout),
+                            status.is_disk_stalled, peer.get_round_trip_time() / round_trip_step,
+                            node == group.get_sequencer(), node);
+      best_rank = std::min(best_rank.value_or(rank), rank);
+    }
+  }
+  return best_rank ? std::optional(std::get<NodeId>(*best_rank)) : std::nullopt;
+}
+
+void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
+  GroupMember& group = context_.group;
+  if (fetch_ && fetch_->donor == donor && fetch_->request.epoch == reply.request.epoch &&
+      fetch_->request.first_sequence_number == reply.request.first_sequence_number) {
+    fetch_.reset();
+    timeout_factor_ = 1;
+  }
+  if (reply.is_refused) {
+    histories_[donor].refused_sequence_number = reply.request.first_sequence_number;
+  }
+  if (reply.batches.empty()) {
+    next_fetch_time_ = context_.current_time + context_.options.tick_interval;
+    return;
+  }
+  std::uint64_t entry_count = 0;
+  for (const Batch& batch : parse_batches(reply.batches)) {
+    group.handle_fetched_batch(reply.request.epoch, batch);
+    entry_count += batch.get_header().entry_count;
+  }
+  progress_.charge_rate_limit(reply.batches.size());
+  progress_.record_received(TransferKind::incremental, donor, entry_count, reply.batches.size(),
+                            applier_.get_lag_entry_count());
+}
+
+}  // namespace quorate

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "replication/snapshot_receiver.h"
+
+namespace quorate {
+
+// Gets what the live stream did not bring, be it one lost batch or an hour of them: from the log of
+// the nearest peer that has the range, or by a snapshot if no reachable peer has.
+class Joiner {
+ public:
+  Joiner(ReplicaContext& context, Applier& applier, TransferProgress& progress)
+      : context_(context), applier_(applier), progress_(progress) {}
+
+  // Sends the requests that are due.
+  void advance();
+  // Throws DecodeError.
+  void handle_reply(NodeId donor, const FetchReply& reply);
+  void handle_reply(NodeId donor, const auto& snapshot_reply) {
+    if (snapshot_ && snapshot_->get_donor() == donor) {
+      snapshot_->handle_reply(snapshot_reply);
+    }
+  }
+
+  [[nodiscard]] bool is_receiving_snapshot() const { return snapshot_ != nullptr; }
+
+ private:
+  struct OutstandingFetch {
+    NodeId donor;
+    FetchRequest request;
+    MonotonicTime deadline;
+  };
+
+  struct DonorHistory {
+    // A donor that timed out or failed goes to the end of the line.
+    MonotonicTime failure_time;
+    // It cannot supply this entry, whatever its heartbeats say.
+    SequenceNumber refused_sequence_number;
+  };
+
+  void advance_snapshot();
+  void expire_fetch();
+  // The best reachable peer that is verified in the promised epoch and satisfies `is_eligible`.
+  [[nodiscard]] std::optional<NodeId> select_donor(
+      absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible);
+  [[nodiscard]] bool has_range(NodeId node, const MemberStatus& status);
+
+  ReplicaContext& context_;
+  Applier& applier_;
+  TransferProgress& progress_;
+  std::map<NodeId, DonorHistory> histories_;
+  std::optional<OutstandingFetch> fetch_;
+  unsigned timeout_factor_ = 1;
+  MonotonicTime next_fetch_time_;
+  // Since when no peer has had the range.
+  std::optional<MonotonicTime> no_donor_time_;
+  std::shared_ptr<SnapshotReceiver> snapshot_;
+};
+
+}  // namespace quorate

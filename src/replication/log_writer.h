@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/replica_context.h"
+
+namespace quorate {
+
+// Performs the group's log writes, and keeps the log within its retention and the disk.
+class LogWriter {
+ public:
+  explicit LogWriter(ReplicaContext& context) : context_(context) {}
+
+  // While the disk is full the write waits, so the group sees a stalled disk and goes on without
+  // it.
+  void start_write(LogWrite write);
+  // Evicts in the background, but no entry from pinned_sequence_number on while space allows.
+  void maintain_log(std::optional<SequenceNumber> pinned_sequence_number);
+
+ private:
+  void dispatch_write();
+
+  ReplicaContext& context_;
+  std::optional<LogWrite> waiting_write_;
+  bool is_disk_full_ = false;
+  bool is_maintaining_ = false;
+  MonotonicTime next_maintenance_time_;
+};
+
+}  // namespace quorate

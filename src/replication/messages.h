@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "group/messages.h"
+#include "storage/storage.h"
+
+namespace quorate {
+
+enum class SubmissionKind : std::uint8_t { write_set, barrier, marker, forwarded_request };
+
+struct Submission {
+  SubmissionKind kind = SubmissionKind::write_set;
+  SharedBytes read_set;
+  // The mutations, the marker's payload or the request.
+  SharedBytes body;
+
+  [[nodiscard]] std::size_t get_size() const { return read_set.size() + body.size(); }
+  void serialize(auto& archive) { archive(kind, read_set, body); }
+};
+
+// Consecutively numbered submissions of the sender's boot. Without any, it asks whether all before
+// first_counter arrived.
+struct SubmissionBatch {
+  Epoch epoch;
+  // The origin awaits no outcome for a lower counter, and will not send one again.
+  std::uint64_t lowest_pending_counter = 0;
+  std::uint64_t first_counter = 0;
+  std::vector<Submission> submissions;
+
+  void serialize(auto& archive) {
+    archive(epoch, lowest_pending_counter, first_counter, submissions);
+  }
+};
+
+// The sequencer lacks the submissions from expected_counter on.
+struct SubmissionGap {
+  Epoch epoch;
+  BootId boot;
+  std::uint64_t expected_counter = 0;
+
+  void serialize(auto& archive) { archive(epoch, boot, expected_counter); }
+};
+
+struct FetchRequest {
+  Epoch epoch;
+  SequenceNumber first_sequence_number;
+
+  void serialize(auto& archive) { archive(epoch, first_sequence_number); }
+};
+
+struct FetchReply {
+  FetchRequest request;
+  // The donor has evicted or cannot read the range.
+  bool is_refused = false;
+  // Whole batches of request.epoch's log. Empty if the donor does not have them yet.
+  SharedBytes batches;
+
+  void serialize(auto& archive) { archive(request, is_refused, batches); }
+};
+
+// Asks for a checkpoint after the given entry.
+struct ManifestRequest {
+  SequenceNumber after_sequence_number;
+
+  void serialize(auto& archive) { archive(after_sequence_number); }
+};
+
+struct ManifestReply {
+  // Empty if the donor cannot make one.
+  std::optional<CheckpointManifest> manifest;
+
+  void serialize(auto& archive) { archive(manifest); }
+};
+
+struct ChunkRequest {
+  std::uint64_t checkpoint_id = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+
+  void serialize(auto& archive) { archive(checkpoint_id, offset, size); }
+};
+
+struct ChunkReply {
+  ChunkRequest request;
+  // Exactly request.size bytes, or none if the donor no longer has the checkpoint.
+  SharedBytes bytes;
+
+  void serialize(auto& archive) { archive(request, bytes); }
+};
+
+using PeerMessage =
+    std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
+                 ManifestRequest, ManifestReply, ChunkRequest, ChunkReply>;
+
+// One network message.
+struct Envelope {
+  static constexpr std::uint32_t current_format_version = 1;
+
+  std::uint32_t format_version = current_format_version;
+  BootId sender_boot;
+  PeerMessage message;
+
+  void serialize(auto& archive) { archive(format_version, sender_boot, message); }
+};
+
+}  // namespace quorate

@@ -1,0 +1,52 @@
+#include "replication/offline_recovery.h"
+
+#include "common/codec.h"
+#include "log/log.h"
+#include "replication/batch_cache.h"
+#include "replication/batch_replay.h"
+
+namespace quorate {
+
+absl::Status replay_batches(std::span<const Batch> batches, Storage& storage) {
+  MarkerHandler no_marker_handler;
+  return apply_batches(batches, storage.get_applied_state(), BootId{}, storage, no_marker_handler)
+      .status();
+}
+
+absl::Status replay_log(const Log& log, Storage& storage) {
+  const SequenceNumber last_sequence_number = log.get_state().last_position.sequence_number;
+  for (SequenceNumber applied;
+       (applied = storage.get_applied_state().position.sequence_number) < last_sequence_number;) {
+    absl::StatusOr<SharedBytes> bytes =
+        log.read(applied + 1, ReplicaOptions{}.max_apply_byte_count);
+    if (absl::Status status =
+            bytes.ok() ? replay_batches(parse_batches(*std::move(bytes)), storage) : bytes.status();
+        !status.ok()) {
+      return status;
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cluster_id, Log& log,
+                          Storage& storage) {
+  View view = make_seed_view(cluster_id, nodes);
+  absl::Status status = validate_configuration_change(view, view);
+  StorageState state = storage.get_applied_state();
+  state.position = {state.position.epoch + 1, state.position.sequence_number + 1};
+  view.sequence_number = state.position.sequence_number;
+  state.metadata = encode(view);
+  // Without metadata the node takes a new incarnation, and forgets its promises and peers.
+  if (status.ok()) {
+    status = log.write_metadata({});
+  }
+  if (status.ok()) {
+    status = storage.apply({}, state);
+  }
+  if (status.ok()) {
+    status = storage.flush();
+  }
+  return status.ok() ? log.reset(state.position) : status;
+}
+
+}  // namespace quorate

@@ -1,0 +1,121 @@
+#include "replication/origin.h"
+
+#include <algorithm>
+
+namespace quorate {
+
+void Origin::add_submissions(std::vector<LocalSubmission> submissions) {
+  std::vector<OutcomeCallback> barrier_callbacks;
+  for (LocalSubmission& local : submissions) {
+    if (local.submission.kind == SubmissionKind::barrier) {
+      barrier_callbacks.push_back(std::move(local.callback));
+    } else {
+      pending_.push_back(std::move(local));
+    }
+  }
+  if (!barrier_callbacks.empty()) {
+    pending_.push_back({{.kind = SubmissionKind::barrier},
+                        [callbacks = std::move(barrier_callbacks)](const Outcome& outcome) mutable {
+                          for (OutcomeCallback& callback : callbacks) {
+                            callback(outcome);
+                          }
+                        }});
+  }
+}
+
+std::optional<SubmissionBatch> Origin::take_batch() {
+  if (pending_.empty() || applied_epoch_ != context_.group.get_promised_epoch() ||
+      !context_.group.has_live_sequencer()) {
+    return std::nullopt;
+  }
+  const ReplicaOptions& options = context_.options;
+  SubmissionBatch batch{.epoch = applied_epoch_,
+                        .lowest_pending_counter = first_counter_,
+                        .first_counter = send_counter_};
+  for (std::size_t byte_count = 0;
+       send_counter_ < get_end_counter() && byte_count < options.target_batch_size;
+       ++send_counter_) {
+    const Submission& submission = pending_[send_counter_ - first_counter_].submission;
+    if (send_counter_ == unsent_counter_) {
+      if (outstanding_byte_count_ >= options.max_outstanding_byte_count) {
+        break;
+      }
+      outstanding_byte_count_ += submission.get_size();
+      ++unsent_counter_;
+    }
+    byte_count += submission.get_size();
+    batch.submissions.push_back(submission);
+  }
+  // If the last message was lost, only a further one reveals the gap.
+  if (batch.submissions.empty() &&
+      context_.current_time - last_send_time_ < options.resend_timeout) {
+    return std::nullopt;
+  }
+  last_send_time_ = context_.current_time;
+  return batch;
+}
+
+void Origin::handle_gap(const SubmissionGap& gap) {
+  // Every message behind a lost one reports the same gap.
+  if (gap.epoch == applied_epoch_ && gap.boot == context_.group.get_identity().boot &&
+      gap.expected_counter >= first_counter_ && gap.expected_counter < send_counter_ &&
+      context_.current_time >= next_resend_time_) {
+    send_counter_ = gap.expected_counter;
+    next_resend_time_ = context_.current_time + context_.options.resend_timeout;
+  }
+}
+
+void Origin::complete_submission(std::uint64_t counter, Outcome outcome) {
+  if (counter < first_counter_) {
+    return;
+  }
+  LocalSubmission completed = std::exchange(pending_.at(counter - first_counter_), {});
+  outstanding_byte_count_ -= completed.submission.get_size();
+  // The sequencer accepts in order, so it has all earlier submissions. Should a late gap report
+  // still move send_counter_ back, the sequencer drops the emptied ones as duplicates.
+  send_counter_ = std::max(send_counter_, counter + 1);
+  while (!pending_.empty() && !pending_.front().callback) {
+    pending_.pop_front();
+    ++first_counter_;
+  }
+  send_counter_ = std::max(send_counter_, first_counter_);
+  completed.callback(std::move(outcome));
+}
+
+std::deque<LocalSubmission> Origin::take_pending() {
+  first_counter_ = send_counter_ = unsent_counter_ = get_end_counter();
+  outstanding_byte_count_ = 0;
+  return std::exchange(pending_, {});
+}
+
+void Origin::set_applied_epoch(Epoch epoch) {
+  if (std::exchange(applied_epoch_, epoch) == epoch) {
+    return;
+  }
+  for (LocalSubmission& local : take_pending()) {
+    if (!local.callback) {
+      continue;
+    }
+    // The new conflict index starts at the opening entry, after every such snapshot.
+    if (local.submission.kind == SubmissionKind::write_set) {
+      local.callback({.kind = OutcomeKind::snapshot_too_old});
+    } else {
+      pending_.push_back(std::move(local));
+    }
+  }
+}
+
+void Origin::abandon_submissions(OutcomeKind refusal) {
+  const std::uint64_t sent_count = unsent_counter_ - first_counter_;
+  std::deque<LocalSubmission> abandoned = take_pending();
+  for (std::size_t index = 0; index < abandoned.size(); ++index) {
+    LocalSubmission& local = abandoned[index];
+    if (local.callback) {
+      const bool may_have_effect =
+          index < sent_count && local.submission.kind != SubmissionKind::barrier;
+      local.callback({.kind = may_have_effect ? OutcomeKind::unknown : refusal});
+    }
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,103 @@
+#include "replication/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/codec.h"
+#include "log/log.h"
+#include "replication/batch_cache.h"
+#include "replication/batch_replay.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t scan_byte_count = std::size_t{8} << 20U;
+
+// Appends to `index` the entries that `log` holds after it. DataLoss leaves it at the damage.
+absl::Status scan_log(const Log& log, SequenceNumber last_sequence_number, LogIndex& index) {
+  while (index.get_last_position().sequence_number < last_sequence_number) {
+    absl::StatusOr<SharedBytes> bytes =
+        log.read(index.get_last_position().sequence_number + 1, scan_byte_count);
+    if (!bytes.ok()) {
+      return bytes.status();
+    }
+    for (const Batch& batch : parse_batches(*std::move(bytes))) {
+      index.append(batch);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<DurableState> decode_durable_state(const std::string& metadata) {
+  if (metadata.empty()) {
+    return DurableState{};
+  }
+  const std::uint64_t format_version = Decoder(metadata).read_varint();
+  if (format_version != DurableState::current_format_version) {
+    return absl::FailedPreconditionError(
+        fmt::format("the log's metadata has format version {}; this release reads version {}",
+                    format_version, DurableState::current_format_version));
+  }
+  return decode<DurableState>(metadata);
+}
+
+}  // namespace
+
+absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
+                                           Incarnation new_incarnation) {
+  const LogRecovery& recovery = log.get_recovery();
+  absl::StatusOr<DurableState> state = decode_durable_state(recovery.metadata);
+  if (!state.ok()) {
+    return state.status();
+  }
+  const LogState log_state = log.get_state();
+  const StorageState applied = storage.get_applied_state();
+  LogIndex index(log_state.base_position, log_state.epoch_starts, log_state.last_position,
+                 {decode_applied_view(applied)}, applied.timestamp);
+
+  std::string damage = recovery.condition == LogCondition::damaged ? recovery.description : "";
+  const bool is_log_usable = index.contains(applied.position);
+  if (is_log_usable) {
+    index.truncate_after(applied.position.sequence_number);
+    const absl::Status status = scan_log(log, log_state.last_position.sequence_number, index);
+    if (absl::IsDataLoss(status)) {
+      damage = std::string(status.message());
+    } else if (!status.ok()) {
+      return status;
+    }
+  } else {
+    // A storage that is ahead is a snapshot installed just before a crash, which loses nothing.
+    if (applied.position.sequence_number < log_state.base_position.sequence_number) {
+      damage = fmt::format("the storage ends at position {}, before the log's base {}",
+                           applied.position, log_state.base_position);
+    }
+    index.reset(applied.position, decode_applied_view(applied));
+  }
+
+  const DurableState stored_state = *state;
+  if (recovery.condition != LogCondition::intact || !damage.empty() || !state->incarnation) {
+    state->incarnation = new_incarnation;
+    state->is_restored = recovery.condition == LogCondition::copied && damage.empty();
+    if (recovery.condition != LogCondition::empty) {
+      spdlog::warn("taking a new incarnation; this node votes again once it has caught up: {}",
+                   damage.empty() ? recovery.description : damage);
+    }
+  }
+  state->promised_epoch = std::max(state->promised_epoch, index.get_last_position().epoch);
+  absl::Status status;
+  if (*state != stored_state) {
+    status = log.write_metadata(encode(*state));
+  }
+  if (status.ok() && !is_log_usable) {
+    status = log.reset(applied.position);
+  } else if (status.ok() && index.get_last_position() != log_state.last_position) {
+    status = log.truncate_after(index.get_last_position().sequence_number);
+  }
+  if (!status.ok()) {
+    return status;
+  }
+  spdlog::info("recovered: applied_position={} last_position={} promised_epoch={}",
+               applied.position, index.get_last_position(), state->promised_epoch);
+  return RecoveredNode{*std::move(state), std::move(index)};
+}
+
+}  // namespace quorate

@@ -1,0 +1,398 @@
+// The replica's interface, and its events and steps.
+
+#include <spdlog/spdlog.h>
+
+#include "common/assert.h"
+#include "common/codec.h"
+#include "replication/replica_implementation.h"
+
+namespace quorate {
+namespace {
+
+// Random identifiers are odd, because zero means none.
+std::uint64_t generate_identifier(std::mt19937_64& random) {
+  return random() | 1U;
+}
+
+GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& environment,
+                       RecoveredNode recovered, std::mt19937_64& random) {
+  return {{.node = make_node_id(options.node_name),
+           .boot = {generate_identifier(random)},
+           .random_seed = random()},
+          options.group,
+          std::move(recovered.state),
+          std::move(recovered.log),
+          environment.storage.get_applied_state().position.sequence_number,
+          environment.clock.get_monotonic_time()};
+}
+
+template <typename... Handlers>
+struct Overloaded : Handlers... {
+  using Handlers::operator()...;
+};
+
+}  // namespace
+
+Replica::Implementation::Implementation(ReplicaOptions options, ReplicaEnvironment environment,
+                                        ReplicaHooks hooks, RecoveredNode recovered,
+                                        const std::mt19937_64& random)
+    : random_(random),
+      hooks_(std::move(hooks)),
+      context_{.options = options,
+               .environment = environment,
+               .group = make_group(options, environment, std::move(recovered), random_),
+               .cache = BatchCache(options.batch_cache_byte_count),
+               .current_time = environment.clock.get_monotonic_time(),
+               .post_event =
+                   [this](Task task) {
+                     context_.environment.protocol_executor.post(
+                         [this, task = std::move(task)]() mutable { run_event([&] { task(); }); });
+                   },
+               .fail = [this](absl::Status status) { fail(std::move(status)); }},
+      origin_(context_, environment.storage.get_applied_state().position.epoch),
+      applier_(context_, origin_, std::move(hooks_.handle_marker)),
+      log_writer_(context_),
+      donor_(context_),
+      transfer_progress_(context_),
+      joiner_(context_, applier_, transfer_progress_) {
+  state_ = compute_state();
+  publish_status();
+}
+
+void Replica::Implementation::start() {
+  update_peers();
+  context_.environment.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
+    run_event([&] { handle_message(sender, bytes); });
+  });
+  handle_tick();
+}
+
+void Replica::Implementation::read_clock() {
+  const Clock& clock = context_.environment.clock;
+  context_.current_time = clock.get_monotonic_time();
+  context_.group.advance_clock(context_.current_time, clock.get_wall_time());
+}
+
+void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) {
+  if (has_failed_) {
+    drain_inbox();
+    return;
+  }
+  read_clock();
+  handle_event();
+  if (!std::exchange(is_step_posted_, true)) {
+    context_.environment.protocol_executor.post([this] { run_step(); });
+  }
+}
+
+void Replica::Implementation::handle_tick() {
+  context_.group.handle_tick();
+  std::optional<SequenceNumber> pin = donor_.update_pins();
+  if (archive_pin_) {
+    pin = std::min(pin.value_or(archive_pin_), archive_pin_);
+  }
+  log_writer_.maintain_log(pin);
+  context_.environment.protocol_executor.post_after(
+      context_.options.tick_interval, [this] { run_event([this] { handle_tick(); }); });
+}
+
+void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& bytes) {
+  GroupMember& group = context_.group;
+  try {
+    if (const std::uint64_t format_version = Decoder(bytes).read_varint();
+        format_version != Envelope::current_format_version) {
+      throw DecodeError(fmt::format("format version {} differs from this release's version {}",
+                                    format_version, Envelope::current_format_version));
+    }
+    auto envelope = decode<Envelope>(bytes);
+    if (const auto* group_message = std::get_if<GroupMessage>(&envelope.message)) {
+      group.handle_message(sender, envelope.sender_boot, *group_message);
+      return;
+    }
+    const auto peer = group.get_peers().find(sender);
+    if (peer == group.get_peers().end() || peer->second.get_boot() != envelope.sender_boot) {
+      return;
+    }
+    // A removed node may neither write nor read.
+    const bool is_configured = group.get_log().get_latest_view().find_node(sender) != nullptr;
+    std::visit(Overloaded{
+                   [](GroupMessage&) {},
+                   [&](SubmissionBatch& batch) {
+                     update_sequencer();
+                     if (!sequencer_ || !is_configured) {
+                       return;
+                     }
+                     if (const auto gap = sequencer_->accept_batch(sender, envelope.sender_boot,
+                                                                   std::move(batch))) {
+                       context_.send(sender, *gap);
+                     }
+                   },
+                   [&](SubmissionGap& gap) { origin_.handle_gap(gap); },
+                   [&](FetchRequest& request) {
+                     if (is_configured) {
+                       donor_.handle_request(sender, request);
+                     }
+                   },
+                   [&](ManifestRequest& request) {
+                     if (is_configured) {
+                       donor_.handle_request(sender, request, applier_.get_sequence_number());
+                     }
+                   },
+                   [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
+                   [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
+               },
+               envelope.message);
+  } catch (const DecodeError& error) {
+    spdlog::error("dropping a malformed message: sender={} error=\"{}\"",
+                  context_.get_node_name(sender), error.what());
+  }
+}
+
+void Replica::Implementation::run_step() {
+  is_step_posted_ = false;
+  if (has_failed_) {
+    return;
+  }
+  read_clock();
+  applier_.apply_stable_batches();
+  update_peers();
+  update_sequencer();
+  update_state();
+  if (has_inbox_submissions_) {
+    // The sequencer paces its own batches.
+    const MonotonicTime drain_time =
+        last_drain_time_ + context_.options.min_batch_interval / (sequencer_ ? 2 : 1);
+    if (context_.current_time >= drain_time) {
+      drain_inbox();
+    } else {
+      schedule_step_at(drain_time);
+    }
+  }
+  send_submissions();
+  if (sequencer_) {
+    if (const auto step_time = sequencer_->order_submissions(applier_.get_state())) {
+      schedule_step_at(*step_time);
+    }
+  }
+  joiner_.advance();
+  perform_group_effects();
+  poll_operations();
+}
+
+void Replica::Implementation::schedule_step_at(MonotonicTime time) {
+  if (scheduled_step_time_ && *scheduled_step_time_ <= time) {
+    return;
+  }
+  scheduled_step_time_ = time;
+  context_.environment.protocol_executor.post_after(time - context_.current_time, [this, time] {
+    if (scheduled_step_time_ == time) {
+      scheduled_step_time_.reset();
+      run_event([] {});
+    }
+  });
+}
+
+void Replica::Implementation::update_sequencer() {
+  const GroupMember& group = context_.group;
+  if (group.get_role() != Role::sequencer) {
+    sequencer_.reset();
+  } else if (!sequencer_ || sequencer_->get_epoch() != group.get_promised_epoch()) {
+    sequencer_.emplace(context_, handle_forwarded_requests_);
+  }
+}
+
+// The configuration file supplies addresses at start, so that a node that was away finds peers that
+// moved. After that, an address changes when a view entry changes it.
+void Replica::Implementation::update_peers() {
+  const View& view = context_.group.get_log().get_latest_view();
+  const bool is_first_call = peer_addresses_.empty();
+  if (!is_first_call &&
+      view.configuration_sequence_number == addressed_view_.configuration_sequence_number &&
+      view.nodes.size() == addressed_view_.nodes.size()) {
+    return;
+  }
+  const auto set_address = [&](const NodeDescriptor& descriptor) {
+    const NodeId id = make_node_id(descriptor.name);
+    peer_addresses_[id] = {id, descriptor.name, descriptor.site, descriptor.peer_address};
+    context_.group.add_peer(id);
+  };
+  // A node that replays old views must not go back to the addresses in them.
+  const bool is_current = state_ == NodeState::synced;
+  for (const ViewNode& node : view.nodes) {
+    const ViewNode* previous_node = addressed_view_.find_node(node.id);
+    if (!peer_addresses_.contains(node.id) ||
+        (previous_node != nullptr && previous_node->descriptor != node.descriptor) ||
+        (previous_node == nullptr && is_current)) {
+      set_address(node.descriptor);
+    }
+  }
+  if (is_first_call) {
+    std::ranges::for_each(context_.options.nodes, set_address);
+  }
+  addressed_view_ = view;
+  std::vector<PeerAddress> addresses;
+  addresses.reserve(peer_addresses_.size());
+  for (const auto& [id, address] : peer_addresses_) {
+    addresses.push_back(address);
+  }
+  context_.environment.network.set_peers(std::move(addresses));
+}
+
+void Replica::Implementation::submit(Submission submission, OutcomeCallback callback) {
+  QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
+                 submission.get_size());
+  bool was_empty = false;
+  {
+    const std::scoped_lock lock(inbox_mutex_);
+    was_empty = inbox_.empty();
+    inbox_.push_back({std::move(submission), std::move(callback)});
+  }
+  if (was_empty) {
+    context_.post_event([this] { has_inbox_submissions_ = true; });
+  }
+}
+
+void Replica::Implementation::drain_inbox() {
+  std::vector<LocalSubmission> submissions;
+  {
+    const std::scoped_lock lock(inbox_mutex_);
+    submissions.swap(inbox_);
+  }
+  has_inbox_submissions_ = false;
+  last_drain_time_ = context_.current_time;
+  const NodeState state = state_;
+  if (state == NodeState::synced) {
+    origin_.add_submissions(std::move(submissions));
+    return;
+  }
+  for (LocalSubmission& local : submissions) {
+    local.callback({.kind = state == NodeState::non_primary ? OutcomeKind::not_primary
+                                                            : OutcomeKind::not_synced});
+  }
+}
+
+void Replica::Implementation::send_submissions() {
+  const GroupIdentity& identity = context_.group.get_identity();
+  while (std::optional<SubmissionBatch> batch = origin_.take_batch()) {
+    if (!sequencer_) {
+      context_.send(context_.group.get_sequencer(), *std::move(batch));
+    } else if (const auto gap =
+                   sequencer_->accept_batch(identity.node, identity.boot, *std::move(batch))) {
+      origin_.handle_gap(*gap);
+    }
+  }
+}
+
+void Replica::Implementation::perform_group_effects() {
+  GroupEffects effects = context_.group.take_effects();
+  if (effects.log_write) {
+    log_writer_.start_write(*std::move(effects.log_write));
+  }
+  for (OutboundGroupMessage& outbound : effects.messages) {
+    context_.send(outbound.destinations, std::move(outbound.message));
+  }
+  for (const std::string& notice : effects.notices) {
+    spdlog::info("{}", notice);
+  }
+}
+
+void Replica::Implementation::fail(absl::Status status) {
+  if (std::exchange(has_failed_, true)) {
+    return;
+  }
+  sequencer_.reset();
+  set_state(NodeState::non_primary);
+  can_serve_stale_reads_ = false;
+  origin_.abandon_submissions(OutcomeKind::not_primary);
+  drain_inbox();
+  for (PendingOperation& operation : std::exchange(operations_, {})) {
+    operation.callback(operation.timeout_status);
+  }
+  hooks_.handle_fatal_error(std::move(status));
+}
+
+absl::StatusOr<std::unique_ptr<Replica>> Replica::open(ReplicaOptions options,
+                                                       ReplicaEnvironment environment,
+                                                       ReplicaHooks hooks) {
+  std::mt19937_64 random(options.random_seed);
+  absl::StatusOr<RecoveredNode> recovered =
+      recover_node(environment.log, environment.storage, {generate_identifier(random)});
+  if (!recovered.ok()) {
+    return recovered.status();
+  }
+  return std::unique_ptr<Replica>(new Replica(std::make_unique<Implementation>(
+      std::move(options), environment, std::move(hooks), *std::move(recovered), random)));
+}
+
+Replica::Replica(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+Replica::~Replica() = default;
+
+void Replica::set_forwarded_request_handler(ForwardedRequestHandler handler) {
+  implementation_->handle_forwarded_requests_ = std::move(handler);
+}
+
+void Replica::start() {
+  implementation_->context_.post_event([this] { implementation_->start(); });
+}
+
+NodeState Replica::get_state() const {
+  return implementation_->state_;
+}
+
+bool Replica::can_serve_stale_reads() const {
+  return implementation_->can_serve_stale_reads_;
+}
+
+ReplicaStatus Replica::get_status() const {
+  const std::scoped_lock lock(implementation_->status_mutex_);
+  return implementation_->status_;
+}
+
+void Replica::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
+  implementation_->submit({SubmissionKind::write_set, SharedBytes(std::move(write_set.read_set)),
+                           SharedBytes(std::move(write_set.mutations))},
+                          std::move(callback));
+}
+
+void Replica::submit_forwarded_request(std::string request, OutcomeCallback callback) {
+  implementation_->submit(
+      {.kind = SubmissionKind::forwarded_request, .body = SharedBytes(std::move(request))},
+      std::move(callback));
+}
+
+void Replica::submit_marker(std::string payload, OutcomeCallback callback) {
+  implementation_->submit({.kind = SubmissionKind::marker, .body = SharedBytes(std::move(payload))},
+                          std::move(callback));
+}
+
+void Replica::submit_barrier(OutcomeCallback callback) {
+  implementation_->submit({.kind = SubmissionKind::barrier}, std::move(callback));
+}
+
+void Replica::initialize_cluster(StatusCallback callback) {
+  implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
+    implementation_->initialize_cluster(std::move(callback));
+  });
+}
+
+void Replica::change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback) {
+  implementation_->context_.post_event(
+      [this, nodes = std::move(nodes), callback = std::move(callback)]() mutable {
+        implementation_->change_configuration(std::move(nodes), std::move(callback));
+      });
+}
+
+void Replica::leave(StatusCallback callback) {
+  implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
+    implementation_->leave(std::move(callback));
+  });
+}
+
+void Replica::pin_log(SequenceNumber first_sequence_number) {
+  implementation_->context_.post_event(
+      [this, first_sequence_number] { implementation_->archive_pin_ = first_sequence_number; });
+}
+
+}  // namespace quorate

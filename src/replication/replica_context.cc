@@ -1,0 +1,40 @@
+#include "replication/replica_context.h"
+
+#include "common/codec.h"
+#include "transport/network.h"
+
+namespace quorate {
+namespace {
+
+Channel select_channel(const PeerMessage& message) {
+  if (const auto* group_message = std::get_if<GroupMessage>(&message)) {
+    return std::holds_alternative<LiveBatch>(*group_message) ? Channel::stream : Channel::control;
+  }
+  if (std::holds_alternative<SubmissionBatch>(message) ||
+      std::holds_alternative<SubmissionGap>(message)) {
+    return Channel::stream;
+  }
+  return Channel::transfer;
+}
+
+}  // namespace
+
+void ReplicaContext::send(std::span<const NodeId> destinations, PeerMessage message) const {
+  if (destinations.empty()) {
+    return;
+  }
+  const Channel channel = select_channel(message);
+  const Envelope envelope{.sender_boot = group.get_identity().boot, .message = std::move(message)};
+  environment.network.send(destinations, channel, SharedBytes(encode(envelope)));
+}
+
+std::string ReplicaContext::get_node_name(NodeId node) const {
+  for (const NodeDescriptor& descriptor : options.nodes) {
+    if (make_node_id(descriptor.name) == node) {
+      return descriptor.name;
+    }
+  }
+  return group.get_node_name(node);
+}
+
+}  // namespace quorate

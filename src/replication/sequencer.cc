@@ -1,0 +1,122 @@
+#include "replication/sequencer.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+// One flush admits at most this many batches' worth, which bounds the protocol thread's pause.
+constexpr std::size_t max_batches_per_flush = 4;
+
+LogPosition find_opening_position(const GroupMember& group) {
+  const Epoch epoch = group.get_promised_epoch();
+  return {epoch, group.get_log().find_epoch_end(epoch - 1).value().sequence_number + 1};
+}
+
+}  // namespace
+
+Sequencer::Sequencer(ReplicaContext& context, ForwardedRequestHandler& handle_forwarded_requests)
+    : context_(context),
+      handle_forwarded_requests_(handle_forwarded_requests),
+      opening_position_(find_opening_position(context.group)) {}
+
+Sequencer::~Sequencer() {
+  if (orderer_) {
+    orderer_->deactivate();
+  }
+}
+
+std::optional<SubmissionGap> Sequencer::accept_batch(NodeId sender, BootId boot,
+                                                     SubmissionBatch batch) {
+  if (batch.epoch != get_epoch()) {
+    return std::nullopt;
+  }
+  std::uint64_t& expected_counter = expected_counters_[{sender, boot}];
+  expected_counter = std::max(expected_counter, batch.lowest_pending_counter);
+  if (batch.first_counter > expected_counter) {
+    return SubmissionGap{batch.epoch, boot, expected_counter};
+  }
+  for (std::uint64_t index = expected_counter - batch.first_counter;
+       index < batch.submissions.size(); ++index) {
+    accepted_.push_back({{boot, expected_counter++}, std::move(batch.submissions[index])});
+  }
+  return std::nullopt;
+}
+
+std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& applied_state) {
+  GroupMember& group = context_.group;
+  const ReplicaOptions& options = context_.options;
+  if (!group.can_order()) {
+    return std::nullopt;
+  }
+  if (!orderer_) {
+    if (applied_state.position < opening_position_) {
+      group.order_view_change();
+      return std::nullopt;
+    }
+    orderer_ = std::make_shared<EntryOrderer>(options, group, opening_position_.sequence_number,
+                                              applied_state.timestamp,
+                                              [&context = context_] { context.post_event([] {}); });
+  }
+  const MonotonicTime current_time = context_.current_time;
+  if (accepted_.empty() && current_time - last_batch_time_ >= options.idle_entry_interval) {
+    accepted_.push_back({.submission = {.kind = SubmissionKind::barrier}});
+  }
+  const bool may_admit = !accepted_.empty() && has_capacity();
+  const bool has_work = may_admit || orderer_->has_unflushed_entries();
+  if (has_work && current_time - last_batch_time_ < options.min_batch_interval) {
+    return last_batch_time_ + options.min_batch_interval;
+  }
+  // Without work, a flush still advances the timestamp and orders view changes.
+  if (has_work || current_time - last_flush_time_ >= options.tick_interval) {
+    orderer_->discard_applied_commits(applied_state.position.sequence_number);
+    flush(may_admit);
+  }
+  return may_admit && !accepted_.empty() ? std::optional(current_time) : std::nullopt;
+}
+
+bool Sequencer::has_capacity() {
+  const GroupMember& group = context_.group;
+  const SequenceNumber stable_sequence_number = group.get_stable_sequence_number();
+  while (!unstable_flushes_.empty() &&
+         unstable_flushes_.front().last_sequence_number <= stable_sequence_number) {
+    unstable_byte_count_ -= unstable_flushes_.front().byte_count;
+    unstable_flushes_.pop_front();
+  }
+  return unstable_byte_count_ < context_.options.max_unstable_byte_count &&
+         group.has_write_capacity() &&
+         group.get_quorum_applied_sequence_number() +
+                 context_.options.max_apply_lag_entry_count / 4 >=
+             stable_sequence_number;
+}
+
+void Sequencer::flush(bool may_admit) {
+  std::vector<AcceptedSubmission> submissions;
+  std::vector<ForwardedRequest> requests;
+  for (std::size_t byte_count = 0;
+       may_admit && !accepted_.empty() &&
+       byte_count < max_batches_per_flush * context_.options.target_batch_size;
+       accepted_.pop_front()) {
+    AcceptedSubmission& accepted = accepted_.front();
+    byte_count += accepted.submission.get_size();
+    if (accepted.submission.kind != SubmissionKind::forwarded_request) {
+      submissions.push_back(std::move(accepted));
+    } else if (handle_forwarded_requests_) {
+      requests.push_back({accepted.id, std::move(accepted.submission.body)});
+    } else {
+      orderer_->decline(accepted.id);
+    }
+  }
+  last_flush_time_ = context_.current_time;
+  if (const std::size_t byte_count = orderer_->flush(submissions, context_.group); byte_count > 0) {
+    last_batch_time_ = context_.current_time;
+    unstable_flushes_.push_back(
+        {context_.group.get_log().get_last_position().sequence_number, byte_count});
+    unstable_byte_count_ += byte_count;
+  }
+  if (!requests.empty()) {
+    handle_forwarded_requests_(orderer_, std::move(requests));
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "replication/entry_orderer.h"
+#include "replication/replica_context.h"
+
+namespace quorate {
+
+// Admits submissions for one epoch: exactly once, in each origin's order, paced, and no faster than
+// a quorum makes them stable and applies them. Exists while this node is the sequencer.
+class Sequencer {
+ public:
+  // `handle_forwarded_requests` may be empty, and outlives the sequencer.
+  Sequencer(ReplicaContext& context, ForwardedRequestHandler& handle_forwarded_requests);
+  ~Sequencer();
+  Sequencer(const Sequencer&) = delete;
+  Sequencer& operator=(const Sequencer&) = delete;
+
+  // Returns the reply if earlier submissions are missing.
+  [[nodiscard]] std::optional<SubmissionGap> accept_batch(NodeId sender, BootId boot,
+                                                          SubmissionBatch batch);
+  // Orders what is due. Returns the time of the next call if work waits only for the pacing.
+  [[nodiscard]] std::optional<MonotonicTime> order_submissions(const StorageState& applied_state);
+
+  [[nodiscard]] Epoch get_epoch() const { return opening_position_.epoch; }
+
+ private:
+  struct UnstableFlush {
+    SequenceNumber last_sequence_number;
+    std::size_t byte_count = 0;
+  };
+
+  [[nodiscard]] bool has_capacity();
+  void flush(bool may_admit);
+
+  ReplicaContext& context_;
+  ForwardedRequestHandler& handle_forwarded_requests_;
+  LogPosition opening_position_;
+  // Null until the opening entry is applied. No origin submits earlier, and from then on the
+  // storage holds all that earlier epochs committed, so the conflict index needs nothing from the
+  // log.
+  std::shared_ptr<EntryOrderer> orderer_;
+  std::map<std::pair<NodeId, BootId>, std::uint64_t> expected_counters_;
+  // Bounded by the origins' max_outstanding_byte_count.
+  std::deque<AcceptedSubmission> accepted_;
+  std::deque<UnstableFlush> unstable_flushes_;
+  std::size_t unstable_byte_count_ = 0;
+  MonotonicTime last_batch_time_;
+  MonotonicTime last_flush_time_;
+};
+
+}  // namespace quorate

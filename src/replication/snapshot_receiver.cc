@@ -1,0 +1,139 @@
+#include "replication/snapshot_receiver.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t window_chunk_count = 6;
+
+}  // namespace
+
+SnapshotReceiver::SnapshotReceiver(ReplicaContext& context, Applier& applier,
+                                   TransferProgress& progress, NodeId donor)
+    : context_(context),
+      applier_(applier),
+      progress_(progress),
+      donor_(donor),
+      last_reply_time_(context.current_time) {}
+
+void SnapshotReceiver::advance() {
+  if (result_ || phase_ == Phase::preparing || phase_ == Phase::installing) {
+    return;
+  }
+  const ReplicaOptions& options = context_.options;
+  // A short outage is cheaper to wait out than a new checkpoint from another donor.
+  const bool is_reachable = context_.group.get_peers().at(donor_).is_reachable();
+  if (context_.current_time - last_reply_time_ >
+      (is_reachable ? options.pin_timeout : 2 * options.transfer_timeout)) {
+    finish(absl::UnavailableError("the donor stopped answering"));
+    return;
+  }
+  if (context_.current_time >= resend_time_) {
+    resend_time_ = context_.current_time + options.transfer_timeout;
+    requested_offset_ = received_offset_;
+    if (phase_ == Phase::awaiting_manifest) {
+      context_.send(donor_, ManifestRequest{context_.group.get_stable_sequence_number()});
+    }
+  }
+  if (phase_ != Phase::receiving) {
+    return;
+  }
+  request_chunks();
+  if (staged_offset_ == total_size_) {
+    phase_ = Phase::installing;
+    applier_.install_checkpoint(
+        manifest_.state.position,
+        [self = shared_from_this()](absl::Status status) { self->finish(std::move(status)); });
+  }
+}
+
+void SnapshotReceiver::request_chunks() {
+  const std::uint64_t chunk_size = context_.options.transfer_chunk_size;
+  while (requested_offset_ <
+             std::min(total_size_, staged_offset_ + window_chunk_count * chunk_size) &&
+         !progress_.is_rate_limited()) {
+    const std::uint64_t size = std::min(chunk_size, total_size_ - requested_offset_);
+    context_.send(donor_, ChunkRequest{manifest_.checkpoint_id, requested_offset_, size});
+    progress_.charge_rate_limit(size);
+    requested_offset_ += size;
+  }
+}
+
+void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
+  if (phase_ != Phase::awaiting_manifest) {
+    return;
+  }
+  if (!reply.manifest) {
+    finish(absl::UnavailableError("the donor has no checkpoint to offer"));
+    return;
+  }
+  phase_ = Phase::preparing;
+  manifest_ = *reply.manifest;
+  total_size_ = manifest_.get_total_size();
+  context_.run_async(
+      context_.environment.background_executor,
+      [&storage = context_.environment.storage, manifest = manifest_] {
+        return storage.begin_staging(manifest);
+      },
+      [this, self = shared_from_this()](const absl::StatusOr<std::uint64_t>& offset) {
+        if (!offset.ok()) {
+          finish(offset.status());
+          return;
+        }
+        phase_ = Phase::receiving;
+        last_reply_time_ = context_.current_time;
+        staged_offset_ = received_offset_ = requested_offset_ = *offset;
+        progress_.record_received(TransferKind::snapshot, donor_, 0, 0, total_size_ - *offset);
+      });
+}
+
+void SnapshotReceiver::handle_reply(const ChunkReply& reply) {
+  const ChunkRequest& request = reply.request;
+  if (result_ || phase_ != Phase::receiving || request.checkpoint_id != manifest_.checkpoint_id) {
+    return;
+  }
+  if (reply.bytes.empty()) {
+    finish(absl::UnavailableError("the donor no longer has the checkpoint"));
+    return;
+  }
+  last_reply_time_ = context_.current_time;
+  if (request.offset >= received_offset_ && early_chunks_.size() <= window_chunk_count) {
+    early_chunks_.try_emplace(request.offset, reply.bytes);
+  }
+  stage_received_chunks();
+}
+
+void SnapshotReceiver::stage_received_chunks() {
+  while (!early_chunks_.empty() && early_chunks_.begin()->first <= received_offset_) {
+    auto chunk = early_chunks_.extract(early_chunks_.begin());
+    if (chunk.key() < received_offset_) {
+      continue;
+    }
+    const std::uint64_t size = chunk.mapped().size();
+    received_offset_ += size;
+    requested_offset_ = std::max(requested_offset_, received_offset_);
+    resend_time_ = context_.current_time + context_.options.transfer_timeout;
+    progress_.record_received(TransferKind::snapshot, donor_, 0, size,
+                              total_size_ - received_offset_);
+    context_.run_async(
+        context_.environment.background_executor,
+        [&storage = context_.environment.storage, offset = chunk.key(), bytes = chunk.mapped()] {
+          return storage.stage_chunk(offset, bytes.get_view());
+        },
+        [this, self = shared_from_this(), size](absl::Status status) {
+          if (status.ok()) {
+            staged_offset_ += size;
+            last_reply_time_ = context_.current_time;
+          } else {
+            finish(std::move(status));
+          }
+        });
+  }
+}
+
+void SnapshotReceiver::finish(absl::Status status) {
+  if (!result_) {
+    result_ = std::move(status);
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "replication/applier.h"
+#include "replication/transfer_progress.h"
+
+namespace quorate {
+
+// Receives one checkpoint from one donor, stages it beside the current data, and installs it.
+// Held by shared_ptr, because its disk tasks may outlive an abandoned transfer.
+class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
+ public:
+  SnapshotReceiver(ReplicaContext& context, Applier& applier, TransferProgress& progress,
+                   NodeId donor);
+
+  // Sends the requests that are due.
+  void advance();
+  void handle_reply(const ManifestReply& reply);
+  void handle_reply(const ChunkReply& reply);
+
+  [[nodiscard]] NodeId get_donor() const { return donor_; }
+  // Set once the transfer has ended.
+  [[nodiscard]] const std::optional<absl::Status>& get_result() const { return result_; }
+
+ private:
+  enum class Phase : std::uint8_t { awaiting_manifest, preparing, receiving, installing };
+
+  void request_chunks();
+  void stage_received_chunks();
+  void finish(absl::Status status);
+
+  ReplicaContext& context_;
+  Applier& applier_;
+  TransferProgress& progress_;
+  NodeId donor_;
+  Phase phase_ = Phase::awaiting_manifest;
+  CheckpointManifest manifest_;
+  std::uint64_t total_size_ = 0;
+  // staged_offset_ <= received_offset_ <= requested_offset_
+  std::uint64_t staged_offset_ = 0;
+  std::uint64_t received_offset_ = 0;
+  std::uint64_t requested_offset_ = 0;
+  std::map<std::uint64_t, SharedBytes> early_chunks_;
+  MonotonicTime last_reply_time_;
+  MonotonicTime resend_time_;
+  std::optional<absl::Status> result_;
+};
+
+}  // namespace quorate
