@@ -1,0 +1,293 @@
+#include "fault_injector.h"
+
+#include <algorithm>
+
+namespace quorate::simulation {
+
+using namespace std::chrono_literals;
+
+void FaultInjector::start() {
+  schedule_next_fault();
+}
+
+void FaultInjector::freeze() {
+  spdlog::info("simulator: freeze faults");
+  is_frozen_ = true;
+  environment_.network.set_conditions({});
+  for (const auto& node : nodes_) {
+    operator_.set_restart_time(node->get_index(), Duration::max());
+  }
+}
+
+void FaultInjector::repair_nodes(NodeSet nodes) {
+  spdlog::info("simulator: repair nodes={}", fmt::join(list_node_indexes(nodes), ","));
+  environment_.network.set_links_cut(nodes, nodes, false);
+  for (const std::size_t index : list_node_indexes(nodes)) {
+    nodes_[index]->clear_faults();
+    operator_.set_restart_time(index, 0s);
+  }
+}
+
+void FaultInjector::schedule_next_fault() {
+  Random& random = environment_.scheduler.get_random();
+  const Duration mean_interval = environment_.parameters.mean_fault_interval;
+  // Bursts put a fault inside the recovery from the previous one.
+  schedule_unless_frozen(
+      draw_duration(random, 0s, random.draw_percent(25) ? 60ms : 2 * mean_interval), [this] {
+        inject_fault(
+            environment_.scheduler.get_random().draw_element(environment_.parameters.fault_kinds));
+        schedule_next_fault();
+      });
+}
+
+void FaultInjector::schedule_unless_frozen(Duration delay, Task task) {
+  environment_.scheduler.schedule(delay, [this, task = std::move(task)]() mutable {
+    if (!is_frozen_) {
+      task();
+    }
+  });
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  Random& random = environment_.scheduler.get_random();
+  return draw_duration(
+      random, 0s, random.draw_percent(25) ? 200ms : environment_.parameters.max_fault_duration);
+}
+
+SimulatedNode& FaultInjector::draw_node() {
+  Random& random = environment_.scheduler.get_random();
+  if (SimulatedNode* sequencer = random.draw_percent(35) ? operator_.find_sequencer() : nullptr) {
+    return *sequencer;
+  }
+  const auto indexes = list_node_indexes(operator_.get_configured_nodes());
+  return *nodes_[random.draw_element(indexes)];
+}
+
+NodeSet FaultInjector::draw_side() {
+  Random& random = environment_.scheduler.get_random();
+  NodeSet side;
+  for (std::uint64_t count =
+           random.draw_between(1, operator_.get_configured_nodes().count() / 2 + 1);
+       count > 0; --count) {
+    side.set(draw_node().get_index());
+  }
+  return side;
+}
+
+void FaultInjector::inject_fault(FaultKind kind) {
+  Random& random = environment_.scheduler.get_random();
+  SimulatedNode& node = draw_node();
+  switch (kind) {
+    case FaultKind::crash:
+      return crash_node(node, random.draw_percent(70));
+    case FaultKind::crash_during_disk_write:
+      spdlog::info("simulator: fail_disk node=n{}", node.get_index());
+      return node.fail_disk_after(random.draw_below(20));
+    case FaultKind::total_power_loss:
+      for (const std::size_t index : list_node_indexes(operator_.get_provisioned_nodes())) {
+        crash_node(*nodes_[index], true);
+      }
+      return;
+    case FaultKind::graceful_restart:
+      return restart_gracefully(node);
+    case FaultKind::pause:
+      spdlog::info("simulator: pause node=n{}", node.get_index());
+      return set_temporarily(node, &SimulatedNode::set_paused);
+    case FaultKind::hung_disk:
+      spdlog::info("simulator: hang_disk node=n{}", node.get_index());
+      return set_temporarily(node, &SimulatedNode::set_disk_hung);
+    case FaultKind::full_disk:
+      spdlog::info("simulator: fill_disk node=n{}", node.get_index());
+      return set_temporarily(node, &SimulatedNode::set_disk_full);
+    case FaultKind::wiped_disk:
+    case FaultKind::restored_disk:
+    case FaultKind::damaged_disk:
+      return lose_disk(node, kind);
+    case FaultKind::partition:
+    case FaultKind::one_way_partition: {
+      const NodeSet side = random.draw_percent(50) ? draw_side() : ~draw_side();
+      return cut_links(side, ~side, kind == FaultKind::partition, draw_fault_duration());
+    }
+    case FaultKind::cut_links: {
+      const NodeSet side = draw_side();
+      const bool is_symmetric = random.draw_percent(70);
+      return cut_links(NodeSet().set(node.get_index()), side, is_symmetric, draw_fault_duration());
+    }
+    case FaultKind::flapping: {
+      const NodeSet side = draw_side();
+      return flap_links(side, random.draw_between(2, 6));
+    }
+    case FaultKind::degraded_network:
+      return degrade_network();
+    case FaultKind::wrong_clock:
+      return set_wrong_clock();
+    case FaultKind::configuration_change:
+      return operator_.change_configuration();
+  }
+}
+
+void FaultInjector::crash_node(SimulatedNode& node, bool loses_power) {
+  node.crash(loses_power);
+  operator_.set_restart_time(node.get_index(),
+                             environment_.scheduler.get_time() + draw_fault_duration());
+}
+
+void FaultInjector::restart_gracefully(SimulatedNode& node) {
+  if (!node.is_running()) {
+    return;
+  }
+  spdlog::info("simulator: leave node=n{}", node.get_index());
+  node.get_replica().leave([this, &node, generation = node.get_generation()](const absl::Status&) {
+    environment_.scheduler.schedule(0s, [this, &node, generation] {
+      if (generation == node.get_generation()) {
+        is_frozen_ ? node.crash(false) : crash_node(node, false);
+      }
+    });
+  });
+}
+
+void FaultInjector::set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool)) {
+  (node.*set_fault)(true);
+  schedule_unless_frozen(draw_fault_duration(), [&node, set_fault] {
+    spdlog::info("simulator: end a fault of node=n{}", node.get_index());
+    (node.*set_fault)(false);
+  });
+}
+
+void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
+  const std::size_t index = node.get_index();
+  Random& random = environment_.scheduler.get_random();
+  if (kind == FaultKind::restored_disk && !backups_[index]) {
+    spdlog::info("simulator: back_up node=n{}", index);
+    const Disk& disk = node.get_disk();
+    backups_[index] = {disk.log_directory->copy_contents(), disk.storage->copy_flushed_state()};
+    schedule_unless_frozen(draw_fault_duration(), [this, &node, kind] { lose_disk(node, kind); });
+    return;
+  }
+  const bool has_cluster = !environment_.model.get_decided_view().nodes.empty();
+  if (!has_cluster || (!loses_any_disk_ && !operator_.is_voting_quorum(~NodeSet().set(index)))) {
+    return;
+  }
+  // Damage to the last synced write is undetectable after a power loss (docs/formats/log.md).
+  if (kind == FaultKind::damaged_disk && !node.is_running()) {
+    return;
+  }
+  crash_node(node, false);
+  operator_.record_disk_loss(index);
+  if (kind == FaultKind::restored_disk) {
+    restore_backup(node);
+  } else if (kind == FaultKind::damaged_disk) {
+    damage_log(node);
+  } else if (const std::uint64_t choice = random.draw_below(10); choice == 0) {
+    spdlog::info("simulator: wipe_storage node=n{}", index);
+    node.get_disk().storage = make_memory_storage();
+  } else if (choice == 1) {
+    spdlog::info("simulator: wipe_log node=n{}", index);
+    node.get_disk().log_directory->restore_contents({});
+  } else {
+    spdlog::info("simulator: wipe_disk node=n{}", index);
+    node.wipe_disk();
+  }
+}
+
+void FaultInjector::restore_backup(SimulatedNode& node) {
+  spdlog::info("simulator: restore_disk node=n{}", node.get_index());
+  std::optional<Backup>& backup = backups_[node.get_index()];
+  node.get_disk().log_directory->restore_contents(backup->log_files);
+  node.get_disk().storage = backup->storage->copy_flushed_state();
+  if (environment_.scheduler.get_random().draw_percent(50)) {
+    backup.reset();
+  }
+}
+
+void FaultInjector::damage_log(SimulatedNode& node) {
+  Random& random = environment_.scheduler.get_random();
+  SimulatedFileSystem& directory = *node.get_disk().log_directory;
+  SimulatedFileSystem::Contents files = directory.copy_contents();
+  node.expect_disk_errors();
+  const std::uint64_t choice = random.draw_below(10);
+  if (choice == 0) {
+    spdlog::info("simulator: damage node=n{} file=manifests", node.get_index());
+    directory.overwrite_file("manifest-a", "");
+    directory.overwrite_file("manifest-b", "");
+    return;
+  }
+  std::erase_if(files, [](const auto& file) {
+    return !file.first.ends_with(".segment") || file.second.empty();
+  });
+  if (files.empty()) {
+    return;
+  }
+  auto& [name, contents] = choice < 6 ? *files.rbegin() : random.draw_element(files);
+  const std::size_t offset = random.draw_below(contents.size());
+  const bool is_truncated = random.draw_percent(50);
+  spdlog::info("simulator: damage node=n{} file={} offset={} is_truncated={}", node.get_index(),
+               name, offset, is_truncated);
+  contents[offset] ^= 0x10;
+  directory.overwrite_file(name, is_truncated ? contents.substr(0, offset) : contents);
+}
+
+void FaultInjector::cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric,
+                              Duration duration) {
+  const auto set_cut = [this, senders, receivers, is_symmetric](bool is_cut) {
+    const NodeSet provisioned = operator_.get_provisioned_nodes();
+    spdlog::info("simulator: {} links {} {} {}", is_cut ? "cut" : "heal",
+                 fmt::join(list_node_indexes(senders & provisioned), ","),
+                 is_symmetric ? "<->" : "->",
+                 fmt::join(list_node_indexes(receivers & provisioned), ","));
+    environment_.network.set_links_cut(senders, receivers, is_cut);
+    if (is_symmetric) {
+      // NOLINTNEXTLINE(readability-suspicious-call-argument): the reverse direction.
+      environment_.network.set_links_cut(receivers, senders, is_cut);
+    }
+  };
+  set_cut(true);
+  schedule_unless_frozen(duration, [set_cut] { set_cut(false); });
+}
+
+void FaultInjector::flap_links(NodeSet side, std::uint64_t remaining_count) {
+  Random& random = environment_.scheduler.get_random();
+  const Duration cut_duration = draw_duration(random, 100ms, 1s);
+  cut_links(side, ~side, true, cut_duration);
+  if (remaining_count > 1) {
+    schedule_unless_frozen(
+        cut_duration + draw_duration(random, 10ms, 700ms),
+        [this, side, remaining_count] { flap_links(side, remaining_count - 1); });
+  }
+}
+
+void FaultInjector::degrade_network() {
+  Random& random = environment_.scheduler.get_random();
+  const NetworkConditions conditions{
+      .max_jitter = draw_duration(random, 0ms, 40ms),
+      .loss_percent = random.draw_below(40),
+      .duplication_percent = random.draw_below(30),
+      .reordering_percent = random.draw_below(25),
+      .max_extra_delay = draw_duration(random, 10ms, random.draw_percent(50) ? 300ms : 3s),
+  };
+  spdlog::info("simulator: degrade_network loss_percent={} max_extra_delay_us={}",
+               conditions.loss_percent, conditions.max_extra_delay.count());
+  environment_.network.set_conditions(conditions);
+  schedule_unless_frozen(2 * draw_fault_duration(), [this] {
+    spdlog::info("simulator: restore_network");
+    environment_.network.set_conditions({});
+  });
+}
+
+// Always the same node. Its clock can be outvoted only if every quorum has another node's too.
+void FaultInjector::set_wrong_clock() {
+  if (wrong_clock_node_ == nullptr) {
+    wrong_clock_node_ = &draw_node();
+  }
+  const Parameters& parameters = environment_.parameters;
+  if (parameters.configuration.nodes.count() < 3 ||
+      std::ranges::count(parameters.fault_kinds, FaultKind::configuration_change) > 0) {
+    environment_.model.allow_wrong_timestamps();
+  }
+  const Duration error = draw_duration(environment_.scheduler.get_random(), 0h, 48h) - 24h;
+  spdlog::info("simulator: set_clock node=n{} error_s={}", wrong_clock_node_->get_index(),
+               error / 1s);
+  wrong_clock_node_->set_wall_clock_error(error);
+}
+
+}  // namespace quorate::simulation

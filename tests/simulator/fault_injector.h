@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "cluster_operator.h"
+
+namespace quorate::simulation {
+
+// Starts overlapping faults at random times. Each one ends by itself, until freeze().
+class FaultInjector {
+ public:
+  FaultInjector(const Environment& environment, const NodeList& nodes,
+                ClusterOperator& cluster_operator, bool loses_any_disk)
+      : environment_(environment),
+        nodes_(nodes),
+        operator_(cluster_operator),
+        loses_any_disk_(loses_any_disk) {}
+
+  void start();
+  // Starts no more faults, and makes the current ones permanent.
+  void freeze();
+  // Ends the faults of `nodes` and of the links among them.
+  void repair_nodes(NodeSet nodes);
+
+ private:
+  struct Backup {
+    SimulatedFileSystem::Contents log_files;
+    std::unique_ptr<MemoryStorage> storage;
+  };
+
+  void schedule_next_fault();
+  void inject_fault(FaultKind kind);
+  void schedule_unless_frozen(Duration delay, Task task);
+  Duration draw_fault_duration();
+  SimulatedNode& draw_node();
+  NodeSet draw_side();
+
+  void crash_node(SimulatedNode& node, bool loses_power);
+  void restart_gracefully(SimulatedNode& node);
+  void set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool));
+  void lose_disk(SimulatedNode& node, FaultKind kind);
+  void restore_backup(SimulatedNode& node);
+  void damage_log(SimulatedNode& node);
+  void cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric, Duration duration);
+  void flap_links(NodeSet side, std::uint64_t remaining_count);
+  void degrade_network();
+  void set_wrong_clock();
+
+  Environment environment_;
+  const NodeList& nodes_;
+  ClusterOperator& operator_;
+  bool loses_any_disk_;
+  bool is_frozen_ = false;
+  std::array<std::optional<Backup>, max_node_count> backups_;
+  SimulatedNode* wrong_clock_node_ = nullptr;
+};
+
+}  // namespace quorate::simulation

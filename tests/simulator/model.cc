@@ -1,0 +1,194 @@
+#include "model.h"
+
+#include <algorithm>
+
+#include "violation.h"
+
+namespace quorate::simulation {
+
+void Model::record_written_batch(const Batch& batch) {
+  const BatchHeader& header = batch.get_header();
+  const LogPosition position{header.epoch, header.first_sequence_number};
+  const auto checksum = Decoder(batch.get_bytes()).read_fixed<std::uint64_t>();
+  const auto [entry, is_new] =
+      logged_batches_.try_emplace(position, LoggedBatch{checksum, batch.get_last_position()});
+  QUORATE_EXPECT(entry->second.checksum == checksum, "P2", "two different batches at {}", position);
+  if (is_new && header.kind == BatchKind::view) {
+    undecided_views_[position] = decode_view_batch(batch);
+  }
+}
+
+void Model::record_synced_batch(std::size_t node_index, LogPosition last_position) {
+  std::prev(logged_batches_.upper_bound(last_position))->second.synced_nodes.set(node_index);
+}
+
+void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequence_number,
+                         std::span<const CommittedMutations> commits, const StorageState& state) {
+  const SequenceNumber last = state.position.sequence_number;
+  QUORATE_EXPECT(last >= previous_sequence_number, "P2", "n{} applies {} after entry {}",
+                 node_index, state.position, previous_sequence_number);
+  const auto [known, is_new] =
+      applied_positions_.try_emplace(last, state.position.epoch, state.timestamp);
+  QUORATE_EXPECT(known->second == std::pair(state.position.epoch, state.timestamp), "P2",
+                 "n{} applies {}, which was applied with epoch {} or another timestamp", node_index,
+                 state.position, known->second.first);
+  if (last > get_decided_sequence_number()) {
+    check_durable_quorum(node_index, state.position);
+    QUORATE_EXPECT(state.position > decided_position_, "P2", "n{} applies {} after {} is decided",
+                   node_index, state.position, decided_position_);
+    QUORATE_EXPECT(state.timestamp >= decided_timestamp_, "clock", "the timestamp decreases at {}",
+                   state.position);
+    QUORATE_EXPECT(
+        !checks_timestamps_ || state.timestamp < get_true_wall_time() + std::chrono::minutes(10),
+        "clock", "one wrong clock advanced the cluster's clock at {}", state.position);
+    advance_decided_view(state.position);
+    epoch_count_ += state.position.epoch != decided_position_.epoch ? 1 : 0;
+    decided_position_ = state.position;
+    decided_timestamp_ = state.timestamp;
+  }
+  for (SequenceNumber number = previous_sequence_number + 1; number <= last; number = number + 1) {
+    CommittedMutations commit{number, {}};
+    if (!commits.empty() && commits.front().sequence_number == number) {
+      commit = commits.front();
+      commits = commits.subspan(1);
+    }
+    if (number > get_decided_sequence_number()) {
+      decide_commit(commit);
+    }
+    QUORATE_EXPECT(entries_[number.value - 1] == commit.mutations, "P2",
+                   "n{} applies other mutations at entry {} than an earlier node", node_index,
+                   number);
+  }
+}
+
+// An entry is visible, and can be acknowledged, from the moment any node applies it.
+void Model::check_durable_quorum(std::size_t node_index, LogPosition position) const {
+  const auto next = logged_batches_.upper_bound(position);
+  NodeSet nodes;
+  if (next != logged_batches_.begin() && std::prev(next)->second.last_position == position) {
+    nodes = std::prev(next)->second.synced_nodes;
+  }
+  for (std::size_t index = 0; index < max_node_count; ++index) {
+    nodes[index] = nodes[index] || installed_positions_[index] >= position;
+  }
+  QUORATE_EXPECT(std::ranges::any_of(
+                     list_possible_configurations(),
+                     [&](const auto& configuration) { return configuration.is_quorum(nodes); }),
+                 "P1", "n{} applies {}, which is durable only on nodes {}", node_index, position,
+                 fmt::join(list_node_indexes(nodes), ","));
+}
+
+// The last view of an epoch at or before one of that epoch's entries is on that entry's prefix.
+void Model::advance_decided_view(LogPosition position) {
+  const auto next = undecided_views_.upper_bound(position);
+  if (next != undecided_views_.begin() && std::prev(next)->first.epoch == position.epoch) {
+    decided_view_ = std::move(std::prev(next)->second);
+    undecided_views_.erase(undecided_views_.begin(), next);
+  }
+}
+
+std::vector<Configuration> Model::list_possible_configurations() const {
+  std::vector<Configuration> configurations;
+  if (!decided_view_.nodes.empty()) {
+    configurations.push_back(Configuration::from_view(decided_view_));
+  }
+  for (const auto& [position, view] : undecided_views_) {
+    configurations.push_back(Configuration::from_view(view));
+  }
+  return configurations;
+}
+
+void Model::decide_commit(const CommittedMutations& commit) {
+  entries_.emplace_back(commit.mutations);
+  if (commit.mutations.empty()) {
+    return;
+  }
+  const std::string_view encoded_value = (*MutationReader(commit.mutations).begin()).value;
+  const auto value = decode<RowValue>(encoded_value);
+  Transaction& transaction = transactions_.at(value.transaction_id - 1);
+  QUORATE_EXPECT(!transaction.commit_sequence_number, "exactly-once",
+                 "transaction {} commits at entries {} and {}", value.transaction_id,
+                 transaction.commit_sequence_number, commit.sequence_number);
+  QUORATE_EXPECT(!transaction.is_reported_unwritten, "exactly-once",
+                 "transaction {} commits at entry {} after its client was told otherwise",
+                 value.transaction_id, commit.sequence_number);
+  for (const auto& [key_index, writer] : value.observed_writers) {
+    const Write latest = find_write(key_index, commit.sequence_number);
+    QUORATE_EXPECT(latest.transaction_id == writer, "P2",
+                   "transaction {} commits at entry {}, but conflicts on key {} with entry {}",
+                   value.transaction_id, commit.sequence_number, key_index, latest.sequence_number);
+  }
+  for (const Mutation& mutation : MutationReader(commit.mutations)) {
+    writes_.at(mutation.key[1] - 'a').push_back({commit.sequence_number, value.transaction_id});
+  }
+  transaction.commit_sequence_number = commit.sequence_number;
+  transaction.committed_value = encoded_value;
+  ++commit_count_;
+}
+
+Model::Write Model::find_write(std::size_t key_index, SequenceNumber sequence_number) const {
+  const std::vector<Write>& writes = writes_[key_index];
+  const auto next = std::ranges::upper_bound(writes, sequence_number, {}, &Write::sequence_number);
+  return next == writes.begin() ? Write{} : *std::prev(next);
+}
+
+void Model::record_installed_checkpoint(std::size_t node_index, const Storage& storage) {
+  check_snapshot(node_index, *storage.get_snapshot(), "P5");
+  installed_positions_[node_index] = storage.get_applied_state().position;
+  ++installed_checkpoint_count_;
+}
+
+void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,
+                           std::string_view property) const {
+  const SequenceNumber number = snapshot.get_sequence_number();
+  QUORATE_EXPECT(number <= get_decided_sequence_number(), property,
+                 "n{} holds entry {}, which no node has applied", node_index, number);
+  std::string value;
+  for (std::size_t key_index = 0; key_index < max_key_count; ++key_index) {
+    const Write expected = find_write(key_index, number);
+    const RowVersion version = snapshot.get(format_key(key_index), &value).value();
+    QUORATE_EXPECT(version.sequence_number == expected.sequence_number &&
+                       (!version.is_present() ||
+                        value == transactions_[expected.transaction_id - 1].committed_value),
+                   property, "n{} at entry {} holds version {} of key {}, expected {}", node_index,
+                   number, version.sequence_number, key_index, expected.sequence_number);
+  }
+}
+
+std::uint64_t Model::add_transaction(Transaction transaction) {
+  transactions_.push_back(std::move(transaction));
+  return transactions_.size();
+}
+
+void Model::record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
+                           SequenceNumber origin_sequence_number) {
+  Transaction& transaction = transactions_[transaction_id - 1];
+  const SequenceNumber commit_number = transaction.commit_sequence_number;
+  if (outcome.kind == OutcomeKind::committed) {
+    QUORATE_EXPECT(commit_number && commit_number == outcome.sequence_number, "P1",
+                   "transaction {} is acknowledged at entry {}, but applied at entry {}",
+                   transaction_id, outcome.sequence_number, commit_number);
+    QUORATE_EXPECT(origin_sequence_number >= commit_number, "P4",
+                   "entry {} is acknowledged before it is visible on its origin", commit_number);
+    QUORATE_EXPECT(
+        transaction.snapshot_sequence_number || outcome.result == transaction.committed_value,
+        "exactly-once", "request {} returns the result of an unordered run", transaction_id);
+    acknowledged_ = std::max(acknowledged_, commit_number);
+  } else if (outcome.kind != OutcomeKind::unknown) {
+    QUORATE_EXPECT(!commit_number, "exactly-once",
+                   "transaction {} has outcome {}, but committed at entry {}", transaction_id,
+                   static_cast<int>(outcome.kind), commit_number);
+    transaction.is_reported_unwritten = true;
+  }
+  if (outcome.kind == OutcomeKind::conflict) {
+    const auto has_visible_winner = [&](std::size_t key_index) {
+      return find_write(key_index, origin_sequence_number).sequence_number >
+             transaction.snapshot_sequence_number;
+    };
+    QUORATE_EXPECT(std::ranges::any_of(transaction.certified_keys, has_visible_winner), "P2",
+                   "transaction {} is aborted, but no conflicting commit is visible on its origin",
+                   transaction_id);
+  }
+}
+
+}  // namespace quorate::simulation

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node_set.h"
+#include "replication/submission.h"
+#include "scheduler.h"
+#include "storage/storage.h"
+
+namespace quorate::simulation {
+
+inline constexpr std::size_t max_key_count = 24;
+
+inline std::string format_key(std::size_t key_index) {
+  return {'k', static_cast<char>('a' + key_index)};
+}
+
+// The value of every row that a transaction writes. It says what that execution of the transaction
+// read, so the model can check a commit against the commits before it.
+struct RowValue {
+  std::uint64_t transaction_id = 0;
+  // By key index, the transaction that wrote the value read; zero for an absent row.
+  std::map<std::size_t, std::uint64_t> observed_writers;
+  std::string padding;
+
+  void serialize(auto& archive) { archive(transaction_id, observed_writers, padding); }
+};
+
+// A sequential reference for the cluster. It observes only disks, storages and clients, never the
+// protocol's state or messages, and reports a violation at the step that causes it.
+class Model {
+ public:
+  struct Transaction {
+    // Zero for a forwarded request.
+    SequenceNumber snapshot_sequence_number;
+    std::vector<std::size_t> certified_keys;
+    SequenceNumber commit_sequence_number;
+    std::string committed_value;
+    bool is_reported_unwritten = false;
+  };
+
+  explicit Model(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // The time of a correct clock.
+  [[nodiscard]] WallTime get_true_wall_time() const {
+    return WallTime(std::chrono::hours(480'000)) + scheduler_.get_time();
+  }
+  // The cluster's clock may then run ahead of the true time.
+  void allow_wrong_timestamps() { checks_timestamps_ = false; }
+
+  void record_written_batch(const Batch& batch);
+  void record_synced_batch(std::size_t node_index, LogPosition last_position);
+  void record_apply(std::size_t node_index, SequenceNumber previous_sequence_number,
+                    std::span<const CommittedMutations> commits, const StorageState& state);
+  void record_installed_checkpoint(std::size_t node_index, const Storage& storage);
+
+  // Returns the transaction's identifier.
+  std::uint64_t add_transaction(Transaction transaction);
+  void record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
+                      SequenceNumber origin_sequence_number);
+  // Compares every row with the reference at the snapshot's sequence number.
+  void check_snapshot(std::size_t node_index, const Snapshot& snapshot,
+                      std::string_view property) const;
+
+  // The last entry that any node has applied, and the last commit acknowledged to any client.
+  [[nodiscard]] SequenceNumber get_decided_sequence_number() const { return {entries_.size()}; }
+  [[nodiscard]] SequenceNumber get_acknowledged_sequence_number() const { return acknowledged_; }
+  [[nodiscard]] std::uint64_t get_commit_count() const { return commit_count_; }
+  [[nodiscard]] std::uint64_t get_epoch_count() const { return epoch_count_; }
+  [[nodiscard]] std::uint64_t get_installed_checkpoint_count() const {
+    return installed_checkpoint_count_;
+  }
+  // The last applied view; without nodes before the cluster exists.
+  [[nodiscard]] const View& get_decided_view() const { return decided_view_; }
+  // The decided configuration, and each one in a log entry that may yet be decided.
+  [[nodiscard]] std::vector<Configuration> list_possible_configurations() const;
+
+ private:
+  struct LoggedBatch {
+    std::uint64_t checksum = 0;
+    LogPosition last_position;
+    NodeSet synced_nodes;
+  };
+  struct Write {
+    SequenceNumber sequence_number;
+    std::uint64_t transaction_id = 0;
+  };
+
+  void decide_commit(const CommittedMutations& commit);
+  void check_durable_quorum(std::size_t node_index, LogPosition position) const;
+  void advance_decided_view(LogPosition position);
+  [[nodiscard]] Write find_write(std::size_t key_index, SequenceNumber sequence_number) const;
+
+  const Scheduler& scheduler_;
+  bool checks_timestamps_ = true;
+  // Every batch ever written to a log, by the position of its first entry.
+  std::map<LogPosition, LoggedBatch> logged_batches_;
+  std::map<LogPosition, View> undecided_views_;
+  View decided_view_;
+  std::array<LogPosition, max_node_count> installed_positions_{};
+  // The mutations of each decided entry; empty unless it is a commit.
+  std::vector<std::string> entries_;
+  std::map<SequenceNumber, std::pair<Epoch, WallTime>> applied_positions_;
+  LogPosition decided_position_;
+  WallTime decided_timestamp_;
+  std::array<std::vector<Write>, max_key_count> writes_;
+  std::vector<Transaction> transactions_;
+  SequenceNumber acknowledged_;
+  std::uint64_t commit_count_ = 0;
+  std::uint64_t epoch_count_ = 0;
+  std::uint64_t installed_checkpoint_count_ = 0;
+};
+
+}  // namespace quorate::simulation

@@ -1,0 +1,20 @@
+#pragma once
+
+// Decorators that report one node's disk activity to the model.
+
+#include "log/file_system.h"
+#include "model.h"
+#include "storage/memory_storage.h"
+
+namespace quorate::simulation {
+
+// Reports the batches in each write, and again when their file is synced.
+std::unique_ptr<FileSystem> observe_file_system(FileSystem& file_system, Model& model,
+                                                std::size_t node_index);
+
+// Reports applied entries and installed checkpoints. Completes requested flushes on
+// flush_executor.
+std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, Executor& flush_executor,
+                                         Model& model, std::size_t node_index);
+
+}  // namespace quorate::simulation

@@ -1,0 +1,117 @@
+#include "scenario.h"
+
+#include "model.h"
+
+namespace quorate::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+template <typename T>
+T draw_one_of(Random& random, std::initializer_list<T> values) {
+  return random.draw_element(values);
+}
+
+Configuration draw_configuration(const Scenario& scenario, Random& random) {
+  // Small clusters reach the rare states sooner, and cost less.
+  const std::size_t node_count =
+      random.draw_percent(70)
+          ? std::clamp(draw_one_of<std::size_t>(random, {3, 3, 3, 4, 5}), scenario.min_node_count,
+                       scenario.max_node_count)
+          : random.draw_between(scenario.min_node_count, scenario.max_node_count);
+  const bool has_unequal_weights = random.draw_percent(30);
+  Configuration configuration;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    configuration.nodes.set(index);
+    configuration.weights[index] = has_unequal_weights ? random.draw_between(1, 4) : 1;
+  }
+  return configuration;
+}
+
+// Fewer ticks and heartbeats per timeout than by default, because they dominate the running time,
+// and limits that are small enough to be reached.
+ReplicaOptions draw_replica_options(Random& random) {
+  ReplicaOptions options;
+  if (random.draw_percent(2)) {
+    return options;
+  }
+  GroupOptions& group = options.group;
+  options.tick_interval = 50ms;
+  group.heartbeat_interval = 100ms;
+  group.startup_timeout = draw_one_of<Duration>(random, {200ms, 600ms, 2s});
+  group.handover_stability_period = draw_one_of<Duration>(random, {1s, 30s});
+  group.peer_record_interval = draw_one_of<Duration>(random, {300ms, 2s});
+  group.max_stream_lag_entry_count = draw_one_of<std::uint64_t>(random, {60, 400'000});
+  group.max_buffered_byte_count = draw_one_of<std::size_t>(random, {6000, 1 << 20});
+  options.min_batch_interval = draw_one_of<Duration>(random, {400us, 10ms});
+  options.target_batch_size = draw_one_of<std::size_t>(random, {200, 1 << 19});
+  options.max_apply_byte_count = draw_one_of<std::size_t>(random, {200, 1 << 20});
+  options.max_outstanding_byte_count = draw_one_of<std::size_t>(random, {1000, 1 << 20});
+  options.max_unstable_byte_count = draw_one_of<std::size_t>(random, {2000, 1 << 20});
+  options.max_apply_lag_entry_count = draw_one_of<std::uint64_t>(random, {80, 400'000});
+  options.apply_stall_timeout = draw_one_of<Duration>(random, {1s, 4s});
+  options.batch_cache_byte_count = draw_one_of<std::size_t>(random, {0, 2000, 1 << 20});
+  options.conflict_index_byte_count = draw_one_of<std::size_t>(random, {4000, 1 << 16});
+  options.log_retention_byte_count = draw_one_of<std::uint64_t>(random, {0, 6000, 1 << 30});
+  options.transfer_chunk_size = draw_one_of<std::size_t>(random, {700, 3000, 1 << 20});
+  options.transfer_bytes_per_second = draw_one_of<std::uint64_t>(random, {100'000, 1 << 27});
+  options.transfer_timeout = draw_one_of<Duration>(random, {600ms, 2s});
+  options.pin_timeout = draw_one_of<Duration>(random, {1500ms, 30s});
+  return options;
+}
+
+std::vector<FaultKind> draw_fault_kinds(Random& random) {
+  const std::uint64_t enabled_percent = draw_one_of<std::uint64_t>(random, {15, 35, 80});
+  std::vector<FaultKind> kinds;
+  while (kinds.empty()) {
+    for (int kind = 0; kind <= static_cast<int>(FaultKind::configuration_change); ++kind) {
+      if (random.draw_percent(enabled_percent)) {
+        kinds.insert(kinds.end(), random.draw_between(1, 3), static_cast<FaultKind>(kind));
+      }
+    }
+  }
+  return kinds;
+}
+
+}  // namespace
+
+const std::vector<Scenario>& list_scenarios() {
+  using enum FaultKind;
+  static const std::vector<Scenario> scenarios = {
+      {.name = "mixed", .min_node_count = 1, .max_node_count = 9},
+      {"partitions", {partition, partition, one_way_partition, cut_links, flapping}},
+      {"elections", {partition, cut_links, pause, crash, hung_disk, degraded_network}},
+      {"power-loss", {total_power_loss, crash, crash_during_disk_write, hung_disk, partition}},
+      {"disk-loss", {wiped_disk, restored_disk, damaged_disk, partition, partition, crash}},
+      {.name = "majority-disk-loss",
+       .fault_kinds = {wiped_disk, restored_disk, damaged_disk, partition, crash, pause},
+       .loses_any_disk = true},
+      {"reconfiguration",
+       {configuration_change, configuration_change, configuration_change, partition, crash}},
+      {"unreliable-network", {degraded_network, degraded_network, flapping, graceful_restart}},
+      {"clocks", {wrong_clock, pause, pause, partition}},
+  };
+  return scenarios;
+}
+
+Parameters draw_parameters(const Scenario& scenario, Random& random) {
+  Parameters parameters{
+      .configuration = draw_configuration(scenario, random),
+      .replica_options = draw_replica_options(random),
+      .log_options = {draw_one_of<std::uint64_t>(random, {1200, 3000, 20000})},
+      .fault_kinds = scenario.fault_kinds.empty() ? draw_fault_kinds(random) : scenario.fault_kinds,
+      .fault_phase_duration = draw_duration(random, 3s, 12s),
+      .mean_fault_interval = draw_one_of<Duration>(random, {200ms, 500ms, 1200ms}),
+      .max_fault_duration = draw_one_of<Duration>(random, {800ms, 2s, 2s, 8s}),
+      .max_link_delay = draw_one_of<Duration>(random, {1ms, 15ms, 15ms, 40ms}),
+      .thread_latency = {100us, draw_one_of<std::uint64_t>(random, {0, 2}), 20ms},
+      .disk_latency = {draw_one_of<Duration>(random, {300us, 5ms, 20ms}),
+                       draw_one_of<std::uint64_t>(random, {0, 0, 3}), 100ms},
+      .mean_request_interval = draw_one_of<Duration>(random, {40ms, 120ms, 120ms, 500ms}),
+      .key_count = draw_one_of<std::size_t>(random, {2, 8, max_key_count}),
+      .max_padding_size = draw_one_of<std::size_t>(random, {0, 40, 400}),
+  };
+  return parameters;
+}
+
+}  // namespace quorate::simulation

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "log/log.h"
+#include "node_set.h"
+#include "replication/options.h"
+#include "scheduler.h"
+
+namespace quorate::simulation {
+
+enum class FaultKind : std::uint8_t {
+  crash,
+  crash_during_disk_write,
+  total_power_loss,
+  graceful_restart,
+  pause,
+  hung_disk,
+  full_disk,
+  wiped_disk,
+  restored_disk,
+  damaged_disk,
+  partition,
+  one_way_partition,
+  cut_links,
+  flapping,
+  degraded_network,
+  wrong_clock,
+  configuration_change,
+};
+
+// A family of executions; the seed selects one. docs/testing.md describes each scenario.
+struct Scenario {
+  std::string_view name;
+  // Empty: a subset that depends on the seed. Repeating a kind makes it more frequent.
+  std::vector<FaultKind> fault_kinds;
+  std::size_t min_node_count = 3;
+  std::size_t max_node_count = 5;
+  // Disks are lost even if no quorum keeps its data. Then only safety is checked.
+  bool loses_any_disk = false;
+};
+
+const std::vector<Scenario>& list_scenarios();
+
+// What one seed fixes before the execution starts.
+struct Parameters {
+  Configuration configuration;
+  ReplicaOptions replica_options;
+  LogOptions log_options;
+  std::vector<FaultKind> fault_kinds;
+  Duration fault_phase_duration{0};
+  Duration mean_fault_interval{0};
+  Duration max_fault_duration{0};
+  Duration max_link_delay{0};
+  LatencyDistribution thread_latency;
+  LatencyDistribution disk_latency;
+  Duration mean_request_interval{0};
+  std::size_t key_count = 0;
+  std::size_t max_padding_size = 0;
+};
+
+Parameters draw_parameters(const Scenario& scenario, Random& random);
+
+}  // namespace quorate::simulation

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "node_set.h"
+#include "scheduler.h"
+#include "transport/network.h"
+
+namespace quorate::simulation {
+
+struct NetworkConditions {
+  Duration max_jitter{0};
+  std::uint64_t loss_percent = 0;
+  std::uint64_t duplication_percent = 0;
+  // Messages that are delayed by up to max_extra_delay, and overtaken even on an ordered channel.
+  std::uint64_t reordering_percent = 0;
+  Duration max_extra_delay{0};
+};
+
+// Directed links between all nodes. A message in flight outlives both of its processes.
+class SimulatedNetwork {
+ public:
+  // One process's connection to the network.
+  class Endpoint final : public Network {
+   public:
+    Endpoint(SimulatedNetwork& network, std::size_t node_index, SimulatedExecutor& executor);
+    ~Endpoint() override;
+
+    void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override;
+    void set_peers(std::vector<PeerAddress> peers) override;
+    void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+    [[nodiscard]] std::size_t get_queued_byte_count(NodeId /*destination*/,
+                                                    Channel /*channel*/) const override {
+      return 0;
+    }
+
+   private:
+    friend SimulatedNetwork;
+
+    SimulatedNetwork& network_;
+    std::size_t node_index_;
+    SimulatedExecutor& executor_;
+    NodeSet peers_;
+    Receiver receiver_;
+  };
+
+  using MessageObserver = absl::AnyInvocable<void(const SharedBytes&)>;
+
+  SimulatedNetwork(Scheduler& scheduler, Duration max_link_delay);
+
+  void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+  // Affects only the direction from `senders` to `receivers`.
+  void set_links_cut(NodeSet senders, NodeSet receivers, bool is_cut);
+  [[nodiscard]] bool is_link_cut(std::size_t sender, std::size_t receiver) const {
+    return links_[sender][receiver].is_cut;
+  }
+  void set_message_observer(MessageObserver observer) { observer_ = std::move(observer); }
+
+ private:
+  struct Link {
+    Duration delay{0};
+    bool is_cut = false;
+    std::array<Duration, 3> last_arrival_times{};
+  };
+
+  void transmit(std::size_t sender, std::size_t receiver, Channel channel,
+                const SharedBytes& message);
+  void deliver(std::size_t sender, std::size_t receiver, SharedBytes message);
+
+  Scheduler& scheduler_;
+  NetworkConditions conditions_;
+  std::array<NodeId, max_node_count> node_ids_;
+  std::array<Endpoint*, max_node_count> endpoints_{};
+  std::array<std::array<Link, max_node_count>, max_node_count> links_;
+  MessageObserver observer_;
+};
+
+}  // namespace quorate::simulation

@@ -1,0 +1,242 @@
+#include "simulated_node.h"
+
+#include "observed_disk.h"
+#include "transactions.h"
+#include "violation.h"
+
+namespace quorate::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t disk_capacity = std::uint64_t{1} << 40U;
+
+// Each process's monotonic clock has its own origin and rate.
+class SkewedClock final : public Clock {
+ public:
+  SkewedClock(const Environment& environment, const Duration& wall_clock_error)
+      : scheduler_(environment.scheduler),
+        model_(environment.model),
+        wall_clock_error_(wall_clock_error),
+        start_time_(scheduler_.get_time()),
+        origin_(draw_duration(scheduler_.get_random(), 1s,
+                              scheduler_.get_random().draw_percent(50) ? 20s : 1000h)),
+        rate_percent_(static_cast<std::int64_t>(scheduler_.get_random().draw_between(100, 110))),
+        wall_clock_skew_(draw_duration(scheduler_.get_random(), 0ms, 400ms) - 200ms) {}
+
+  [[nodiscard]] MonotonicTime get_monotonic_time() const override {
+    return MonotonicTime(origin_ + (scheduler_.get_time() - start_time_) * rate_percent_ / 100);
+  }
+  [[nodiscard]] WallTime get_wall_time() const override {
+    return model_.get_true_wall_time() + wall_clock_skew_ + wall_clock_error_;
+  }
+
+ private:
+  Scheduler& scheduler_;
+  const Model& model_;
+  const Duration& wall_clock_error_;
+  Duration start_time_;
+  Duration origin_;
+  std::int64_t rate_percent_;
+  Duration wall_clock_skew_;
+};
+
+}  // namespace
+
+struct SimulatedNode::Process {
+  Process(SimulatedNode& node, const Configuration& configuration)
+      : configuration_file(configuration),
+        acknowledged_at_start(node.environment_.model.get_acknowledged_sequence_number()),
+        clock(node.environment_, node.wall_clock_error_),
+        protocol_thread(make_thread(node, node.environment_.parameters.thread_latency)),
+        rerun_thread(make_thread(node, node.environment_.parameters.disk_latency)),
+        log_thread(make_thread(node, node.environment_.parameters.disk_latency)),
+        apply_thread(make_thread(node, node.environment_.parameters.disk_latency)),
+        background_thread(make_thread(node, node.environment_.parameters.disk_latency)),
+        flush_thread(make_thread(node, {200ms})),
+        endpoint(node.environment_.network, node.index_, *protocol_thread),
+        file_system(
+            observe_file_system(*node.disk_.log_directory, node.environment_.model, node.index_)),
+        storage(observe_storage(*node.disk_.storage, *flush_thread, node.environment_.model,
+                                node.index_)) {}
+
+  ~Process() {
+    for (const auto& thread : {protocol_thread, rerun_thread, log_thread, apply_thread,
+                               background_thread, flush_thread}) {
+      thread->stop();
+    }
+  }
+
+  static std::shared_ptr<SimulatedExecutor> make_thread(const SimulatedNode& node,
+                                                        LatencyDistribution latency) {
+    return std::make_shared<SimulatedExecutor>(node.environment_.scheduler,
+                                               get_node_name(node.index_), latency);
+  }
+
+  Configuration configuration_file;
+  SequenceNumber acknowledged_at_start;
+  SkewedClock clock;
+  std::shared_ptr<SimulatedExecutor> protocol_thread;
+  std::shared_ptr<SimulatedExecutor> rerun_thread;
+  std::shared_ptr<SimulatedExecutor> log_thread;
+  std::shared_ptr<SimulatedExecutor> apply_thread;
+  std::shared_ptr<SimulatedExecutor> background_thread;
+  std::shared_ptr<SimulatedExecutor> flush_thread;
+  SimulatedNetwork::Endpoint endpoint;
+  std::unique_ptr<FileSystem> file_system;
+  std::unique_ptr<Storage> storage;
+  std::unique_ptr<Log> log;
+  std::unique_ptr<Replica> replica;
+  bool has_seen_full_disk = false;
+};
+
+SimulatedNode::SimulatedNode(const Environment& environment, std::size_t index)
+    : environment_(environment), index_(index) {
+  wipe_disk();
+}
+
+SimulatedNode::~SimulatedNode() = default;
+
+void SimulatedNode::wipe_disk() {
+  disk_ = {std::make_unique<SimulatedFileSystem>(environment_.scheduler.get_random().draw_bits()),
+           make_memory_storage()};
+  is_disk_full_ = is_disk_damaged_ = false;
+}
+
+void SimulatedNode::start(const Configuration& configuration) {
+  environment_.scheduler.set_current_node(get_node_name(index_));
+  spdlog::info("simulator: start");
+  ++generation_;
+  process_ = std::make_unique<Process>(*this, configuration);
+  process_->has_seen_full_disk = is_disk_full_;
+  update_blocked_threads();
+  if (const absl::Status status = open_replica(); !status.ok()) {
+    handle_fatal_error(status);
+    crash(environment_.scheduler.get_random().draw_percent(50));
+  }
+}
+
+absl::Status SimulatedNode::open_replica() {
+  Process& process = *process_;
+  auto log = Log::open(*process.file_system, environment_.parameters.log_options);
+  if (!log.ok()) {
+    return log.status();
+  }
+  process.log = *std::move(log);
+  ReplicaOptions options = environment_.parameters.replica_options;
+  options.node_name = get_node_name(index_);
+  options.nodes = process.configuration_file.make_descriptors();
+  options.random_seed = environment_.scheduler.get_random().draw_bits();
+  auto replica = Replica::open(
+      std::move(options),
+      {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
+       *process.log_thread, *process.apply_thread, *process.background_thread},
+      {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
+       .handle_state_change = [this](NodeState state) { handle_state_change(state); }});
+  if (!replica.ok()) {
+    return replica.status();
+  }
+  process.replica = *std::move(replica);
+  process.replica->set_forwarded_request_handler(
+      make_forwarded_request_handler(*process.storage, *process.rerun_thread));
+  process.replica->start();
+  return absl::OkStatus();
+}
+
+void SimulatedNode::handle_fatal_error(const absl::Status& status) {
+  spdlog::info("simulator: fatal error: {}", status.ToString());
+  QUORATE_EXPECT(
+      disk_.log_directory->has_failed() || process_->has_seen_full_disk || is_disk_damaged_,
+      "progress", "n{} stops without a disk fault: {}", index_, status.ToString());
+  Scheduler& scheduler = environment_.scheduler;
+  scheduler.schedule(draw_duration(scheduler.get_random(), 0ms, 20ms),
+                     [this, generation = generation_] {
+                       if (generation == generation_) {
+                         crash(environment_.scheduler.get_random().draw_percent(70));
+                       }
+                     });
+}
+
+void SimulatedNode::handle_state_change(NodeState state) {
+  if (state != NodeState::synced) {
+    return;
+  }
+  const auto snapshot = disk_.storage->get_snapshot();
+  QUORATE_EXPECT(snapshot->get_sequence_number() >= process_->acknowledged_at_start, "P5",
+                 "n{} is synced at entry {}, but entry {} was acknowledged before it started",
+                 index_, snapshot->get_sequence_number(), process_->acknowledged_at_start);
+  environment_.model.check_snapshot(index_, *snapshot, "P5");
+}
+
+void SimulatedNode::crash(bool loses_power) {
+  spdlog::info("simulator: crash node=n{} loses_power={}", index_, loses_power);
+  ++generation_;
+  process_.reset();
+  is_paused_ = false;
+  disk_.storage->drop_unflushed_state();
+  disk_.log_directory->clear_failure();
+  if (loses_power) {
+    disk_.log_directory->lose_power();
+  }
+}
+
+void SimulatedNode::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  update_blocked_threads();
+}
+
+void SimulatedNode::set_disk_hung(bool is_hung) {
+  is_disk_hung_ = is_hung;
+  update_blocked_threads();
+}
+
+void SimulatedNode::set_disk_full(bool is_full) {
+  is_disk_full_ = is_full;
+  SimulatedFileSystem& directory = *disk_.log_directory;
+  const std::uint64_t free_bytes = environment_.scheduler.get_random().draw_below(3000);
+  directory.set_capacity(is_full ? directory.get_used_bytes() + free_bytes : disk_capacity);
+  if (process_ && is_full) {
+    process_->has_seen_full_disk = true;
+  }
+}
+
+void SimulatedNode::fail_disk_after(std::uint64_t operation_count) {
+  if (!disk_.log_directory->has_failed()) {
+    disk_.log_directory->fail_after(operation_count);
+  }
+}
+
+void SimulatedNode::clear_faults() {
+  if (disk_.log_directory->has_failed()) {
+    crash(true);
+  }
+  disk_.log_directory->clear_failure();
+  set_paused(false);
+  set_disk_hung(false);
+  set_disk_full(false);
+}
+
+void SimulatedNode::update_blocked_threads() {
+  if (!process_) {
+    return;
+  }
+  process_->protocol_thread->set_blocked(is_paused_);
+  for (const auto& thread : {process_->rerun_thread, process_->log_thread, process_->apply_thread,
+                             process_->background_thread, process_->flush_thread}) {
+    thread->set_blocked(is_paused_ || is_disk_hung_);
+  }
+}
+
+bool SimulatedNode::is_synced() const {
+  return process_ && process_->replica->get_state() == NodeState::synced;
+}
+
+Replica& SimulatedNode::get_replica() const {
+  return *process_->replica;
+}
+
+const Configuration& SimulatedNode::get_configuration_file() const {
+  return process_->configuration_file;
+}
+
+}  // namespace quorate::simulation

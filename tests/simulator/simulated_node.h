@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "model.h"
+#include "replication/replica.h"
+#include "scenario.h"
+#include "simulated_file_system.h"
+#include "simulated_network.h"
+#include "storage/memory_storage.h"
+
+namespace quorate::simulation {
+
+// What the parts of one execution share.
+struct Environment {
+  Scheduler& scheduler;
+  const Parameters& parameters;
+  SimulatedNetwork& network;
+  Model& model;
+};
+
+// A node's disk. It outlives the node's processes.
+struct Disk {
+  std::unique_ptr<SimulatedFileSystem> log_directory;
+  std::unique_ptr<MemoryStorage> storage;
+};
+
+// One machine, running at most one process with the production Replica and Log. Only the
+// scheduler's own events call the methods that start or end a process, never a task of that
+// process.
+class SimulatedNode {
+ public:
+  SimulatedNode(const Environment& environment, std::size_t index);
+  ~SimulatedNode();
+
+  // `configuration` is the configuration file. The process may exit at once if a disk fault is set.
+  void start(const Configuration& configuration);
+  // Ends the process. Without a power loss, the page cache survives.
+  void crash(bool loses_power);
+  void set_paused(bool is_paused);
+  void set_disk_hung(bool is_hung);
+  void set_disk_full(bool is_full);
+  // The disk fails after that many writes and syncs, and the process then ends.
+  void fail_disk_after(std::uint64_t operation_count);
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
+  // Ends every fault except a crash.
+  void clear_faults();
+  // Permits fatal errors and failed starts until the disk is replaced.
+  void expect_disk_errors() { is_disk_damaged_ = true; }
+  // Precondition: !is_running().
+  void wipe_disk();
+
+  [[nodiscard]] std::size_t get_index() const { return index_; }
+  Disk& get_disk() { return disk_; }
+  [[nodiscard]] const Disk& get_disk() const { return disk_; }
+  [[nodiscard]] bool is_running() const { return process_ != nullptr; }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  [[nodiscard]] bool is_synced() const;
+  // Counts starts and crashes, so that a scheduled event can tell whether its process has ended.
+  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
+  // The next two require is_running().
+  [[nodiscard]] Replica& get_replica() const;
+  [[nodiscard]] const Configuration& get_configuration_file() const;
+
+ private:
+  struct Process;
+
+  absl::Status open_replica();
+  void handle_fatal_error(const absl::Status& status);
+  void handle_state_change(NodeState state);
+  void update_blocked_threads();
+
+  Environment environment_;
+  std::size_t index_;
+  Disk disk_;
+  std::unique_ptr<Process> process_;
+  std::uint64_t generation_ = 0;
+  Duration wall_clock_error_{0};
+  bool is_paused_ = false;
+  bool is_disk_hung_ = false;
+  bool is_disk_full_ = false;
+  bool is_disk_damaged_ = false;
+};
+
+using NodeList = std::vector<std::unique_ptr<SimulatedNode>>;
+
+}  // namespace quorate::simulation

@@ -1,0 +1,193 @@
+#include "simulation.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
+#include <spdlog/sinks/base_sink.h>
+
+#include "fault_injector.h"
+#include "violation.h"
+#include "workload.h"
+
+namespace quorate::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit TraceSink(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    fmt::print(stderr, "{:10.6f} {:2} {}\n",
+               std::chrono::duration<double>(scheduler_.get_time()).count(),
+               scheduler_.get_current_node(), message.payload);
+  }
+  void flush_() override {}
+
+  const Scheduler& scheduler_;
+};
+
+class Simulation {
+ public:
+  Simulation(const Scenario& scenario, std::uint64_t seed)
+      : scenario_(scenario),
+        scheduler_(seed),
+        parameters_(draw_parameters(scenario, scheduler_.get_random())),
+        network_(scheduler_, parameters_.max_link_delay),
+        model_(scheduler_),
+        environment_{scheduler_, parameters_, network_, model_},
+        operator_(environment_, nodes_),
+        workload_(environment_, nodes_),
+        fault_injector_(environment_, nodes_, operator_, scenario.loses_any_disk) {
+    for (std::size_t index = 0; index < max_node_count; ++index) {
+      nodes_.push_back(std::make_unique<SimulatedNode>(environment_, index));
+    }
+  }
+
+  SimulationResult run(const SimulationOptions& options) {
+    if (options.prints_trace) {
+      spdlog::default_logger()->sinks() = {std::make_shared<TraceSink>(scheduler_)};
+    }
+    spdlog::set_level(options.prints_trace ? spdlog::level::debug : spdlog::level::off);
+    const absl::Cleanup stop_tracing = [] { spdlog::set_level(spdlog::level::off); };
+    spdlog::info("simulator: weights={}", fmt::join(parameters_.configuration.weights, ","));
+
+    operator_.start();
+    workload_.start();
+    if (scheduler_.get_random().draw_percent(95)) {
+      wait_until("the cluster is created", [&] { return find_unsynced_nodes().none(); });
+    }
+    fault_injector_.start();
+    scheduler_.run_for(parameters_.fault_phase_duration);
+    fault_injector_.freeze();
+    if (scenario_.loses_any_disk) {
+      fault_injector_.repair_nodes(NodeSet().set());
+      scheduler_.run_for(5s);
+    } else {
+      check_quorum_progress();
+      check_convergence();
+    }
+    return {scheduler_.get_fingerprint(),
+            scheduler_.get_event_count(),
+            model_.get_commit_count(),
+            model_.get_epoch_count(),
+            model_.get_installed_checkpoint_count(),
+            scheduler_.get_time()};
+  }
+
+ private:
+  // A repaired quorum must commit through each of its nodes, whatever the other nodes do.
+  void check_quorum_progress() {
+    const auto configured = list_node_indexes(operator_.get_configured_nodes());
+    NodeSet quorum;
+    for (int attempt = 0; attempt < 30 && !operator_.is_voting_quorum(quorum); ++attempt) {
+      quorum.set(scheduler_.get_random().draw_element(configured));
+    }
+    if (scheduler_.get_random().draw_percent(40) && operator_.is_voting_quorum(quorum)) {
+      fault_injector_.repair_nodes(quorum);
+      wait_for_commits("the repaired quorum commits", quorum);
+    }
+  }
+
+  void check_convergence() {
+    fault_injector_.repair_nodes(NodeSet().set());
+    wait_for_commits("every node commits", NodeSet().set());
+    workload_.stop();
+    wait_until("every request is answered",
+               [&] { return workload_.find_nodes_with_pending_requests().none(); });
+    const SequenceNumber decided = model_.get_decided_sequence_number();
+    wait_until("every node applies every entry", [&] {
+      return std::ranges::all_of(
+          list_node_indexes(operator_.get_configured_nodes()), [&](std::size_t index) {
+            const auto snapshot = nodes_[index]->get_disk().storage->get_snapshot();
+            model_.check_snapshot(index, *snapshot, "P5");
+            return snapshot->get_sequence_number() >= decided;
+          });
+    });
+  }
+
+  void wait_for_commits(std::string_view goal, NodeSet nodes) {
+    const Duration start_time = scheduler_.get_time();
+    bool has_updated_files = false;
+    wait_until(goal, [&] {
+      // A node that missed a configuration change may know none of the current nodes.
+      if (scheduler_.get_time() > start_time + 10s && !std::exchange(has_updated_files, true)) {
+        operator_.update_configuration_files();
+      }
+      bool is_complete = true;
+      for (const std::size_t index : list_node_indexes(nodes & operator_.get_configured_nodes())) {
+        if (workload_.get_last_commit_time(index) <= start_time) {
+          is_complete = false;
+          if (nodes_[index]->is_synced() && scheduler_.get_random().draw_percent(50)) {
+            workload_.submit_probe(*nodes_[index]);
+          }
+        }
+      }
+      return is_complete;
+    });
+  }
+
+  [[nodiscard]] NodeSet find_unsynced_nodes() const {
+    NodeSet nodes = operator_.get_configured_nodes();
+    for (const auto& node : nodes_) {
+      nodes[node->get_index()] = nodes[node->get_index()] && !node->is_synced();
+    }
+    return nodes;
+  }
+
+  void wait_until(std::string_view goal, absl::FunctionRef<bool()> condition) {
+    constexpr Duration progress_timeout = 60s;
+    const Duration deadline = scheduler_.get_time() + progress_timeout;
+    while (!condition()) {
+      if (scheduler_.get_time() >= deadline) {
+        trace_node_states();
+        report_violation("progress", fmt::format("timeout waiting until {}", goal));
+      }
+      scheduler_.run_for(100ms);
+    }
+  }
+
+  void trace_node_states() const {
+    for (const auto& node : nodes_) {
+      if (!node->is_running()) {
+        continue;
+      }
+      const ReplicaStatus status = node->get_replica().get_status();
+      std::string members;
+      for (const ViewNode& entry : status.view.nodes) {
+        members += fmt::format(" {}:w{}{}{}", entry.descriptor.name, entry.descriptor.weight,
+                               entry.is_voter ? "v" : "", entry.member_boot ? "m" : "");
+      }
+      spdlog::info(
+          "simulator: n{} state={} sequencer={} promised={} first={} last={} durable={} stable={} "
+          "applied={} view={}{}",
+          node->get_index(), get_state_name(status.state), status.is_sequencer,
+          status.promised_epoch, status.first_retained_sequence_number, status.last_position,
+          status.durable_sequence_number, status.stable_sequence_number,
+          status.applied_sequence_number, status.view.sequence_number, members);
+    }
+  }
+
+  const Scenario& scenario_;
+  Scheduler scheduler_;
+  Parameters parameters_;
+  SimulatedNetwork network_;
+  Model model_;
+  Environment environment_;
+  NodeList nodes_;
+  ClusterOperator operator_;
+  Workload workload_;
+  FaultInjector fault_injector_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(const Scenario& scenario, std::uint64_t seed,
+                                const SimulationOptions& options) {
+  return Simulation(scenario, seed).run(options);
+}
+
+}  // namespace quorate::simulation

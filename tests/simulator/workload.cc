@@ -1,0 +1,187 @@
+#include "workload.h"
+
+#include <algorithm>
+
+#include "violation.h"
+
+namespace quorate::simulation {
+
+using namespace std::chrono_literals;
+
+void Workload::start() {
+  submit_requests();
+  check_refusal_deadline();
+}
+
+void Workload::submit_requests() {
+  if (is_stopped_) {
+    return;
+  }
+  Random& random = environment_.scheduler.get_random();
+  const auto configured =
+      list_node_indexes(Configuration::from_view(environment_.model.get_decided_view()).nodes);
+  for (std::uint64_t count = random.draw_percent(15) ? random.draw_between(2, 10) : 1;
+       count > 0 && !configured.empty(); --count) {
+    SimulatedNode& node = *nodes_[random.draw_element(configured)];
+    // A client can read `synced` just before the state changes, so other states get requests too.
+    if (!node.is_running() || node.is_paused() || (!node.is_synced() && random.draw_percent(70))) {
+      continue;
+    }
+    const std::uint64_t choice = random.draw_below(100);
+    if (choice < 55) {
+      submit_write_set(node, random.draw_percent(10) ? draw_duration(random, 0s, 2s) : 0s);
+    } else if (choice < 75) {
+      submit_forwarded_request(node);
+    } else if (choice < 95) {
+      submit_barrier(node);
+    } else if (node.is_synced()) {
+      environment_.model.check_snapshot(node.get_index(), *node.get_disk().storage->get_snapshot(),
+                                        "P4");
+    }
+  }
+  environment_.scheduler.schedule(
+      draw_duration(random, 0s, 2 * environment_.parameters.mean_request_interval),
+      [this] { submit_requests(); });
+}
+
+TransactionPlan Workload::draw_plan() {
+  Random& random = environment_.scheduler.get_random();
+  const Parameters& parameters = environment_.parameters;
+  TransactionPlan plan{.padding_size = random.draw_between(0, parameters.max_padding_size)};
+  for (std::uint64_t count = random.draw_between(1, 3); count > 0; --count) {
+    plan.read_keys.push_back(random.draw_below(parameters.key_count));
+  }
+  const std::size_t first_key = plan.read_keys.front();
+  std::ranges::sort(plan.read_keys);
+  plan.read_keys.erase(std::unique(plan.read_keys.begin(), plan.read_keys.end()),
+                       plan.read_keys.end());
+  for (const std::size_t key_index : plan.read_keys) {
+    if (key_index == first_key || random.draw_percent(50)) {
+      plan.written_keys.push_back(key_index);
+    }
+  }
+  return plan;
+}
+
+void Workload::submit_probe(SimulatedNode& node) {
+  submit_write_set(node, 0s);
+}
+
+void Workload::submit_write_set(SimulatedNode& node, Duration think_time) {
+  const auto snapshot = node.get_disk().storage->get_snapshot();
+  if (!snapshot->get_sequence_number()) {
+    return;
+  }
+  TransactionPlan plan = draw_plan();
+  plan.transaction_id =
+      environment_.model.add_transaction({snapshot->get_sequence_number(), plan.read_keys});
+  environment_.scheduler.schedule(
+      think_time, [this, &node, generation = node.get_generation(), id = plan.transaction_id,
+                   write_set = execute_transaction(plan, *snapshot, nullptr).write_set]() mutable {
+        if (generation == node.get_generation() && !is_stopped_) {
+          node.get_replica().submit_write_set(std::move(write_set), track_write(node, id));
+        }
+      });
+}
+
+void Workload::submit_forwarded_request(SimulatedNode& node) {
+  TransactionPlan plan = draw_plan();
+  plan.transaction_id = environment_.model.add_transaction({});
+  node.get_replica().submit_forwarded_request(encode(plan), track_write(node, plan.transaction_id));
+}
+
+void Workload::submit_barrier(SimulatedNode& node) {
+  const SequenceNumber acknowledged = environment_.model.get_acknowledged_sequence_number();
+  node.get_replica().submit_barrier(track_request(node, [&node,
+                                                         acknowledged](const Outcome& outcome) {
+    const SequenceNumber applied = node.get_disk().storage->get_snapshot()->get_sequence_number();
+    QUORATE_EXPECT(outcome.kind != OutcomeKind::committed || applied >= acknowledged, "P4",
+                   "n{} reads at entry {}, but entry {} was acknowledged before the read",
+                   node.get_index(), applied, acknowledged);
+  }));
+}
+
+OutcomeCallback Workload::track_request(SimulatedNode& node, OutcomeCallback callback) {
+  const std::uint64_t request_id = next_request_id_++;
+  pending_requests_[request_id] = {node.get_index(), node.get_generation(),
+                                   environment_.scheduler.get_time()};
+  return [this, request_id, callback = std::move(callback)](Outcome outcome) mutable {
+    QUORATE_EXPECT(pending_requests_.erase(request_id) == 1, "exactly-once",
+                   "request {} has two outcomes", request_id);
+    callback(std::move(outcome));
+  };
+}
+
+OutcomeCallback Workload::track_write(SimulatedNode& node, std::uint64_t transaction_id) {
+  spdlog::debug("simulator: submit node=n{} transaction={}", node.get_index(), transaction_id);
+  return track_request(node, [this, &node, transaction_id,
+                              submission_time =
+                                  environment_.scheduler.get_time()](const Outcome& outcome) {
+    spdlog::debug("simulator: outcome transaction={} kind={} entry={}", transaction_id,
+                  static_cast<int>(outcome.kind), outcome.sequence_number);
+    environment_.model.record_outcome(
+        transaction_id, outcome, node.get_disk().storage->get_snapshot()->get_sequence_number());
+    if (outcome.kind == OutcomeKind::committed) {
+      Duration& last_commit_time = last_commit_times_[node.get_index()];
+      last_commit_time = std::max(last_commit_time, submission_time);
+    }
+  });
+}
+
+NodeSet Workload::find_nodes_with_pending_requests() const {
+  NodeSet nodes;
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (request.generation == nodes_[request.node_index]->get_generation()) {
+      nodes.set(request.node_index);
+    }
+  }
+  return nodes;
+}
+
+// The running nodes that are connected to node_index by any path, in either direction.
+NodeSet Workload::find_component(std::size_t node_index) const {
+  NodeSet component;
+  component.set(node_index);
+  for (std::vector<std::size_t> frontier{node_index}; !frontier.empty();) {
+    const std::size_t current = frontier.back();
+    frontier.pop_back();
+    for (std::size_t other = 0; other < max_node_count; ++other) {
+      if (!component[other] && nodes_[other]->is_running() && !nodes_[other]->is_paused() &&
+          (!environment_.network.is_link_cut(current, other) ||
+           !environment_.network.is_link_cut(other, current))) {
+        component.set(other);
+        frontier.push_back(other);
+      }
+    }
+  }
+  return component;
+}
+
+void Workload::check_refusal_deadline() {
+  constexpr Duration refusal_deadline = 5s;
+  const Duration now = environment_.scheduler.get_time();
+  const std::vector<Configuration> configurations =
+      environment_.model.list_possible_configurations();
+  for (const auto& node : nodes_) {
+    const std::size_t index = node->get_index();
+    if (!node->is_running() || node->is_paused() ||
+        std::ranges::any_of(configurations, [component = find_component(index)](const auto& each) {
+          return each.is_quorum(component);
+        })) {
+      last_exempt_times_[index] = now;
+    }
+    if (now - last_exempt_times_[index] <= refusal_deadline) {
+      continue;
+    }
+    QUORATE_EXPECT(!node->is_synced(), "P3", "n{} is synced 5 s after it lost its quorum", index);
+    for (const auto& [request_id, request] : pending_requests_) {
+      QUORATE_EXPECT(request.node_index != index || request.generation != node->get_generation() ||
+                         now - request.submission_time < 500ms,
+                     "P3", "n{} has not answered request {} 5 s after it lost its quorum", index,
+                     request_id);
+    }
+  }
+  environment_.scheduler.schedule(100ms, [this] { check_refusal_deadline(); });
+}
+
+}  // namespace quorate::simulation

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "simulated_node.h"
+#include "transactions.h"
+
+namespace quorate::simulation {
+
+// Clients on every node: writes, forwarded requests, linearizable reads and prefix reads. Checks
+// each reply, and that nodes without a quorum refuse in time.
+class Workload {
+ public:
+  Workload(const Environment& environment, const NodeList& nodes)
+      : environment_(environment), nodes_(nodes) {}
+
+  void start();
+  // Submits no more requests.
+  void stop() { is_stopped_ = true; }
+
+  // Submits one write, so that get_last_commit_time() can advance.
+  void submit_probe(SimulatedNode& node);
+  // When the latest acknowledged write through that node was submitted.
+  [[nodiscard]] Duration get_last_commit_time(std::size_t node_index) const {
+    return last_commit_times_[node_index];
+  }
+  // Nodes whose current process has not answered a request.
+  [[nodiscard]] NodeSet find_nodes_with_pending_requests() const;
+
+ private:
+  struct PendingRequest {
+    std::size_t node_index = 0;
+    std::uint64_t generation = 0;
+    Duration submission_time{0};
+  };
+
+  void submit_requests();
+  TransactionPlan draw_plan();
+  void submit_write_set(SimulatedNode& node, Duration think_time);
+  void submit_forwarded_request(SimulatedNode& node);
+  void submit_barrier(SimulatedNode& node);
+  OutcomeCallback track_request(SimulatedNode& node, OutcomeCallback callback);
+  OutcomeCallback track_write(SimulatedNode& node, std::uint64_t transaction_id);
+  void check_refusal_deadline();
+  [[nodiscard]] NodeSet find_component(std::size_t node_index) const;
+
+  Environment environment_;
+  const NodeList& nodes_;
+  bool is_stopped_ = false;
+  std::uint64_t next_request_id_ = 0;
+  std::map<std::uint64_t, PendingRequest> pending_requests_;
+  std::array<Duration, max_node_count> last_commit_times_{};
+  // When each node was last seen paused, down, or in a component that could form a quorum.
+  std::array<Duration, max_node_count> last_exempt_times_{};
+};
+
+}  // namespace quorate::simulation
