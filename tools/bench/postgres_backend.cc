@@ -313,7 +313,8 @@ class PostgresBackend final : public Backend {
     enter_network_namespace(endpoint.network_namespace);
     const std::string port = std::to_string(endpoint.port);
     // An empty value leaves the choice to libpq's environment variables.
-    const bool is_loopback = endpoint.host.starts_with("127.") || endpoint.host == "::1";
+    const bool is_loopback = endpoint.host.starts_with("127.") || endpoint.host == "::1" ||
+                             !endpoint.network_namespace.empty();
     const char* ssl_mode = is_loopback && std::getenv("PGSSLMODE") == nullptr ? "disable" : "";
     const std::array<const char*, 10> keywords = {"host",
                                                   "port",

@@ -1,0 +1,41 @@
+# Entry points. CMakePresets.json holds the build settings.
+
+JOBS ?= $(shell nproc)
+# test, asan or tsan
+PRESET ?= test
+# One cluster test keeps several processors busy.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTEST_ARGUMENTS ?=
+
+.PHONY: build demo test lint package clean build-packages test-packages
+
+build: build-packages
+	cmake --preset release --log-level=WARNING
+	cmake --build build/release --parallel $(JOBS)
+
+demo: build
+	tools/demo build/release
+
+test: test-packages
+	cmake --preset $(PRESET) --log-level=WARNING
+	cmake --build build/$(PRESET) --parallel $(JOBS)
+	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress
+	QUORATE_BINARY_DIRECTORY=build/$(PRESET) /usr/bin/python3 -m pytest -q -n $(PYTEST_JOBS) \
+	  $(PYTEST_ARGUMENTS)
+
+# Also needs ruff, which Debian 12 does not package.
+lint: test-packages
+	cmake --preset test --log-level=WARNING
+	JOBS=$(JOBS) tools/lint
+
+package: build
+	cd build/release && cpack -G DEB
+
+clean:
+	rm -rf build
+
+build-packages:
+	tools/install-packages packaging/build-packages.txt
+
+test-packages:
+	tools/install-packages packaging/build-packages.txt packaging/test-packages.txt

@@ -1,0 +1,13 @@
+find_package(CLI11 REQUIRED)
+find_package(OpenSSL REQUIRED)
+
+quorate_add_module(quorate_server OpenSSL::Crypto)
+
+add_executable(quorate EXCLUDE_FROM_ALL main.cc)
+target_link_libraries(quorate PRIVATE quorate_cli CLI11::CLI11)
+# Sanitizers bring their own allocator.
+if(NOT QUORATE_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(quorate PRIVATE PkgConfig::jemalloc)
+endif()
+install(TARGETS quorate)

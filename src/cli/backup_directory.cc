@@ -1,0 +1,124 @@
+#include "cli/backup_directory.h"
+
+#include <xxhash.h>
+
+#include "server/data_directory.h"
+#include "server/errors.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t backup_format_version = 1;
+constexpr const char* manifest_name = "manifest";
+constexpr const char* checkpoint_name = "checkpoint";
+constexpr std::size_t chunk_size = std::size_t{4} << 20U;
+constexpr std::size_t max_manifest_size = std::size_t{64} << 20U;
+
+class StreamChecksum {
+ public:
+  StreamChecksum() { XXH3_64bits_reset(state_.get()); }
+  void add_bytes(std::string_view bytes) {
+    XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
+  }
+  [[nodiscard]] std::uint64_t get_value() const { return XXH3_64bits_digest(state_.get()); }
+
+ private:
+  std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state_{XXH3_createState(),
+                                                                  XXH3_freeState};
+};
+
+std::uint64_t hash_bytes(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+std::unique_ptr<FileSystem> open_complete_backup(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path / manifest_name) || !std::filesystem::exists(path / "log")) {
+    throw OperationError("--directory={} holds no complete backup", path.string());
+  }
+  return require_value(open_posix_file_system(path));
+}
+
+}  // namespace
+
+void BackupDirectory::create_backup(
+    const std::filesystem::path& path, const BackupDescription& description,
+    absl::FunctionRef<std::string(std::uint64_t offset)> read_chunk) {
+  const auto files = require_value(open_posix_file_system(path));
+  std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  const auto file = require_value(files->open_file(checkpoint_name, OpenMode::create_if_missing));
+  StreamChecksum checksum;
+  const std::uint64_t total_size = description.manifest.get_total_size();
+  for (std::uint64_t offset = 0; offset < total_size;) {
+    const std::string chunk = read_chunk(offset);
+    require_ok(file->write_bytes(offset, chunk));
+    checksum.add_bytes(chunk);
+    offset += chunk.size();
+  }
+  require_ok(file->sync());
+
+  const auto log_files = require_value(open_posix_file_system(path / "log"));
+  const auto log = require_value(Log::open(*log_files));
+  require_ok(log->write_metadata(encode(description.cluster_id)));
+  require_ok(log->reset(description.manifest.state.position));
+
+  const std::string body = encode(description, checksum.get_value());
+  write_file_atomically(*files, manifest_name,
+                        encode(backup_format_version, hash_bytes(body)) + body);
+}
+
+BackupDirectory::BackupDirectory(const std::filesystem::path& path)
+    : files_(open_complete_backup(path)) {
+  const std::string manifest =
+      require_value(require_value(files_->open_file(manifest_name, OpenMode::existing))
+                        ->read(0, max_manifest_size));
+  try {
+    Decoder decoder(manifest);
+    if (const std::uint64_t version = decoder.read_varint(); version != backup_format_version) {
+      throw DecodeError(
+          fmt::format("format version {}, expected {}", version, backup_format_version));
+    }
+    if (const std::uint64_t hash = decoder.read_varint();
+        hash != hash_bytes(decoder.get_remaining())) {
+      throw DecodeError("checksum mismatch");
+    }
+    decoder(description_, checkpoint_checksum_);
+  } catch (const DecodeError& error) {
+    throw OperationError("cannot read {}: {}", files_->get_path(manifest_name), error.what());
+  }
+  log_files_ = require_value(open_posix_file_system(path / "log"));
+  log_ = require_value(Log::open(*log_files_));
+}
+
+void BackupDirectory::read_checkpoint(
+    absl::FunctionRef<void(std::uint64_t offset, std::string_view chunk)> handle_chunk) const {
+  const auto file = require_value(files_->open_file(checkpoint_name, OpenMode::existing));
+  const std::uint64_t total_size = description_.manifest.get_total_size();
+  if (const std::uint64_t size = require_value(file->get_size()); size != total_size) {
+    throw OperationError("{} has {} bytes, expected {}", files_->get_path(checkpoint_name), size,
+                         total_size);
+  }
+  StreamChecksum checksum;
+  for (std::uint64_t offset = 0; offset < total_size; offset += chunk_size) {
+    const std::string chunk = require_value(file->read(offset, chunk_size));
+    checksum.add_bytes(chunk);
+    handle_chunk(offset, chunk);
+  }
+  if (checksum.get_value() != checkpoint_checksum_) {
+    throw OperationError("{} is damaged: checksum mismatch", files_->get_path(checkpoint_name));
+  }
+}
+
+std::vector<Batch> split_batches(const SharedBytes& bytes) {
+  std::vector<Batch> batches;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += batches.back().get_bytes().size()) {
+    std::optional<Batch> batch =
+        Batch::parse_prefix(bytes.share_subview(bytes.get_view().substr(offset)));
+    if (!batch) {
+      throw OperationError("the batch at offset {} is damaged", offset);
+    }
+    batches.push_back(*std::move(batch));
+  }
+  return batches;
+}
+
+}  // namespace quorate

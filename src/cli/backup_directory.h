@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include <absl/functional/function_ref.h>
+
+#include "log/log.h"
+#include "server/admin_protocol.h"
+
+namespace quorate {
+
+// A locked backup: a storage checkpoint and the log entries archived after it. The layout is in
+// docs/formats/data-directory.md. Every function throws OperationError.
+class BackupDirectory {
+ public:
+  // Writes a new backup to a missing or empty directory. `read_chunk` returns the checkpoint's
+  // bytes from an offset. The backup is complete and durable on return.
+  static void create_backup(const std::filesystem::path& path, const BackupDescription& description,
+                            absl::FunctionRef<std::string(std::uint64_t offset)> read_chunk);
+
+  explicit BackupDirectory(const std::filesystem::path& path);
+
+  [[nodiscard]] const BackupDescription& get_description() const { return description_; }
+  // Throws after the last chunk if the checksum differs.
+  void read_checkpoint(
+      absl::FunctionRef<void(std::uint64_t offset, std::string_view chunk)> handle_chunk) const;
+  // Starts at the checkpoint's position.
+  Log& get_log() { return *log_; }
+
+ private:
+  std::unique_ptr<FileSystem> files_;
+  BackupDescription description_;
+  std::uint64_t checkpoint_checksum_ = 0;
+  std::unique_ptr<FileSystem> log_files_;
+  std::unique_ptr<Log> log_;
+};
+
+// Splits whole, concatenated batches.
+std::vector<Batch> split_batches(const SharedBytes& bytes);
+
+}  // namespace quorate

@@ -1,0 +1,255 @@
+#include "cli/cluster_commands.h"
+
+#include <bit>
+#include <future>
+#include <random>
+#include <set>
+
+#include <absl/strings/escaping.h>
+#include <absl/time/time.h>
+#include <openssl/rand.h>
+
+#include "cli/cluster_client.h"
+#include "server/errors.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+using Table = std::vector<std::vector<std::string>>;
+
+void print_table(const Table& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const auto& row : rows) {
+    // A row's last cell is not padded, so it may be long.
+    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size() + 2);
+    }
+  }
+  for (const auto& row : rows) {
+    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
+      fmt::print("{:<{}}", row[index], widths[index]);
+    }
+    fmt::print("{}\n", row.back());
+  }
+}
+
+std::string describe_transfer(const NodeStatus& transfer) {
+  if (transfer.is_null()) {
+    return "-";
+  }
+  std::string text = fmt::format("{} from {}, {} write-sets, {:.1f} MB", transfer.value("kind", ""),
+                                 transfer.value("donor", ""), transfer["write_set_count"].dump(),
+                                 transfer.value("byte_count", 0.0) / 1e6);
+  if (transfer["is_complete"] != true) {
+    text += fmt::format(", {:.0f}% done", 100 * transfer.value("completed_fraction", 0.0));
+  }
+  if (!transfer["remaining_seconds"].is_null()) {
+    text += fmt::format(", {:.0f} s remaining", transfer.value("remaining_seconds", 0.0));
+  }
+  return text;
+}
+
+// Waits for as long as the node computes, but only briefly for it to begin.
+absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const std::string& name,
+                                                 std::uint64_t comparison_id) {
+  absl::StatusOr<std::optional<ChecksumResult>> result;
+  const auto fetch_result = [&] {
+    result = client.call_node(name, ChecksumRequest{comparison_id});
+  };
+  wait_until(15s, [&] {
+    fetch_result();
+    return !absl::IsNotFound(result.status());
+  });
+  wait_until(Duration::max(), [&] {
+    if (result.ok() && !*result) {
+      fetch_result();
+    }
+    return !result.ok() || *result;
+  });
+  if (!result.ok()) {
+    return result.status();
+  }
+  return (*result)->error.empty() ? absl::StatusOr<ChecksumResult>(**result)
+                                  : absl::DataLossError((*result)->error);
+}
+
+}  // namespace
+
+void create_credentials(const Configuration& configuration) {
+  std::vector<NodeCertificateRequest> requests;
+  for (const NodeConfiguration& node : configuration.nodes) {
+    std::set<std::string> host_names(node.host_names.begin(), node.host_names.end());
+    host_names.insert({node.peer_address.host, node.sql_address.host, "localhost"});
+    host_names.erase("0.0.0.0");
+    host_names.erase("::");
+    requests.push_back({node.name, {host_names.begin(), host_names.end()}});
+  }
+  const std::vector<std::filesystem::path> paths = require_value(create_certificates(
+      configuration.credentials_directory, configuration.cluster_name, requests));
+  fmt::print("Created {} certificates in {}\n", paths.size(),
+             configuration.credentials_directory.string());
+}
+
+void reload_node_certificates(const Configuration& configuration) {
+  ClusterClient client(configuration);
+  std::size_t failure_count = 0;
+  for (const NodeConfiguration& node : configuration.nodes) {
+    const auto expiry_time = client.call_node(node.name, ReloadCertificatesRequest{});
+    if (expiry_time.ok()) {
+      fmt::print("node {}: reloaded, valid until {}\n", node.name,
+                 absl::FormatTime("%F", absl::FromChrono(*expiry_time), absl::UTCTimeZone()));
+    } else {
+      ++failure_count;
+      fmt::print("{}\n", get_message(expiry_time.status()));
+    }
+  }
+  if (failure_count > 0) {
+    throw OperationError("{} nodes did not reload their certificates", failure_count);
+  }
+}
+
+void print_failure_tolerance(const Configuration& configuration) {
+  const View view = make_seed_view(ClusterId{1}, configuration.get_descriptors());
+  const std::size_t node_count = view.nodes.size();
+  std::size_t tolerated_count = node_count;
+  for (unsigned failed_set = 0; failed_set < 1U << node_count; ++failed_set) {
+    if (!view.is_quorum([&](const ViewNode& node) {
+          return (failed_set >> (&node - view.nodes.data()) & 1U) == 0;
+        })) {
+      tolerated_count = std::min<std::size_t>(tolerated_count, std::popcount(failed_set) - 1);
+    }
+  }
+  fmt::print("The configuration is valid: cluster {} has {} nodes.\n", configuration.cluster_name,
+             node_count);
+  fmt::print("Writes continue after the loss of any {} of them.\n\n", tolerated_count);
+  Table rows = {{"LOST", "WRITES"}};
+  const auto add_row = [&](const char* kind, std::string NodeDescriptor::* field,
+                           const std::string& value) {
+    const bool has_quorum =
+        view.is_quorum([&](const ViewNode& node) { return node.descriptor.*field != value; });
+    rows.push_back({fmt::format("{} {}", kind, value), has_quorum ? "continue" : "STOP"});
+  };
+  std::set<std::string> sites;
+  for (const NodeConfiguration& node : configuration.nodes) {
+    if (sites.insert(node.site).second) {
+      add_row("site", &NodeDescriptor::site, node.site);
+    }
+  }
+  for (const NodeConfiguration& node : configuration.nodes) {
+    add_row("node", &NodeDescriptor::name, node.name);
+  }
+  print_table(rows);
+}
+
+std::string read_admin_password() {
+  const char* password = std::getenv("QUORATE_ADMIN_PASSWORD");
+  if (password != nullptr && *password == '\0') {
+    throw OperationError("QUORATE_ADMIN_PASSWORD is empty; unset it to generate a password");
+  }
+  return password != nullptr ? password : "";
+}
+
+std::string generate_password() {
+  std::string bytes(16, '\0');
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(bytes.size())) !=
+      1) {
+    throw OperationError("RAND_bytes failed");
+  }
+  return absl::BytesToHexString(bytes);
+}
+
+void initialize_cluster(const Configuration& configuration, const std::string& admin_password) {
+  ClusterClient client(configuration);
+  const std::string& first_name = configuration.nodes.front().name;
+  absl::StatusOr<SequenceNumber> result;
+  // Nodes that have just started need a moment to find each other.
+  wait_until(10s, [&] {
+    result = client.call_node(first_name, InitializeRequest{admin_password});
+    return !absl::IsUnavailable(result.status());
+  });
+  require_ok(result.status());
+  for (const NodeConfiguration& node : configuration.nodes) {
+    try {
+      client.wait_until_synced(node.name, 30s, *result);
+    } catch (const OperationError& error) {
+      // The cluster exists, so the caller must still report a generated password.
+      fmt::print(stderr, "quorate: warning: {}\n", error.what());
+    }
+  }
+  fmt::print("Initialized cluster {} with {} nodes\n", configuration.cluster_name,
+             configuration.nodes.size());
+}
+
+bool print_status(const Configuration& configuration, bool is_json) {
+  const std::vector<NodeStatus> statuses = ClusterClient(configuration).fetch_all_statuses();
+  std::uint64_t highest_stable = 0;
+  for (const NodeStatus& status : statuses) {
+    highest_stable = std::max(highest_stable, status.value("stable_sequence_number", 0UL));
+  }
+  Table rows = {{"NAME", "SITE", "STATE", "ROLE", "VIEW", "DURABLE", "APPLIED", "LAG", "CLIENTS",
+                 "LAST TRANSFER"}};
+  for (const NodeStatus& status : statuses) {
+    auto& row = rows.emplace_back(
+        std::vector<std::string>{status["name"], status["site"], status["state"]});
+    if (status.contains("error")) {
+      row.push_back(status["error"]);
+      continue;
+    }
+    const std::uint64_t applied = status["applied_sequence_number"];
+    row.insert(row.end(),
+               {status["is_sequencer"] == true ? "sequencer" : "-", status["view_id"].dump(),
+                status["durable_sequence_number"].dump(), std::to_string(applied),
+                std::to_string(highest_stable - std::min(applied, highest_stable)),
+                status["connection_count"].dump(), describe_transfer(status["last_transfer"])});
+  }
+  if (is_json) {
+    fmt::print("{}\n",
+               NodeStatus(statuses).dump(2, ' ', false, NodeStatus::error_handler_t::replace));
+  } else {
+    print_table(rows);
+  }
+  return !std::ranges::all_of(statuses,
+                              [](const auto& status) { return status.contains("error"); });
+}
+
+bool verify_cluster(const Configuration& configuration) {
+  ClusterClient client(configuration);
+  const NodeStatus origin = client.find_synced_node();
+  std::random_device entropy;
+  const auto comparison_id = std::uniform_int_distribution<std::uint64_t>()(entropy);
+  require_ok(client.call_node(origin["name"], StartVerifyRequest{comparison_id}).status());
+
+  // All nodes are polled at once, because a diverged one soon restarts and forgets its result.
+  std::vector<std::future<absl::StatusOr<ChecksumResult>>> futures;
+  for (const NodeStatus& node : origin["nodes"]) {
+    futures.push_back(std::async(std::launch::async, wait_for_checksum, std::ref(client),
+                                 node.value("name", ""), comparison_id));
+  }
+  Table rows = {{"NAME", "SEQUENCE NUMBER", "KEYS", "CHECKSUM"}};
+  std::vector<ChecksumResult> results;
+  for (std::size_t index = 0; index < futures.size(); ++index) {
+    const std::string name = origin["nodes"][index]["name"];
+    if (const absl::StatusOr<ChecksumResult> result = futures[index].get(); result.ok()) {
+      results.push_back(*result);
+      rows.push_back({name, fmt::to_string(result->sequence_number.value),
+                      fmt::to_string(result->checksum.row_count),
+                      fmt::format("{:016x}", result->checksum.hash)});
+    } else {
+      rows.push_back({name, get_message(result.status())});
+    }
+  }
+  print_table(rows);
+  const bool has_mismatch =
+      std::ranges::adjacent_find(results, std::not_equal_to()) != results.end();
+  if (has_mismatch) {
+    fmt::print("The checksums differ.\n");
+  } else if (results.size() < futures.size()) {
+    fmt::print("Only {} of {} nodes have a checksum.\n", results.size(), futures.size());
+  } else {
+    fmt::print("All {} nodes agree.\n", results.size());
+  }
+  return !has_mismatch && results.size() == futures.size();
+}
+
+}  // namespace quorate

@@ -1,0 +1,238 @@
+#include <csignal>
+
+#include <CLI/CLI.hpp>
+#include <fmt/format.h>
+
+#include "cli/backup_commands.h"
+#include "cli/cluster_commands.h"
+#include "cli/dev_cluster.h"
+#include "cli/membership_commands.h"
+#include "cli/recovery_commands.h"
+#include "server/node_process.h"
+
+namespace quorate {
+namespace {
+
+// The values of all commands' options.
+struct Arguments {
+  std::string configuration_path;
+  std::string node_name;
+  std::string directory;
+  bool is_json = false;
+  bool exits_when_current = false;
+  RestoreTarget restore_target;
+  std::optional<std::string> confirmation;
+  DevClusterOptions dev_options;
+  std::string signal_name = "KILL";
+};
+
+// A command whose check fails has already said why.
+void require_success(bool has_succeeded) {
+  if (!has_succeeded) {
+    throw CLI::RuntimeError(EXIT_FAILURE);
+  }
+}
+
+class CommandLine {
+ public:
+  explicit CommandLine(CLI::App& app) : app_(app) {
+    app.set_version_flag("--version", "quorate " QUORATE_VERSION);
+    app.require_subcommand(1);
+    app.footer(
+        "Examples:\n"
+        "  quorate dev up --directory cluster\n"
+        "  quorate certs create --config quorate.toml\n"
+        "  quorate start --config quorate.toml --node east-1\n"
+        "  quorate init --config quorate.toml\n"
+        "  quorate status --config quorate.toml");
+    define_setup_commands();
+    define_inspection_commands();
+    define_membership_commands();
+    define_backup_commands();
+    define_dev_commands();
+  }
+
+ private:
+  CLI::App* add_group(const char* name, const char* description) {
+    return app_.add_subcommand(name, description)->require_subcommand(1);
+  }
+
+  // Adds a command that reads --config and passes it to `run`.
+  CLI::App* add_command(CLI::App* parent, const char* name, const char* description,
+                        const std::function<void(const Configuration&)>& run) {
+    CLI::App* command = parent->add_subcommand(name, description);
+    command->add_option("--config", arguments_.configuration_path, "The configuration file")
+        ->envname("QUORATE_CONFIG")
+        ->required();
+    return command->callback(
+        [this, run] { run(load_configuration(arguments_.configuration_path)); });
+  }
+
+  CLI::App* require_node(CLI::App* command) {
+    command->add_option("--node", arguments_.node_name, "The node's name")->required();
+    return command;
+  }
+
+  CLI::App* require_directory(CLI::App* command, const char* description) {
+    command->add_option("--directory", arguments_.directory, description)->required();
+    return command;
+  }
+
+  void define_setup_commands() {
+    require_node(add_command(&app_, "start", "Run one node in the foreground",
+                             [this](const auto& configuration) {
+                               run_node_process(configuration, arguments_.node_name);
+                             }));
+    add_command(&app_, "init", "Create the cluster, once all nodes run empty",
+                [](const auto& configuration) {
+                  const std::string given_password = read_admin_password();
+                  const std::string password =
+                      given_password.empty() ? generate_password() : given_password;
+                  initialize_cluster(configuration, password);
+                  if (given_password.empty()) {
+                    fmt::print("Password of role admin: {}\n", password);
+                  }
+                })
+        ->footer("The password of role admin is QUORATE_ADMIN_PASSWORD, or else generated.");
+    CLI::App* certificates = add_group("certs", "Manage certificates");
+    add_command(certificates, "create", "Create the certificates that do not exist yet",
+                create_credentials);
+    add_command(certificates, "reload", "Make every node read its certificate again",
+                reload_node_certificates);
+    add_command(add_group("config", "Work with the configuration file"), "check",
+                "Validate the file and list the failures that it survives",
+                print_failure_tolerance);
+  }
+
+  void define_inspection_commands() {
+    add_command(&app_, "status", "Print one row per node", [this](const auto& configuration) {
+      require_success(print_status(configuration, arguments_.is_json));
+    })->add_flag("--json", arguments_.is_json, "Print an array of the nodes' /status documents");
+    add_command(&app_, "verify", "Compare every node's data checksum, online",
+                [](const auto& configuration) { require_success(verify_cluster(configuration)); });
+  }
+
+  void define_membership_commands() {
+    CLI::App* group = add_group("node", "Change the cluster's nodes");
+    const auto add_change = [&](const char* name, const char* description, auto change) {
+      require_node(add_command(group, name, description, [this, change](const auto& configuration) {
+        change(configuration, arguments_.node_name);
+      }));
+    };
+    add_change("add", "Add a running node that the file lists", add_node);
+    add_change("update", "Apply a node's weight, site and peer_address from the file", update_node);
+    add_change("remove", "Remove a node", remove_node);
+  }
+
+  void define_backup_commands() {
+    CLI::App* backup =
+        add_command(&app_, "backup", "Copy the data, online", [this](const auto& configuration) {
+          back_up_cluster(configuration, arguments_.node_name, arguments_.directory);
+        });
+    require_directory(backup, "A new directory")
+        ->add_option("--node", arguments_.node_name, "The node to copy from");
+
+    CLI::App* archive = add_command(
+        &app_, "archive", "Append later commits to a backup, continuously",
+        [this](const auto& configuration) {
+          archive_log(configuration, arguments_.directory, arguments_.exits_when_current);
+        });
+    require_directory(archive, "The backup")
+        ->add_flag("--once", arguments_.exits_when_current, "Exit after catching up");
+
+    CLI::App* restore =
+        add_command(&app_, "restore", "Make an empty node the seed of a new cluster, from a backup",
+                    [this](const auto& configuration) {
+                      restore_backup(configuration, arguments_.node_name, arguments_.directory,
+                                     arguments_.restore_target);
+                    });
+    require_node(require_directory(restore, "The backup"));
+    CLI::Option* sequence_number =
+        restore
+            ->add_option("--sequence-number", arguments_.restore_target.sequence_number,
+                         "Restore nothing after this entry")
+            ->check(CLI::NonNegativeNumber);
+    restore
+        ->add_option("--time", arguments_.restore_target.time,
+                     "Restore nothing after this time, such as 2027-01-07T18:30:00Z")
+        ->excludes(sequence_number);
+
+    require_node(
+        add_command(&app_, "recover",
+                    "Continue from one stopped node after losing a majority; may lose data",
+                    [this](const auto& configuration) {
+                      force_recovery(configuration, arguments_.node_name, arguments_.confirmation);
+                    }))
+        ->add_option("--confirm", arguments_.confirmation,
+                     "The cluster's name, instead of the prompt");
+  }
+
+  void define_dev_commands() {
+    CLI::App* group = add_group("dev", "Run a local cluster of real processes");
+    const auto add_dev_command = [&](const char* name, const char* description, auto run) {
+      return require_directory(group->add_subcommand(name, description), "The cluster's directory")
+          ->callback([this, run] { run(DevCluster(arguments_.directory)); });
+    };
+    DevClusterOptions& options = arguments_.dev_options;
+    CLI::App* up = add_dev_command("up", "Create the cluster, or start its stopped nodes",
+                                   [&options](auto cluster) { cluster.start_cluster(options); });
+    up->footer("All options but --directory apply only when the cluster is created.");
+    up->option_defaults()->always_capture_default();
+    up->add_option("--nodes", options.node_count, "Spread over east, central and west")
+        ->check(CLI::Range(1, 9));
+    up->add_option("--host", options.host, "The address to listen on");
+    up->add_option("--base-port", options.base_port, "The first of 30 ports, and the first for SQL")
+        ->check(CLI::Range(1, 65'500));
+    CLI::Option* emulate = up->add_flag("--emulate-network", options.emulates_network,
+                                        "Delay and drop packets between sites; needs root");
+    up->add_option("--loss-percent", options.loss_percent, "Packets lost between sites")
+        ->check(CLI::Range(0.0, 100.0))
+        ->needs(emulate);
+    up->add_option("--set", options.settings, "A configuration setting, such as memory_budget=1GiB")
+        ->type_name("KEY=VALUE")
+        ->default_str("");
+
+    add_dev_command("down", "Stop all nodes and keep their data",
+                    [](auto cluster) { cluster.stop_cluster(); });
+    add_dev_command("status", "Print one row per node", [this](auto cluster) {
+      require_success(print_status(cluster.load_cluster_configuration(), arguments_.is_json));
+    })->add_flag("--json", arguments_.is_json, "Print an array of the nodes' /status documents");
+
+    static const std::map<std::string, int> signals = {
+        {"KILL", SIGKILL}, {"TERM", SIGTERM}, {"STOP", SIGSTOP}, {"CONT", SIGCONT}};
+    require_node(add_dev_command("kill", "Send a signal to one node",
+                                 [this](auto cluster) {
+                                   cluster.kill_node(arguments_.node_name,
+                                                     signals.at(arguments_.signal_name));
+                                 }))
+        ->add_option("--signal", arguments_.signal_name)
+        ->capture_default_str()
+        ->check(CLI::IsMember(signals));
+    require_node(
+        add_dev_command("restart", "Start one node, after stopping it if it runs",
+                        [this](auto cluster) { cluster.restart_node(arguments_.node_name); }));
+  }
+
+  CLI::App& app_;
+  Arguments arguments_;
+};
+
+}  // namespace
+}  // namespace quorate
+
+int main(int argument_count, char** argument_values) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  quorate::configure_logging("warning");
+  CLI::App app("A multi-primary replicated SQL database.", "quorate");
+  quorate::CommandLine command_line(app);
+  try {
+    app.parse(argument_count, argument_values);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "quorate: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+  return EXIT_SUCCESS;
+}

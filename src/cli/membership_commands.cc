@@ -1,0 +1,113 @@
+#include "cli/membership_commands.h"
+
+#include "cli/cluster_client.h"
+#include "server/errors.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+const NodeStatus* find_cluster_node(const NodeStatus& status, const std::string& node_name) {
+  for (const NodeStatus& node : status["nodes"]) {
+    if (node["name"] == node_name) {
+      return &node;
+    }
+  }
+  return nullptr;
+}
+
+void require_cluster_node(const NodeStatus& status, const std::string& node_name) {
+  if (find_cluster_node(status, node_name) == nullptr) {
+    throw OperationError("--node={:?} is not part of the cluster", node_name);
+  }
+}
+
+// A change that leaves the synced nodes without a quorum would stop all writes, and could not be
+// undone until more nodes return.
+void require_quorum_after_change(const NodeStatus& status, const ChangeNodeRequest& request) {
+  std::vector<NodeDescriptor> descriptors;
+  for (const NodeStatus& node : status["nodes"]) {
+    if (node["name"] != request.node.name) {
+      descriptors.push_back({.name = node["name"], .weight = node["weight"]});
+    }
+  }
+  if (!request.is_removal) {
+    descriptors.push_back(request.node);
+  }
+  if (!make_seed_view(ClusterId{1}, descriptors).is_quorum([&](const ViewNode& node) {
+        const NodeStatus* current = find_cluster_node(status, node.descriptor.name);
+        return current != nullptr && (*current)["state"] == "synced";
+      })) {
+    throw OperationError("after this change of node {}, the synced nodes would not be a quorum",
+                         request.node.name);
+  }
+}
+
+void apply_change(ClusterClient& client, const ChangeNodeRequest& request) {
+  absl::Status result;
+  wait_until(30s, [&] {
+    NodeStatus sequencer;
+    try {
+      sequencer = client.find_synced_node();
+    } catch (const OperationError& error) {
+      result = absl::UnavailableError(error.what());
+      return false;
+    }
+    require_quorum_after_change(sequencer, request);
+    result = client.call_node(sequencer["name"], request).status();
+    return !absl::IsUnavailable(result);
+  });
+  require_ok(result);
+}
+
+}  // namespace
+
+void add_node(const Configuration& configuration, const std::string& node_name) {
+  const NodeDescriptor descriptor = configuration.get_node(node_name).to_descriptor();
+  ClusterClient client(configuration);
+  const NodeStatus cluster_status = client.find_synced_node();
+  const NodeStatus* existing = find_cluster_node(cluster_status, node_name);
+  if (existing != nullptr && (*existing)["weight"] != 0) {
+    throw OperationError("--node={} is already part of the cluster; use `quorate node update`",
+                         node_name);
+  }
+  if (const NodeStatus status = client.fetch_status(node_name); status.contains("error")) {
+    throw OperationError("start the new node first: {}", status.value("error", ""));
+  }
+  NodeDescriptor learner = descriptor;
+  learner.weight = 0;
+  apply_change(client, {.node = learner});
+  fmt::print("Added node {} with weight 0; waiting for it to catch up\n", node_name);
+  // A snapshot of a large database may take hours.
+  wait_until(Duration::max(), [&] {
+    const NodeStatus status = client.fetch_status(node_name);
+    if (status.contains("error")) {
+      throw OperationError("{}; start it and repeat this command", status.value("error", ""));
+    }
+    const NodeStatus sequencer = client.find_synced_node();
+    const NodeStatus* added = find_cluster_node(sequencer, node_name);
+    return added != nullptr && (*added)["state"] == "synced";
+  });
+  apply_change(client, {.node = descriptor});
+  fmt::print("Node {} is synced and has weight {}\n", node_name, descriptor.weight);
+}
+
+void update_node(const Configuration& configuration, const std::string& node_name) {
+  const NodeDescriptor descriptor = configuration.get_node(node_name).to_descriptor();
+  ClusterClient client(configuration);
+  require_cluster_node(client.find_synced_node(), node_name);
+  apply_change(client, {.node = descriptor});
+  fmt::print("Node {} has site {}, weight {} and peer_address {}\n", node_name, descriptor.site,
+             descriptor.weight, descriptor.peer_address);
+}
+
+void remove_node(const Configuration& configuration, const std::string& node_name) {
+  ClusterClient client(configuration);
+  require_cluster_node(client.find_synced_node(), node_name);
+  apply_change(client, {.node = {.name = node_name}, .is_removal = true});
+  fmt::print("Removed node {}. Stop it, and delete its [[nodes]] table from the file.\n",
+             node_name);
+}
+
+}  // namespace quorate

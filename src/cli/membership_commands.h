@@ -1,0 +1,19 @@
+#pragma once
+
+// Commands that change the configuration stored in the log. All can be repeated after an
+// interruption. They throw OperationError.
+
+#include <string>
+
+#include "server/configuration.h"
+
+namespace quorate {
+
+// Adds a running node from the file with weight 0, and gives it its weight once it is synced.
+void add_node(const Configuration& configuration, const std::string& node_name);
+// Applies the file's weight, site and peer_address of a node that the cluster already has.
+void update_node(const Configuration& configuration, const std::string& node_name);
+// The node need not be running, nor be in the file.
+void remove_node(const Configuration& configuration, const std::string& node_name);
+
+}  // namespace quorate

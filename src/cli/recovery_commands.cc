@@ -1,0 +1,189 @@
+#include "cli/recovery_commands.h"
+
+#include <iostream>
+#include <random>
+
+#include <absl/strings/ascii.h>
+#include <absl/time/time.h>
+
+#include "cli/backup_commands.h"
+#include "cli/backup_directory.h"
+#include "cli/cluster_client.h"
+#include "replication/offline_recovery.h"
+#include "server/data_directory.h"
+#include "server/errors.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t replay_byte_count = std::size_t{16} << 20U;
+
+struct ReplayLimit {
+  SequenceNumber sequence_number;
+  WallTime time = WallTime::max();
+
+  [[nodiscard]] bool excludes_batch(const Batch& batch) const {
+    return batch.get_last_position().sequence_number > sequence_number ||
+           batch.get_header().timestamp > time;
+  }
+};
+
+WallTime parse_time(const std::string& text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) &&
+      !absl::ParseTime("%Y-%m-%d %H:%M:%E*S%Ez", text, &time, nullptr)) {
+    throw OperationError("--time={:?}: expected a time with a zone, such as 2027-01-07T18:30:00Z",
+                         text);
+  }
+  return WallTime(Duration(absl::ToUnixMicros(time)));
+}
+
+// Calls `handle_batches` with consecutive parts of the archive after `position`.
+void read_archive(const Log& log, SequenceNumber position,
+                  absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) {
+  const SequenceNumber last = log.get_state().last_position.sequence_number;
+  for (bool continues = true; continues && position < last;) {
+    std::vector<Batch> batches =
+        split_batches(require_value(log.read(position + 1, replay_byte_count)));
+    position = batches.back().get_last_position().sequence_number;
+    continues = handle_batches(batches);
+  }
+}
+
+// Fails unless the backup can reach the target, so that a bad target changes nothing.
+ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target) {
+  const StorageState& base = backup.get_description().manifest.state;
+  const Log& log = backup.get_log();
+  const SequenceNumber first = base.position.sequence_number;
+  const SequenceNumber last = std::max(first, log.get_state().last_position.sequence_number);
+  ReplayLimit limit{.sequence_number = {target.sequence_number.value_or(last.value)}};
+  if (const LogRecovery& recovery = log.get_recovery();
+      recovery.condition == LogCondition::damaged && !target.sequence_number) {
+    throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
+                         recovery.description, last);
+  }
+  if (limit.sequence_number < first || limit.sequence_number > last) {
+    throw OperationError("--sequence-number={}: the backup covers {} to {}", limit.sequence_number,
+                         first, last);
+  }
+  if (target.time) {
+    limit.time = parse_time(*target.time);
+    WallTime reached_time = base.timestamp;
+    read_archive(log, first, [&](const std::vector<Batch>& batches) {
+      reached_time = batches.back().get_header().timestamp;
+      return limit.time < base.timestamp || reached_time < limit.time;
+    });
+    if (limit.time < base.timestamp || limit.time > reached_time) {
+      throw OperationError("--time={}: the backup covers {} to {}", *target.time,
+                           format_time(base.timestamp), format_time(reached_time));
+    }
+  }
+  return limit;
+}
+
+void start_new_cluster(const Configuration& configuration, const NodeConfiguration& node,
+                       DataDirectory& data_directory) {
+  Storage& storage = data_directory.get_storage();
+  const StorageState state = storage.get_applied_state();
+  std::random_device entropy;
+  const ClusterId cluster_id{std::uniform_int_distribution<std::uint64_t>(1)(entropy)};
+  require_ok(
+      seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(), storage));
+  require_ok(storage.flush());
+  data_directory.clear_flag(DirectoryFlag::recovery_incomplete);
+  fmt::print(
+      "Node {} holds the data through sequence number {} ({}) as the new cluster {:016x}.\n"
+      "Start it, and start every other configured node with an empty data directory.\n",
+      node.name, state.position.sequence_number, format_time(state.timestamp), cluster_id);
+}
+
+NodeResources compute_offline_resources(const Configuration& configuration,
+                                        const NodeConfiguration& node) {
+  return compute_resources(node.settings, configuration.count_nodes_on_host(node));
+}
+
+void require_no_primary_component(const Configuration& configuration) {
+  for (const NodeStatus& status : ClusterClient(configuration).fetch_all_statuses()) {
+    if (status["state"] == "synced") {
+      throw OperationError("node {} is synced, so the cluster has a quorum and needs no recovery",
+                           status.value("name", ""));
+    }
+  }
+}
+
+}  // namespace
+
+void restore_backup(const Configuration& configuration, const std::string& node_name,
+                    const std::filesystem::path& directory, const RestoreTarget& target) {
+  const NodeConfiguration& node = configuration.get_node(node_name);
+  BackupDirectory backup(directory);
+  const ReplayLimit limit = resolve_target(backup, target);
+
+  DataDirectory data_directory(configuration, node);
+  if (data_directory.has_stores() && !data_directory.has_flag(DirectoryFlag::recovery_incomplete)) {
+    throw OperationError("data_directory={} is not empty; move it away first",
+                         node.data_directory.string());
+  }
+  data_directory.set_flag(DirectoryFlag::recovery_incomplete);
+  data_directory.quarantine_stores();
+  data_directory.open_stores(compute_offline_resources(configuration, node), false);
+  Storage& storage = data_directory.get_storage();
+
+  const CheckpointManifest& manifest = backup.get_description().manifest;
+  require_ok(storage.begin_staging(manifest).status());
+  backup.read_checkpoint([&](std::uint64_t offset, std::string_view chunk) {
+    require_ok(storage.stage_chunk(offset, chunk));
+  });
+  require_ok(storage.install_staged_checkpoint());
+  read_archive(backup.get_log(), manifest.state.position.sequence_number,
+               [&](std::vector<Batch>& batches) {
+                 const auto end = std::ranges::find_if(
+                     batches, [&](const Batch& batch) { return limit.excludes_batch(batch); });
+                 if (end != batches.begin()) {
+                   require_ok(replay_batches({batches.begin(), end}, storage));
+                 }
+                 return end == batches.end();
+               });
+  start_new_cluster(configuration, node, data_directory);
+}
+
+void force_recovery(const Configuration& configuration, const std::string& node_name,
+                    const std::optional<std::string>& confirmation) {
+  const NodeConfiguration& node = configuration.get_node(node_name);
+  require_no_primary_component(configuration);
+  DataDirectory data_directory(configuration, node);
+  if (!data_directory.has_stores()) {
+    throw OperationError("data_directory={} holds no data", node.data_directory.string());
+  }
+  data_directory.open_stores(compute_offline_resources(configuration, node), false);
+  const LogPosition position = std::max(data_directory.get_log().get_state().last_position,
+                                        data_directory.get_storage().get_applied_state().position);
+  if (!position.sequence_number) {
+    throw OperationError("data_directory={} holds no data", node.data_directory.string());
+  }
+  fmt::print(
+      "Node {} holds the log through epoch {}, sequence number {}.\n"
+      "Recover from the surviving node with the highest epoch, then the highest sequence "
+      "number.\n\n"
+      "Acknowledged commits after that entry will be LOST. Transactions up to it whose outcome "
+      "was\n"
+      "unknown will commit. The old cluster's other nodes will be unable to join; if a majority "
+      "of\n"
+      "them still runs, there will be two clusters that both accept writes.\n\n",
+      node.name, position.epoch, position.sequence_number);
+  std::string answer = confirmation.value_or("");
+  if (!confirmation) {
+    fmt::print("Type the cluster's name to continue: ");
+    std::fflush(stdout);
+    std::getline(std::cin, answer);
+  }
+  if (absl::StripAsciiWhitespace(answer) != configuration.cluster_name) {
+    throw OperationError("expected the confirmation {:?}, found {:?}; nothing was changed",
+                         configuration.cluster_name, answer);
+  }
+  data_directory.set_flag(DirectoryFlag::recovery_incomplete);
+  require_ok(replay_log(data_directory.get_log(), data_directory.get_storage()));
+  start_new_cluster(configuration, node, data_directory);
+}
+
+}  // namespace quorate

@@ -1,0 +1,28 @@
+#pragma once
+
+// Commands that make one stopped node the seed of a new cluster. They throw OperationError.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "server/configuration.h"
+
+namespace quorate {
+
+// With neither limit, everything archived is restored.
+struct RestoreTarget {
+  std::optional<std::uint64_t> sequence_number;
+  // RFC 3339, with a time zone.
+  std::optional<std::string> time;
+};
+
+void restore_backup(const Configuration& configuration, const std::string& node_name,
+                    const std::filesystem::path& directory, const RestoreTarget& target);
+
+// Continues from a surviving node's data after the permanent loss of a majority. Asks on standard
+// input for the cluster's name, unless `confirmation` holds it.
+void force_recovery(const Configuration& configuration, const std::string& node_name,
+                    const std::optional<std::string>& confirmation);
+
+}  // namespace quorate

@@ -1,0 +1,101 @@
+#pragma once
+
+// Requests on the administrative connection. The bytes are encode(admin_protocol_version,
+// AdminRequest); each request names the type that its response encodes.
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "common/codec.h"
+#include "group/view.h"
+#include "storage/storage.h"
+
+namespace quorate {
+
+inline constexpr std::uint32_t admin_protocol_version = 1;
+
+struct EmptyMessage {
+  void serialize(auto& /*archive*/) {}
+};
+
+// The response is the document of GET /status.
+struct StatusRequest : EmptyMessage {
+  using Response = std::string;
+};
+
+// The response is the entry that created the catalog.
+struct InitializeRequest {
+  using Response = SequenceNumber;
+  std::string admin_password;
+  void serialize(auto& archive) { archive(admin_password); }
+};
+
+// Makes every synced node compute its checksum. The response is the marker's entry.
+struct StartVerifyRequest {
+  using Response = SequenceNumber;
+  std::uint64_t comparison_id = 0;
+  void serialize(auto& archive) { archive(comparison_id); }
+};
+
+struct ChecksumResult {
+  SequenceNumber sequence_number;
+  DataChecksum checksum;
+  // Not empty if the data cannot be read or contradicts itself.
+  std::string error;
+
+  bool operator==(const ChecksumResult&) const = default;
+  void serialize(auto& archive) { archive(sequence_number, checksum, error); }
+};
+
+// The response is nullopt while the computation runs. NotFound if it has not begun.
+struct ChecksumRequest {
+  using Response = std::optional<ChecksumResult>;
+  std::uint64_t comparison_id = 0;
+  void serialize(auto& archive) { archive(comparison_id); }
+};
+
+// Adds or replaces the node, or removes it. Only the sequencer accepts it. Idempotent.
+struct ChangeNodeRequest {
+  using Response = EmptyMessage;
+  NodeDescriptor node;
+  bool is_removal = false;
+  void serialize(auto& archive) { archive(node, is_removal); }
+};
+
+// The response is the new certificate's expiry time.
+struct ReloadCertificatesRequest : EmptyMessage {
+  using Response = WallTime;
+};
+
+struct BackupDescription {
+  ClusterId cluster_id;
+  CheckpointManifest manifest;
+  void serialize(auto& archive) { archive(cluster_id, manifest); }
+};
+
+struct BeginBackupRequest : EmptyMessage {
+  using Response = BackupDescription;
+};
+
+// The response is the next bytes of the checkpoint. Reading the last releases the checkpoint.
+struct ReadBackupRequest {
+  using Response = std::string;
+  std::uint64_t checkpoint_id = 0;
+  std::uint64_t offset = 0;
+  void serialize(auto& archive) { archive(checkpoint_id, offset); }
+};
+
+// The response is the next applied batches; empty if there is none yet. NotFound if evicted.
+struct ReadLogRequest {
+  using Response = SharedBytes;
+  ClusterId cluster_id;
+  SequenceNumber first_sequence_number;
+  void serialize(auto& archive) { archive(cluster_id, first_sequence_number); }
+};
+
+using AdminRequest = std::variant<StatusRequest, InitializeRequest, StartVerifyRequest,
+                                  ChecksumRequest, ChangeNodeRequest, ReloadCertificatesRequest,
+                                  BeginBackupRequest, ReadBackupRequest, ReadLogRequest>;
+
+}  // namespace quorate

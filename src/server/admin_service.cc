@@ -1,0 +1,162 @@
+#include "server/admin_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/errors.h"
+#include "sql/catalog/bootstrap.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration cleanup_interval = std::chrono::seconds(10);
+
+template <typename T>
+void send_response(AdminResponder& responder, const absl::StatusOr<T>& result) {
+  responder(result.ok() ? absl::StatusOr<std::string>(encode(*result)) : result.status());
+}
+
+absl::Status make_not_synced_error(const Replica& replica) {
+  return absl::UnavailableError(
+      fmt::format("the node is not synced; its state is {}", get_state_name(replica.get_state())));
+}
+
+absl::StatusOr<SequenceNumber> create_catalog(TransactionManager& transaction_manager,
+                                              const std::string& admin_password) {
+  Transaction transaction = transaction_manager.begin({.is_linearizable = true});
+  if (!sql::bootstrap_catalog(transaction, admin_password)) {
+    return absl::AlreadyExistsError("the cluster is already initialized");
+  }
+  return transaction.commit();
+}
+
+}  // namespace
+
+absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials) {
+  if (const absl::Status status = credentials.reload(); !status.ok()) {
+    spdlog::error("keeping the previous certificates: error={:?}", get_message(status));
+    return status;
+  }
+  spdlog::info("reloaded the certificates");
+  return credentials.get_expiry_time();
+}
+
+AdminService::AdminService(Dependencies dependencies)
+    : node_(std::move(dependencies)), backup_source_(node_.replica, node_.log, node_.storage) {
+  schedule_cleanup();
+}
+
+void AdminService::schedule_cleanup() {
+  thread_.post_after(cleanup_interval, [this] {
+    backup_source_.release_abandoned_resources();
+    schedule_cleanup();
+  });
+}
+
+void AdminService::run_blocking(AdminResponder responder, auto operation) {
+  thread_.post([responder = std::move(responder), operation = std::move(operation)]() mutable {
+    try {
+      send_response(responder, operation());
+    } catch (const std::exception& error) {
+      responder(absl::InternalError(error.what()));
+    }
+  });
+}
+
+void AdminService::handle_request(const std::string& bytes, AdminResponder responder) {
+  AdminRequest request;
+  try {
+    Decoder decoder(bytes);
+    if (const std::uint64_t version = decoder.read_varint(); version != admin_protocol_version) {
+      throw DecodeError(fmt::format("the command has protocol version {}, the node version {}",
+                                    version, admin_protocol_version));
+    }
+    decoder(request);
+    decoder.require_end();
+  } catch (const DecodeError& error) {
+    responder(absl::InvalidArgumentError(error.what()));
+    return;
+  }
+  std::visit([&](const auto& alternative) { serve_request(alternative, std::move(responder)); },
+             request);
+}
+
+void AdminService::serve_request(const StatusRequest& /*request*/, AdminResponder responder) const {
+  responder(encode(node_.format_status()));
+}
+
+// The cluster and its catalog are created in two steps, so a repeated request finishes the second.
+void AdminService::serve_request(const InitializeRequest& request, AdminResponder responder) {
+  node_.replica.initialize_cluster(
+      [this, request, responder = std::move(responder)](const absl::Status& status) mutable {
+        if (!status.ok() &&
+            !(absl::IsAlreadyExists(status) && node_.replica.get_state() == NodeState::synced)) {
+          responder(status);
+          return;
+        }
+        run_blocking(std::move(responder), [this, request] {
+          return create_catalog(node_.transaction_manager, request.admin_password);
+        });
+      });
+}
+
+void AdminService::serve_request(const StartVerifyRequest& request,
+                                 AdminResponder responder) const {
+  node_.verifier.start_comparison(request.comparison_id, [this, responder = std::move(responder)](
+                                                             const Outcome& outcome) mutable {
+    send_response(responder, outcome.kind == OutcomeKind::committed
+                                 ? absl::StatusOr<SequenceNumber>(outcome.sequence_number)
+                                 : make_not_synced_error(node_.replica));
+  });
+}
+
+void AdminService::serve_request(const ChecksumRequest& request, AdminResponder responder) const {
+  send_response(responder, node_.verifier.get_result(request.comparison_id));
+}
+
+void AdminService::serve_request(const ChangeNodeRequest& request, AdminResponder responder) const {
+  std::vector<NodeDescriptor> nodes;
+  for (const ViewNode& node : node_.replica.get_status().view.nodes) {
+    nodes.push_back(node.descriptor);
+  }
+  const auto position = std::ranges::find(nodes, request.node.name, &NodeDescriptor::name);
+  if (request.is_removal) {
+    std::erase_if(nodes, [&](const auto& node) { return node.name == request.node.name; });
+  } else if (position == nodes.end()) {
+    nodes.push_back(request.node);
+  } else {
+    *position = request.node;
+  }
+  node_.replica.change_configuration(
+      std::move(nodes), [responder = std::move(responder)](const absl::Status& status) mutable {
+        responder(status.ok() ? absl::StatusOr<std::string>(encode(EmptyMessage{})) : status);
+      });
+}
+
+void AdminService::serve_request(const ReloadCertificatesRequest& /*request*/,
+                                 AdminResponder responder) {
+  run_blocking(std::move(responder), [this] { return reload_credentials(node_.credentials); });
+}
+
+// The barrier makes the backup include every commit acknowledged before it was requested.
+void AdminService::serve_request(const BeginBackupRequest& /*request*/, AdminResponder responder) {
+  node_.replica.submit_barrier(
+      [this, responder = std::move(responder)](const Outcome& outcome) mutable {
+        if (outcome.kind != OutcomeKind::committed) {
+          responder(make_not_synced_error(node_.replica));
+          return;
+        }
+        run_blocking(std::move(responder), [this] { return backup_source_.begin_backup(); });
+      });
+}
+
+void AdminService::serve_request(const ReadBackupRequest& request, AdminResponder responder) {
+  run_blocking(std::move(responder),
+               [this, request] { return backup_source_.read_backup(request); });
+}
+
+void AdminService::serve_request(const ReadLogRequest& request, AdminResponder responder) {
+  run_blocking(std::move(responder), [this, request] { return backup_source_.read_log(request); });
+}
+
+}  // namespace quorate

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/worker_thread.h"
+#include "server/backup_source.h"
+#include "server/verifier.h"
+#include "transport/admin.h"
+
+namespace quorate {
+
+class TransactionManager;
+
+// Answers the requests of admin_protocol.h. Thread-safe.
+class AdminService {
+ public:
+  // All of these must outlive the service.
+  struct Dependencies {
+    Replica& replica;
+    Log& log;
+    Storage& storage;
+    TransactionManager& transaction_manager;
+    TlsCredentials& credentials;
+    Verifier& verifier;
+    std::function<std::string()> format_status;
+  };
+
+  explicit AdminService(Dependencies dependencies);
+
+  // Does not block.
+  void handle_request(const std::string& bytes, AdminResponder responder);
+  // Joins the service's thread. Requests that need it get no response from then on.
+  void stop() { thread_.stop(); }
+
+ private:
+  void serve_request(const StatusRequest& request, AdminResponder responder) const;
+  void serve_request(const InitializeRequest& request, AdminResponder responder);
+  void serve_request(const StartVerifyRequest& request, AdminResponder responder) const;
+  void serve_request(const ChecksumRequest& request, AdminResponder responder) const;
+  void serve_request(const ChangeNodeRequest& request, AdminResponder responder) const;
+  void serve_request(const ReloadCertificatesRequest& request, AdminResponder responder);
+  void serve_request(const BeginBackupRequest& request, AdminResponder responder);
+  void serve_request(const ReadBackupRequest& request, AdminResponder responder);
+  void serve_request(const ReadLogRequest& request, AdminResponder responder);
+
+  // Responds with the absl::StatusOr that `operation` returns on the service's thread.
+  void run_blocking(AdminResponder responder, auto operation);
+  void schedule_cleanup();
+
+  Dependencies node_;
+  BackupSource backup_source_;
+  WorkerThread thread_{"admin"};
+};
+
+// Logs the outcome. Returns the new certificate's expiry time.
+absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials);
+
+}  // namespace quorate

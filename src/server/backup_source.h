@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "log/log.h"
+#include "replication/replica.h"
+#include "server/admin_protocol.h"
+
+namespace quorate {
+
+// Serves checkpoints and applied log entries to `quorate backup` and `quorate archive`. Methods
+// block on the disk. Not thread-safe.
+class BackupSource {
+ public:
+  BackupSource(Replica& replica, Log& log, Storage& storage)
+      : replica_(replica), log_(log), storage_(storage) {}
+
+  absl::StatusOr<BackupDescription> begin_backup();
+  absl::StatusOr<std::string> read_backup(const ReadBackupRequest& request);
+  absl::StatusOr<SharedBytes> read_log(const ReadLogRequest& request);
+  // Releases the checkpoints and the log pin of clients that have gone. Call it periodically.
+  void release_abandoned_resources();
+
+ private:
+  struct OpenCheckpoint {
+    std::shared_ptr<const Checkpoint> checkpoint;
+    MonotonicTime last_use_time;
+  };
+
+  Replica& replica_;
+  Log& log_;
+  Storage& storage_;
+  SystemClock clock_;
+  // By checkpoint_id. Concurrent backups of an idle node may share an identifier.
+  std::multimap<std::uint64_t, OpenCheckpoint> checkpoints_;
+  std::optional<MonotonicTime> last_log_read_time_;
+};
+
+}  // namespace quorate

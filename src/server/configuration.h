@@ -1,0 +1,67 @@
+#pragma once
+
+// The configuration file; docs/configuration.md describes each key.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/time.h"
+#include "group/view.h"
+#include "transport/socket_address.h"
+
+namespace quorate {
+
+// The inverse of parse_host_and_port().
+std::string format_address(const HostAndPort& address);
+
+// Set at the top level, and overridden in a [[nodes]] table. Unset values depend on the host.
+struct NodeSettings {
+  std::optional<std::uint64_t> memory_budget;
+  std::optional<std::uint64_t> sql_thread_count;
+  std::uint64_t log_retention_size = std::uint64_t{64} << 30U;
+  std::uint64_t transfer_rate_limit = std::uint64_t{200} << 20U;
+  std::uint64_t max_connections = 20'000;
+  Duration slow_query_threshold = std::chrono::seconds(1);
+  // Zero disables the periodic comparison.
+  Duration verify_interval = std::chrono::hours(24);
+  Duration drain_timeout = std::chrono::seconds(5);
+  std::string log_level = "info";
+};
+
+struct NodeConfiguration {
+  std::string name;
+  std::string site;
+  std::uint32_t weight = 1;
+  HostAndPort peer_address;
+  HostAndPort sql_address;
+  HostAndPort http_address;
+  std::filesystem::path data_directory;
+  // Further names for the node's certificate.
+  std::vector<std::string> host_names;
+  NodeSettings settings;
+
+  [[nodiscard]] NodeDescriptor to_descriptor() const;
+};
+
+// Paths are absolute.
+struct Configuration {
+  std::string cluster_name;
+  std::filesystem::path credentials_directory;
+  std::vector<NodeConfiguration> nodes;
+
+  // Throws OperationError, listing the names, if there is no such node.
+  [[nodiscard]] const NodeConfiguration& get_node(std::string_view name) const;
+  [[nodiscard]] std::vector<NodeDescriptor> get_descriptors() const;
+  // Includes `node` itself.
+  [[nodiscard]] std::size_t count_nodes_on_host(const NodeConfiguration& node) const;
+};
+
+// Both throw OperationError naming the file, line, column, key and value.
+Configuration load_configuration(const std::filesystem::path& path);
+Configuration parse_configuration(std::string_view text, const std::filesystem::path& path);
+
+}  // namespace quorate

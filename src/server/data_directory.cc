@@ -1,0 +1,109 @@
+#include "server/data_directory.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include "server/errors.h"
+#include "storage/disk_storage.h"
+
+namespace quorate {
+namespace {
+
+constexpr const char* identity_file_name = "identity";
+
+const char* get_flag_file_name(DirectoryFlag flag) {
+  return flag == DirectoryFlag::diverged ? "diverged" : "recovery-incomplete";
+}
+
+}  // namespace
+
+void write_file_atomically(FileSystem& files, const std::string& name, std::string_view contents) {
+  const std::string temporary_name = name + ".new";
+  const auto file = require_value(files.open_file(temporary_name, OpenMode::create_if_missing));
+  require_ok(file->resize(0));
+  require_ok(file->write_bytes(0, contents));
+  require_ok(file->sync());
+  require_ok(files.rename_file(temporary_name, name));
+  require_ok(files.sync_directory());
+}
+
+DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfiguration& node)
+    : path_(node.data_directory), root_files_(require_value(open_posix_file_system(path_))) {
+  check_identity(
+      fmt::format("format=1 cluster_name={} node={}", configuration.cluster_name, node.name));
+}
+
+void DataDirectory::check_identity(const std::string& expected_identity) {
+  if (!std::filesystem::exists(path_ / identity_file_name)) {
+    write_file_atomically(*root_files_, identity_file_name, expected_identity + "\n");
+  }
+  const auto file = require_value(root_files_->open_file(identity_file_name, OpenMode::existing));
+  std::string identity = require_value(file->read(0, 1024));
+  absl::StripAsciiWhitespace(&identity);
+  if (identity != expected_identity) {
+    throw OperationError("{} holds {:?}, expected {:?}; check data_directory",
+                         root_files_->get_path(identity_file_name), identity, expected_identity);
+  }
+}
+
+void DataDirectory::open_stores(const NodeResources& resources, bool replaces_damaged_storage) {
+  log_files_ = require_value(open_posix_file_system(path_ / "log"));
+  log_ = require_value(Log::open(*log_files_));
+  const DiskStorageOptions options{
+      .directory = path_ / "storage",
+      .memory_budget = resources.get_storage_memory(),
+      .background_thread_count = static_cast<int>(resources.storage_thread_count)};
+  auto storage = open_disk_storage(options);
+  if (absl::IsDataLoss(storage.status()) && replaces_damaged_storage) {
+    spdlog::error("storage is damaged and will be rebuilt: error={:?}",
+                  get_message(storage.status()));
+    quarantine_subdirectory("storage");
+    storage = open_disk_storage(options);
+  }
+  storage_ = require_value(std::move(storage));
+}
+
+bool DataDirectory::has_stores() const {
+  return std::filesystem::exists(path_ / "log") || std::filesystem::exists(path_ / "storage");
+}
+
+// The log goes first: without it, the node takes a new incarnation whatever the storage holds.
+void DataDirectory::quarantine_stores() {
+  quarantine_subdirectory("log");
+  quarantine_subdirectory("storage");
+}
+
+// Nothing is deleted: if the other nodes are lost too, this may be the last copy.
+void DataDirectory::quarantine_subdirectory(std::string_view name) {
+  if (!std::filesystem::exists(path_ / name)) {
+    return;
+  }
+  const std::filesystem::path destination =
+      path_ / fmt::format("quarantine-{}-{}",
+                          SystemClock().get_wall_time().time_since_epoch().count(), name);
+  std::filesystem::rename(path_ / name, destination);
+  require_ok(root_files_->sync_directory());
+  spdlog::warn("moved data to quarantine: directory={}", destination.string());
+}
+
+std::filesystem::path DataDirectory::reset_temporary_directory() {
+  std::filesystem::path directory = path_ / "temporary";
+  std::filesystem::remove_all(directory);
+  std::filesystem::create_directory(directory);
+  return directory;
+}
+
+bool DataDirectory::has_flag(DirectoryFlag flag) const {
+  return std::filesystem::exists(path_ / get_flag_file_name(flag));
+}
+
+void DataDirectory::set_flag(DirectoryFlag flag) {
+  write_file_atomically(*root_files_, get_flag_file_name(flag), "");
+}
+
+void DataDirectory::clear_flag(DirectoryFlag flag) {
+  require_ok(root_files_->remove_file(get_flag_file_name(flag)));
+  require_ok(root_files_->sync_directory());
+}
+
+}  // namespace quorate

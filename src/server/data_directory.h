@@ -1,0 +1,60 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "log/log.h"
+#include "server/resources.h"
+#include "storage/storage.h"
+
+namespace quorate {
+
+// Empty files whose presence survives a crash.
+enum class DirectoryFlag : std::uint8_t {
+  // A restore or forced recovery has begun and not finished.
+  recovery_incomplete,
+  // The data differs from that of the majority.
+  diverged,
+};
+
+// A node's locked data directory; docs/formats/data-directory.md has the layout. Methods throw
+// OperationError.
+class DataDirectory {
+ public:
+  // Creates the directory if it is missing. Fails if another process uses it, or if it belongs to
+  // another node or cluster name.
+  DataDirectory(const Configuration& configuration, const NodeConfiguration& node);
+
+  // Opens the log and the storage. With `replaces_damaged_storage`, damaged storage is moved to
+  // quarantine and replaced by an empty one.
+  void open_stores(const NodeResources& resources, bool replaces_damaged_storage);
+  [[nodiscard]] Log& get_log() const { return *log_; }
+  [[nodiscard]] Storage& get_storage() const { return *storage_; }
+
+  [[nodiscard]] bool has_stores() const;
+  // Moves the log and the storage to quarantine. Precondition: they are not open.
+  void quarantine_stores();
+  // Returns an empty directory for spill files.
+  std::filesystem::path reset_temporary_directory();
+
+  // Thread-safe.
+  [[nodiscard]] bool has_flag(DirectoryFlag flag) const;
+  void set_flag(DirectoryFlag flag);
+  void clear_flag(DirectoryFlag flag);
+
+ private:
+  void check_identity(const std::string& expected_identity);
+  void quarantine_subdirectory(std::string_view name);
+
+  std::filesystem::path path_;
+  std::unique_ptr<FileSystem> root_files_;
+  std::unique_ptr<FileSystem> log_files_;
+  std::unique_ptr<Log> log_;
+  std::unique_ptr<Storage> storage_;
+};
+
+// Atomically and durably creates or replaces a small file.
+void write_file_atomically(FileSystem& files, const std::string& name, std::string_view contents);
+
+}  // namespace quorate

@@ -1,0 +1,113 @@
+#include "server/http_server.h"
+
+#include <utility>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+#include "runtime/io_context.h"
+#include "server/errors.h"
+
+namespace quorate {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr std::size_t max_connection_count = 256;
+constexpr Duration request_timeout = std::chrono::seconds(5);
+constexpr Duration accept_retry_interval = std::chrono::milliseconds(100);
+
+// Beast limits the header to 8 KiB and refuses a body.
+struct Exchange {
+  Exchange(tcp::socket socket, std::size_t& count)
+      : stream(std::move(socket)), connection_count(count) {
+    ++connection_count;
+  }
+  ~Exchange() { --connection_count; }
+
+  boost::beast::tcp_stream stream;
+  std::size_t& connection_count;
+  boost::beast::flat_buffer buffer;
+  http::request<http::empty_body> request;
+  http::response<http::string_body> response;
+};
+
+}  // namespace
+
+class HttpServer::Implementation {
+ public:
+  Implementation(const HostAndPort& address, Handler handler)
+      : handler_(std::move(handler)), acceptor_(get_io_context(loop_)) {
+    try {
+      const auto endpoints =
+          tcp::resolver(get_io_context(loop_)).resolve(address.host, std::to_string(address.port));
+      acceptor_ = tcp::acceptor(get_io_context(loop_), *endpoints.begin());
+    } catch (const boost::system::system_error& error) {
+      throw OperationError("cannot listen on http_address={}: {}", format_address(address),
+                           error.code().message());
+    }
+    loop_.post([this] { accept_connection(); });
+  }
+
+  ~Implementation() { loop_.stop(); }
+
+ private:
+  void accept_connection() {
+    acceptor_.async_accept([this](const error_code& error, tcp::socket socket) {
+      if (error) {
+        loop_.post_after(accept_retry_interval, [this] { accept_connection(); });
+        return;
+      }
+      if (connection_count_ < max_connection_count) {
+        read_request(std::make_shared<Exchange>(std::move(socket), connection_count_));
+      }
+      accept_connection();
+    });
+  }
+
+  void read_request(const std::shared_ptr<Exchange>& exchange) {
+    exchange->stream.expires_after(request_timeout);
+    http::async_read(exchange->stream, exchange->buffer, exchange->request,
+                     [this, exchange](const error_code& error, std::size_t) {
+                       if (!error) {
+                         fill_response(exchange->request, exchange->response);
+                         http::async_write(exchange->stream, exchange->response,
+                                           [exchange](const error_code&, std::size_t) {});
+                       }
+                     });
+  }
+
+  void fill_response(const http::request<http::empty_body>& request,
+                     http::response<http::string_body>& response) {
+    const bool is_head = request.method() == http::verb::head;
+    const std::string_view target(request.target().data(), request.target().size());
+    HttpResponse result = is_head || request.method() == http::verb::get
+                              ? handler_(target.substr(0, target.find('?')))
+                              : HttpResponse{.status_code = 405, .body = "expected GET or HEAD\n"};
+    response.result(result.status_code);
+    response.keep_alive(false);
+    response.set(http::field::allow, "GET, HEAD");
+    response.set(http::field::cache_control, "no-store");
+    response.set(http::field::content_type, result.content_type);
+    response.set("X-Content-Type-Options", "nosniff");
+    response.content_length(result.body.size());
+    response.body() = is_head ? "" : std::move(result.body);
+  }
+
+  Handler handler_;
+  // Outlives the loop, whose pending handlers own the exchanges.
+  std::size_t connection_count_ = 0;
+  EventLoop loop_{"http"};
+  tcp::acceptor acceptor_;
+};
+
+HttpServer::HttpServer(const HostAndPort& address, Handler handler)
+    : implementation_(std::make_unique<Implementation>(address, std::move(handler))) {}
+
+HttpServer::~HttpServer() = default;
+
+}  // namespace quorate

@@ -1,0 +1,180 @@
+#include <fstream>
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "server/node_report.h"
+
+namespace quorate {
+namespace {
+
+double to_double(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+double to_double(auto number) {
+  return static_cast<double>(number);
+}
+
+class MetricSet {
+ public:
+  using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+  // By Prometheus's convention, exactly the counters' names end in _total.
+  void add_value(std::string_view name, std::string_view help, auto value, Labels labels = {}) {
+    prometheus::ClientMetric& metric = add_metric(
+        name, help,
+        name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge);
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = to_double(value);
+  }
+
+  prometheus::ClientMetric& add_metric(std::string_view name, std::string_view help,
+                                       prometheus::MetricType type) {
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      family = families_.insert(family, {std::string(name), std::string(help), type});
+    }
+    return family->metric.emplace_back();
+  }
+
+  [[nodiscard]] std::string format_text() const {
+    return prometheus::TextSerializer().Serialize(families_);
+  }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
+  for (const NodeState state : {NodeState::uninitialized, NodeState::non_primary,
+                                NodeState::catching_up, NodeState::synced}) {
+    metrics.add_value("quorate_state", "1 for the node's current state", status.state == state,
+                      {{"state", std::string(get_state_name(state))}});
+  }
+  metrics.add_value("quorate_is_sequencer", "1 on the sequencer", status.is_sequencer);
+  metrics.add_value("quorate_epoch", "Epoch of the last entry", status.last_position.epoch.value);
+  metrics.add_value("quorate_configured_nodes", "Nodes in the configuration",
+                    status.view.nodes.size());
+  metrics.add_value("quorate_member_nodes", "Members of the latest view",
+                    std::ranges::count_if(status.view.nodes, [](const ViewNode& node) {
+                      return static_cast<bool>(node.member_boot);
+                    }));
+  metrics.add_value("quorate_durable_sequence_number", "Last entry synced to this node's log",
+                    status.durable_sequence_number.value);
+  metrics.add_value("quorate_stable_sequence_number", "Last entry known durable on a quorum",
+                    status.stable_sequence_number.value);
+  metrics.add_value("quorate_applied_sequence_number", "Last entry visible on this node",
+                    status.applied_sequence_number.value);
+  metrics.add_value("quorate_log_bytes", "Size of the retained log", status.log_byte_count);
+  metrics.add_value("quorate_disk_stalled", "1 while the log's disk is stalled or full",
+                    status.is_disk_stalled);
+  const ReplicaCounters& counters = status.counters;
+  metrics.add_value("quorate_applied_commits_total", "Commits applied, from all origins",
+                    counters.applied_commit_count);
+  metrics.add_value("quorate_log_appended_batches_total", "Batches appended to the log",
+                    counters.appended_batch_count);
+  metrics.add_value("quorate_log_appended_bytes_total", "Bytes appended to the log",
+                    counters.appended_byte_count);
+  metrics.add_value("quorate_log_syncs_total", "Syncs of the log", counters.log_sync_count);
+  metrics.add_value("quorate_log_sync_seconds_total", "Time spent writing and syncing the log",
+                    counters.log_sync_duration);
+  metrics.add_value("quorate_view_changes_total", "View changes", counters.view_change_count);
+  metrics.add_value("quorate_donated_bytes_total", "Bytes sent to nodes that catch up",
+                    counters.donated_byte_count);
+}
+
+void add_link_metrics(const LinkStatistics& link, MetricSet& metrics) {
+  const MetricSet::Labels labels = {{"peer", link.peer_name}};
+  metrics.add_value("quorate_link_connected", "1 while messages reach the peer", link.is_connected,
+                    labels);
+  metrics.add_value("quorate_link_relayed", "1 while messages pass through a third node",
+                    !link.relay_name.empty(), labels);
+  if (link.round_trip_time) {
+    metrics.add_value("quorate_link_round_trip_seconds", "Round trip to the peer",
+                      *link.round_trip_time, labels);
+  }
+  metrics.add_value("quorate_link_sent_bytes_total", "Bytes sent", link.sent_byte_count, labels);
+  metrics.add_value("quorate_link_received_bytes_total", "Bytes received", link.received_byte_count,
+                    labels);
+  metrics.add_value("quorate_link_dropped_messages_total", "Messages dropped before sending",
+                    link.dropped_message_count, labels);
+  metrics.add_value("quorate_link_retransmitted_packets_total", "Packets sent again",
+                    link.retransmitted_packet_count, labels);
+}
+
+void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
+  metrics.add_value("quorate_commits_total", "Commits of this node's clients",
+                    report.transactions.commit_count);
+  metrics.add_value("quorate_conflicts_total", "Certifications lost by this node's clients",
+                    report.transactions.conflict_count);
+  metrics.add_value("quorate_forwarded_transactions_total", "Transactions sent to the sequencer",
+                    report.transactions.forwarded_count);
+  metrics.add_value("quorate_statements_total", "Statements executed",
+                    report.engine.statement_count);
+  metrics.add_value("quorate_statement_errors_total", "Statements that failed",
+                    report.engine.error_count);
+  metrics.add_value("quorate_slow_statements_total", "Statements over slow_query_threshold",
+                    report.engine.slow_statement_count);
+  metrics.add_value("quorate_plan_cache_misses_total", "Statements that had to be planned",
+                    report.engine.plan_cache_miss_count);
+  metrics.add_value("quorate_connections", "Open SQL connections",
+                    report.sql_server.open_connection_count);
+  metrics.add_value("quorate_accepted_connections_total", "SQL connections accepted",
+                    report.sql_server.accepted_connection_count);
+  metrics.add_value("quorate_refused_connections_total", "SQL connections refused",
+                    report.sql_server.refused_connection_count);
+  metrics.add_value("quorate_authentication_failures_total", "Failed SQL authentications",
+                    report.sql_server.authentication_failure_count);
+}
+
+void add_storage_metrics(const NodeReport& report, MetricSet& metrics) {
+  metrics.add_value("quorate_storage_disk_bytes", "Size of the storage files",
+                    report.storage.disk_byte_count);
+  metrics.add_value("quorate_storage_memory_bytes", "Memory used by storage",
+                    report.storage.memory_byte_count);
+  metrics.add_value("quorate_storage_unflushed_bytes", "Applied data that a restart would replay",
+                    report.storage.unflushed_byte_count);
+  metrics.add_value("quorate_storage_pending_compaction_bytes", "Compaction backlog",
+                    report.storage.pending_compaction_byte_count);
+  metrics.add_value("quorate_storage_stall_seconds_total", "Time that applying waited for the disk",
+                    report.storage.stall_duration);
+  metrics.add_value("quorate_checksum_agreements_total", "Comparisons that agreed with a quorum",
+                    report.verifier.agreement_count);
+  metrics.add_value("quorate_checksum_mismatches_total", "Peers' checksums that differed",
+                    report.verifier.mismatch_count);
+}
+
+void add_process_metrics(const NodeReport& report, MetricSet& metrics) {
+  metrics.add_value("quorate_build_info", "The running release", 1, {{"version", QUORATE_VERSION}});
+  metrics.add_value("quorate_certificate_expiry_timestamp_seconds", "When the certificate expires",
+                    report.certificate_expiry_time.time_since_epoch());
+  metrics.add_value("quorate_memory_budget_bytes", "The memory budget", report.memory_budget);
+  std::int64_t virtual_page_count = 0;
+  std::int64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  metrics.add_value("process_resident_memory_bytes", "Resident memory",
+                    resident_page_count * sysconf(_SC_PAGESIZE));
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  metrics.add_value("process_cpu_seconds_total", "User and system CPU time",
+                    Duration((usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1'000'000 +
+                             usage.ru_utime.tv_usec + usage.ru_stime.tv_usec));
+}
+
+}  // namespace
+
+std::string format_metrics(const NodeReport& report) {
+  MetricSet metrics;
+  add_replication_metrics(report.replica, metrics);
+  for (const LinkStatistics& link : report.links) {
+    add_link_metrics(link, metrics);
+  }
+  add_client_metrics(report, metrics);
+  add_storage_metrics(report, metrics);
+  add_process_metrics(report, metrics);
+  return metrics.format_text();
+}
+
+}  // namespace quorate

@@ -1,0 +1,231 @@
+#include "server/node.h"
+
+#include <future>
+#include <random>
+
+#include <spdlog/spdlog.h>
+
+#include "server/errors.h"
+#include "server/nodes_view.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::string_view status_page =
+#include "status_page.inc"
+    ;
+
+}  // namespace
+
+Node::Node(const Configuration& configuration, const NodeConfiguration& node,
+           std::function<void()> request_restart)
+    : configuration_(configuration),
+      node_(node),
+      resources_(compute_resources(node.settings, configuration.count_nodes_on_host(node))),
+      request_restart_(std::move(request_restart)),
+      credentials_(require_value(TlsCredentials::load(
+          get_node_credential_files(configuration.credentials_directory, node.name)))),
+      data_directory_(configuration, node) {
+  spdlog::info("starting: version={} node={} memory_budget={} sql_thread_count={}", QUORATE_VERSION,
+               node.name, resources_.memory_budget, resources_.sql_thread_count);
+  try {
+    open_data_directory();
+    open_replica();
+    start_services();
+  } catch (...) {
+    stop_threads();
+    throw;
+  }
+  is_started_ = true;
+  replica_->start();
+  spdlog::info("listening: peer_address={} sql_address={} http_address={}",
+               format_address(node.peer_address), format_address(node.sql_address),
+               format_address(node.http_address));
+}
+
+Node::~Node() {
+  stop_threads();
+  if (has_diverged_) {
+    data_directory_.set_flag(DirectoryFlag::diverged);
+  } else if (const absl::Status status = data_directory_.get_storage().flush(); !status.ok()) {
+    spdlog::error("the next start will replay the log: error={:?}", get_message(status));
+  }
+}
+
+void Node::open_data_directory() {
+  if (data_directory_.has_flag(DirectoryFlag::recovery_incomplete)) {
+    throw OperationError(
+        "data_directory={} holds an unfinished restore or recovery; run that command again",
+        node_.data_directory.string());
+  }
+  if (data_directory_.has_flag(DirectoryFlag::diverged)) {
+    data_directory_.quarantine_stores();
+    data_directory_.clear_flag(DirectoryFlag::diverged);
+  }
+  data_directory_.open_stores(resources_, configuration_.nodes.size() > 1);
+}
+
+ReplicaOptions Node::make_replica_options() const {
+  std::random_device entropy;
+  ReplicaOptions options{.node_name = node_.name,
+                         .nodes = configuration_.get_descriptors(),
+                         .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
+                         .log_retention_byte_count = node_.settings.log_retention_size,
+                         .transfer_bytes_per_second = node_.settings.transfer_rate_limit};
+  for (std::size_t* byte_count :
+       {&options.max_outstanding_byte_count, &options.max_unstable_byte_count,
+        &options.batch_cache_byte_count, &options.conflict_index_byte_count}) {
+    *byte_count = std::min(*byte_count, resources_.get_buffer_limit());
+  }
+  return options;
+}
+
+void Node::open_replica() {
+  auto handle_admin_request = [this](const std::string& request, AdminResponder responder) {
+    if (is_started_) {
+      admin_service_->handle_request(request, std::move(responder));
+    } else {
+      responder(absl::UnavailableError("the node is starting or stopping"));
+    }
+  };
+  network_ = require_value(
+      PeerNetwork::start({.cluster_name = configuration_.cluster_name,
+                          .local_node = {make_node_id(node_.name), node_.name, node_.site,
+                                         format_address(node_.peer_address)},
+                          .credentials = credentials_,
+                          .admin_handler = handle_admin_request},
+                         protocol_thread_));
+
+  ReplicaHooks hooks;
+  hooks.handle_fatal_error = [](const absl::Status& status) {
+    // Other threads may be stuck on the same disk, so nothing is joined or flushed.
+    spdlog::critical("stopping after a disk failure: error={:?}", get_message(status));
+    std::_Exit(EXIT_FAILURE);
+  };
+  hooks.handle_marker = [this](std::string_view payload, std::shared_ptr<const Snapshot> snapshot) {
+    if (!transaction_manager_->handle_marker(payload)) {
+      verifier_->handle_marker(payload, std::move(snapshot));
+    }
+  };
+  replica_ = require_value(Replica::open(make_replica_options(),
+                                         {.clock = clock_,
+                                          .network = *network_,
+                                          .log = data_directory_.get_log(),
+                                          .storage = data_directory_.get_storage(),
+                                          .protocol_executor = protocol_thread_,
+                                          .log_executor = log_thread_,
+                                          .apply_executor = apply_thread_,
+                                          .background_executor = background_thread_},
+                                         std::move(hooks)));
+}
+
+void Node::start_services() {
+  const NodeSettings& settings = node_.settings;
+  transaction_manager_ =
+      std::make_unique<TransactionManager>(*replica_, data_directory_.get_storage());
+  sql::EngineOptions engine_options{
+      .slow_query_threshold = settings.slow_query_threshold,
+      .query_memory_size = resources_.get_query_memory(),
+      .temporary_directory = data_directory_.reset_temporary_directory(),
+      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
+  engine_options.plan_cache_size =
+      std::min(engine_options.plan_cache_size, resources_.get_buffer_limit());
+  engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
+  verifier_ = std::make_unique<Verifier>(*replica_, node_.name, settings.verify_interval, [this] {
+    has_diverged_ = true;
+    request_restart_();
+  });
+  admin_service_ = std::make_unique<AdminService>(AdminService::Dependencies{
+      .replica = *replica_,
+      .log = data_directory_.get_log(),
+      .storage = data_directory_.get_storage(),
+      .transaction_manager = *transaction_manager_,
+      .credentials = *credentials_,
+      .verifier = *verifier_,
+      .format_status = [this] { return format_status_json(collect_report()); }});
+  sql_server_ = require_value(SqlServer::start(
+      *engine_, {.host = node_.sql_address.host,
+                 .port = node_.sql_address.port,
+                 .thread_count = resources_.sql_thread_count,
+                 .max_connection_count = settings.max_connections,
+                 .get_tls_context = [this] { return credentials_->get_sql_context(); }}));
+  http_server_ = std::make_unique<HttpServer>(
+      node_.http_address, [this](std::string_view path) { return handle_http_request(path); });
+}
+
+void Node::reload_certificates() {
+  reload_credentials(*credentials_).IgnoreError();
+}
+
+void Node::drain_and_leave() {
+  is_draining_ = true;
+  // A diverged node leaves first, so that it answers nothing more.
+  if (!has_diverged_) {
+    sql_server_->drain(node_.settings.drain_timeout);
+  }
+  std::promise<void> left;
+  replica_->leave([&left](const absl::Status&) { left.set_value(); });
+  left.get_future().wait();
+  sql_server_->drain(Duration::zero());
+}
+
+// Callers of the replica stop before its executors do, and the executors before any member that
+// their tasks use is destroyed.
+void Node::stop_threads() {
+  http_server_.reset();
+  is_started_ = false;
+  std::promise<void> admin_requests_ended;
+  protocol_thread_.post([&admin_requests_ended] { admin_requests_ended.set_value(); });
+  admin_requests_ended.get_future().wait();
+  sql_server_.reset();
+  engine_.reset();
+  if (admin_service_) {
+    admin_service_->stop();
+  }
+  if (verifier_) {
+    verifier_->stop();
+  }
+  protocol_thread_.stop();
+  log_thread_.stop();
+  apply_thread_.stop();
+  background_thread_.stop();
+}
+
+NodeReport Node::collect_report() const {
+  return {.cluster_name = configuration_.cluster_name,
+          .node = node_.to_descriptor(),
+          .replica = replica_->get_status(),
+          .links = network_->get_link_statistics(),
+          .storage = data_directory_.get_storage().get_statistics(),
+          .transactions = transaction_manager_->get_statistics(),
+          .engine = engine_->get_statistics(),
+          .sql_server = sql_server_->get_statistics(),
+          .verifier = verifier_->get_statistics(),
+          .certificate_expiry_time = credentials_->get_expiry_time(),
+          .memory_budget = resources_.memory_budget};
+}
+
+HttpResponse Node::handle_http_request(std::string_view path) const {
+  if (path == "/live") {
+    return {.body = "live\n"};
+  }
+  if (path == "/ready") {
+    const NodeState state = replica_->get_state();
+    const bool is_draining = is_draining_;
+    return {.status_code = state == NodeState::synced && !is_draining ? 200U : 503U,
+            .body = fmt::format("{}\n", is_draining ? "draining" : get_state_name(state))};
+  }
+  if (path == "/status") {
+    return {.content_type = "application/json", .body = format_status_json(collect_report())};
+  }
+  if (path == "/metrics") {
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+            .body = format_metrics(collect_report())};
+  }
+  if (path == "/") {
+    return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};
+  }
+  return {.status_code = 404, .body = "expected /, /live, /ready, /status or /metrics\n"};
+}
+
+}  // namespace quorate

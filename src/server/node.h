@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "runtime/worker_thread.h"
+#include "server/admin_service.h"
+#include "server/data_directory.h"
+#include "server/http_server.h"
+#include "server/node_report.h"
+
+namespace quorate {
+
+// One running node: it owns and connects every module.
+class Node {
+ public:
+  // Throws OperationError. `request_restart` is invoked, on any thread, when the data must be
+  // replaced: the caller then destroys this node and constructs another.
+  Node(const Configuration& configuration, const NodeConfiguration& node,
+       std::function<void()> request_restart);
+  ~Node();
+
+  void reload_certificates();
+  // Ends client connections, hands the sequencer's role over and leaves the group.
+  void drain_and_leave();
+
+ private:
+  void open_data_directory();
+  void open_replica();
+  void start_services();
+  void stop_threads();
+  [[nodiscard]] ReplicaOptions make_replica_options() const;
+  [[nodiscard]] NodeReport collect_report() const;
+  [[nodiscard]] HttpResponse handle_http_request(std::string_view path) const;
+
+  const Configuration& configuration_;
+  const NodeConfiguration& node_;
+  const NodeResources resources_;
+  std::function<void()> request_restart_;
+  std::atomic<bool> is_started_ = false;
+  std::atomic<bool> is_draining_ = false;
+  std::atomic<bool> has_diverged_ = false;
+
+  // Members depend only on those above them.
+  SystemClock clock_;
+  std::shared_ptr<TlsCredentials> credentials_;
+  DataDirectory data_directory_;
+  EpollLoop protocol_thread_{"protocol"};
+  WorkerThread log_thread_{"log"};
+  WorkerThread apply_thread_{"apply"};
+  WorkerThread background_thread_{"background"};
+  std::unique_ptr<PeerNetwork> network_;
+  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<TransactionManager> transaction_manager_;
+  std::unique_ptr<sql::Engine> engine_;
+  std::unique_ptr<Verifier> verifier_;
+  std::unique_ptr<AdminService> admin_service_;
+  std::unique_ptr<SqlServer> sql_server_;
+  std::unique_ptr<HttpServer> http_server_;
+};
+
+}  // namespace quorate

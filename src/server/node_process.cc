@@ -1,0 +1,63 @@
+#include "server/node_process.h"
+
+#include <csignal>
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "server/node.h"
+
+namespace quorate {
+namespace {
+
+constexpr int restart_signal = SIGUSR1;
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Threads inherit the mask, so only sigwait() receives these signals.
+sigset_t block_control_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, restart_signal}) {
+    // A shell starts background commands with SIGINT ignored, and nohup does so with SIGHUP.
+    std::signal(signal_number, SIG_DFL);
+    sigaddset(&signals, signal_number);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+}  // namespace
+
+void configure_logging(const std::string& level) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "quorate", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(level));
+}
+
+void run_node_process(const Configuration& configuration, std::string_view node_name) {
+  const NodeConfiguration& node_configuration = configuration.get_node(node_name);
+  configure_logging(node_configuration.settings.log_level);
+  raise_open_file_limit();
+  const sigset_t signals = block_control_signals();
+  int signal_number = restart_signal;
+  while (signal_number == restart_signal) {
+    Node node(configuration, node_configuration, [] { kill(getpid(), restart_signal); });
+    while (sigwait(&signals, &signal_number) != 0 || signal_number == SIGHUP) {
+      node.reload_certificates();
+    }
+    spdlog::info("draining: signal={}", signal_number);
+    node.drain_and_leave();
+  }
+  spdlog::info("stopped");
+}
+
+}  // namespace quorate

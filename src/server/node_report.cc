@@ -1,0 +1,123 @@
+#include "server/node_report.h"
+
+#include <nlohmann/json.hpp>
+
+namespace quorate {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+Json describe_transfer(const std::optional<TransferStatus>& transfer) {
+  if (!transfer) {
+    return nullptr;
+  }
+  return {{"kind", get_transfer_kind_name(transfer->kind)},
+          {"donor", transfer->donor},
+          {"write_set_count", transfer->write_set_count},
+          {"byte_count", transfer->byte_count},
+          {"duration_seconds", to_seconds(transfer->duration)},
+          {"is_complete", transfer->is_complete},
+          {"completed_fraction", transfer->is_complete ? 1.0 : transfer->completed_fraction},
+          {"remaining_seconds", transfer->remaining_duration && !transfer->is_complete
+                                    ? Json(to_seconds(*transfer->remaining_duration))
+                                    : Json()}};
+}
+
+Json describe_member(const MemberSummary& member) {
+  return {{"name", member.descriptor.name},
+          {"site", member.descriptor.site},
+          {"weight", member.descriptor.weight},
+          {"peer_address", member.descriptor.peer_address},
+          {"state", member.state},
+          {"is_sequencer", member.is_sequencer},
+          {"is_member", member.is_member},
+          {"is_voter", member.is_voter},
+          {"durable_sequence_number", member.durable_sequence_number.value},
+          {"applied_sequence_number", member.applied_sequence_number.value}};
+}
+
+Json describe_link(const LinkStatistics& link) {
+  return {{"peer", link.peer_name},
+          {"is_connected", link.is_connected},
+          {"relay", link.relay_name.empty() ? Json() : Json(link.relay_name)},
+          {"round_trip_seconds",
+           link.round_trip_time ? Json(to_seconds(*link.round_trip_time)) : Json()},
+          {"sent_byte_count", link.sent_byte_count},
+          {"received_byte_count", link.received_byte_count},
+          {"last_error", link.last_error}};
+}
+
+}  // namespace
+
+std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
+                                             std::string_view local_name) {
+  // Outside the primary component, the last view no longer describes a working group.
+  const bool is_view_current = status.state != NodeState::non_primary;
+  std::vector<MemberSummary> members;
+  for (const ViewNode& node : status.view.nodes) {
+    MemberSummary member{.descriptor = node.descriptor,
+                         .state = "unreachable",
+                         .is_sequencer = is_view_current && node.id == status.view.sequencer,
+                         .is_member = is_view_current && node.member_boot,
+                         .is_voter = node.is_voter};
+    const auto peer = std::ranges::find(status.peers, node.descriptor.name, &PeerSummary::name);
+    if (node.descriptor.name == local_name) {
+      member.state = get_state_name(status.state);
+      member.durable_sequence_number = status.durable_sequence_number;
+      member.applied_sequence_number = status.applied_sequence_number;
+    } else if (peer != status.peers.end()) {
+      member.state = peer->is_reachable ? get_state_name(peer->state) : member.state;
+      member.durable_sequence_number = peer->durable_sequence_number;
+      member.applied_sequence_number = peer->applied_sequence_number;
+    }
+    members.push_back(std::move(member));
+  }
+  return members;
+}
+
+std::string format_status_json(const NodeReport& report) {
+  const ReplicaStatus& status = report.replica;
+  Json member_names = Json::array();
+  Json nodes = Json::array();
+  for (const MemberSummary& member : summarize_members(status, report.node.name)) {
+    nodes.push_back(describe_member(member));
+    if (member.is_member) {
+      member_names.push_back(member.descriptor.name);
+    }
+  }
+  Json links = Json::array();
+  std::ranges::transform(report.links, std::back_inserter(links), describe_link);
+  const Json document = {
+      {"name", report.node.name},
+      {"site", report.node.site},
+      {"cluster_name", report.cluster_name},
+      {"cluster_id", fmt::format("{:016x}", status.view.cluster_id)},
+      {"version", QUORATE_VERSION},
+      {"state", get_state_name(status.state)},
+      {"is_sequencer", status.is_sequencer},
+      {"epoch", status.last_position.epoch.value},
+      {"view_id", status.view.view_id},
+      {"view_reason", status.view.reason},
+      {"members", std::move(member_names)},
+      {"incarnation", fmt::format("{:016x}", status.incarnation)},
+      {"first_retained_sequence_number", status.first_retained_sequence_number.value},
+      {"durable_sequence_number", status.durable_sequence_number.value},
+      {"stable_sequence_number", status.stable_sequence_number.value},
+      {"applied_sequence_number", status.applied_sequence_number.value},
+      {"is_disk_stalled", status.is_disk_stalled},
+      {"last_transfer", describe_transfer(status.last_transfer)},
+      {"log_byte_count", status.log_byte_count},
+      {"storage_byte_count", report.storage.disk_byte_count},
+      {"connection_count", report.sql_server.open_connection_count},
+      {"applied_commit_count", status.counters.applied_commit_count},
+      {"local_commit_count", report.transactions.commit_count},
+      {"nodes", std::move(nodes)},
+      {"links", std::move(links)}};
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace quorate

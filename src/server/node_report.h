@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "pgwire/sql_server.h"
+#include "replication/status.h"
+#include "server/verifier.h"
+#include "sql/session/engine.h"
+#include "transaction/transaction_manager.h"
+#include "transport/peer_network.h"
+
+namespace quorate {
+
+// Everything that a node says about itself at one instant.
+struct NodeReport {
+  std::string cluster_name;
+  NodeDescriptor node;
+  ReplicaStatus replica;
+  std::vector<LinkStatistics> links;
+  StorageStatistics storage;
+  TransactionStatistics transactions;
+  sql::EngineStatistics engine;
+  SqlServerStatistics sql_server;
+  VerifierStatistics verifier;
+  WallTime certificate_expiry_time;
+  std::uint64_t memory_budget = 0;
+};
+
+// The document of GET /status.
+std::string format_status_json(const NodeReport& report);
+// The document of GET /metrics.
+std::string format_metrics(const NodeReport& report);
+
+// One configured node, as the local node sees it.
+struct MemberSummary {
+  NodeDescriptor descriptor;
+  // A NodeState's name, or "unreachable".
+  std::string_view state;
+  bool is_sequencer = false;
+  bool is_member = false;
+  bool is_voter = false;
+  SequenceNumber durable_sequence_number;
+  SequenceNumber applied_sequence_number;
+};
+
+std::vector<MemberSummary> summarize_members(const ReplicaStatus& status,
+                                             std::string_view local_name);
+
+}  // namespace quorate

@@ -1,0 +1,44 @@
+#include "server/resources.h"
+
+#include <algorithm>
+#include <fstream>
+#include <thread>
+
+#include <unistd.h>
+
+namespace quorate {
+namespace {
+
+std::uint64_t read_memory_limit() {
+  auto limit = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  std::ifstream memberships("/proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    if (!line.starts_with("0::/")) {
+      continue;
+    }
+    for (std::filesystem::path group = line.substr(4);; group = group.parent_path()) {
+      std::uint64_t group_limit = 0;
+      if (std::ifstream("/sys/fs/cgroup" / group / "memory.max") >> group_limit) {
+        limit = std::min(limit, group_limit);
+      }
+      if (!group.has_relative_path()) {
+        break;
+      }
+    }
+  }
+  return limit;
+}
+
+}  // namespace
+
+NodeResources compute_resources(const NodeSettings& settings, std::size_t host_node_count) {
+  constexpr std::uint64_t min_memory_budget = std::uint64_t{256} << 20U;
+  const std::size_t processor_count = std::thread::hardware_concurrency() / host_node_count;
+  return {.memory_budget = settings.memory_budget.value_or(
+              std::max(read_memory_limit() / 2 / host_node_count, min_memory_budget)),
+          .sql_thread_count = settings.sql_thread_count.value_or(
+              std::clamp<std::size_t>(processor_count / 2, 1, 16)),
+          .storage_thread_count = std::clamp<std::size_t>(processor_count / 2, 2, 8)};
+}
+
+}  // namespace quorate

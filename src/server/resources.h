@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "server/configuration.h"
+
+namespace quorate {
+
+// What one node may use.
+struct NodeResources {
+  std::uint64_t memory_budget = 0;
+  std::size_t sql_thread_count = 0;
+  std::size_t storage_thread_count = 0;
+
+  // The remainder of the budget is for connections, write-sets and the allocator's slack.
+  [[nodiscard]] std::size_t get_storage_memory() const { return memory_budget / 5 * 3; }
+  [[nodiscard]] std::size_t get_query_memory() const { return memory_budget / 8; }
+  // The most that any one queue or small cache may take.
+  [[nodiscard]] std::size_t get_buffer_limit() const { return memory_budget / 32; }
+};
+
+// Fills unset settings from this host's memory and processors, control-group limits included,
+// shared equally by `host_node_count` nodes.
+NodeResources compute_resources(const NodeSettings& settings, std::size_t host_node_count);
+
+}  // namespace quorate
