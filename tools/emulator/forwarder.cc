@@ -18,7 +18,7 @@ using Time = std::chrono::steady_clock::time_point;
 
 // Under load the forwarder polls at this interval instead of waking for each packet, so senders do
 // not pay for a wake-up. It is the most that the emulator adds to a packet's delay.
-constexpr auto poll_interval = 200us;
+constexpr auto poll_interval = 250us;
 constexpr auto stop_check_interval = 100ms;
 constexpr int max_reads_per_poll = 1024;
 constexpr std::size_t max_delayed_byte_count = std::size_t{256} << 20U;
@@ -93,10 +93,14 @@ class DelayLine {
   Time busy_until_;  // When the last packet has been serialized at the link's rate.
 };
 
+// Forwards the packets of every thread_count-th site.
 class Forwarder {
  public:
-  Forwarder(const SiteNetwork& network, Links& links) : network_(network) {
-    for (std::size_t source = 0; source < network.get_site_count(); ++source) {
+  Forwarder(const SiteNetwork& network, Links& links, std::size_t thread_index,
+            std::size_t thread_count)
+      : network_(network) {
+    for (std::size_t source = thread_index; source < network.get_site_count();
+         source += thread_count) {
       tunnels_.push_back({.fd = network.get_tunnel(source), .events = POLLIN});
       for (std::size_t destination = 0; destination < network.get_site_count(); ++destination) {
         lines_.emplace_back(links[source][destination], network.get_tunnel(destination));
@@ -132,8 +136,8 @@ class Forwarder {
         const auto packet = OffloadPacket::parse(std::string_view(buffer_).substr(0, byte_count));
         if (const auto destination =
                 packet ? network_.find_site(packet->get_destination_address()) : std::nullopt) {
-          lines_[source * tunnels_.size() + *destination].add_packet(*packet, current_time_,
-                                                                     generator_);
+          lines_[source * network_.get_site_count() + *destination].add_packet(
+              *packet, current_time_, generator_);
         }
       }
     }
@@ -157,7 +161,7 @@ class Forwarder {
 
   const SiteNetwork& network_;
   std::vector<pollfd> tunnels_;
-  std::vector<DelayLine> lines_;  // Row-major, by source site and destination site.
+  std::vector<DelayLine> lines_;  // Row-major, by index in tunnels_ and destination site.
   std::string buffer_ = std::string(sizeof(OffloadHeader) + 65536, '\0');
   std::mt19937_64 generator_{std::random_device()()};
   Time current_time_ = Time::clock::now();
@@ -165,11 +169,20 @@ class Forwarder {
 
 }  // namespace
 
-void forward_packets(const SiteNetwork& network, Links& links,
+void forward_packets(const SiteNetwork& network, Links& links, std::size_t thread_count,
                      absl::FunctionRef<bool()> should_stop) {
-  Forwarder forwarder(network, links);
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (std::size_t index = 0; index < thread_count; ++index) {
+    threads.emplace_back([&, index](const std::stop_token& stop_token) {
+      Forwarder forwarder(network, links, index, thread_count);
+      while (!stop_token.stop_requested()) {
+        forwarder.run_until(Time::clock::now() + stop_check_interval);
+      }
+    });
+  }
   while (!should_stop()) {
-    forwarder.run_until(Time::clock::now() + stop_check_interval);
+    std::this_thread::sleep_for(stop_check_interval);
   }
 }
 

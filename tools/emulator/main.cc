@@ -11,7 +11,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
-#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include "emulator/forwarder.h"
 #include "emulator/system_call.h"
@@ -21,11 +22,16 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr int highest_priority = -20;
+
 struct Options {
   std::string directory;
   std::vector<std::string> sites{"east", "central", "west"};
   double initial_loss_percent = 0.1;
   pid_t parent_process_id = 0;
+  // A thread per site raises the highest packet rate, but needs more CPU for the same load.
+  // Raise it when the one thread is saturated. See journal/network-emulator.md.
+  std::size_t thread_count = 1;
 
   std::string site;
   std::vector<std::string> between;
@@ -93,10 +99,10 @@ void run_forwarder(const Options& options, const FileDescriptor& ready_pipe) {
   detach_standard_streams();
   require_success(::write(ready_pipe.get(), "", 1), "report readiness");
 
-  // Real-time priority keeps the delays exact on a busy machine. Containers may refuse it.
-  const sched_param priority{.sched_priority = 1};
-  ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
-  forward_packets(network, table.get_links(), [&] {
+  // Both keep the delays exact on a busy machine. Containers may refuse the priority.
+  ::setpriority(PRIO_PROCESS, 0, highest_priority);
+  ::prctl(PR_SET_TIMERSLACK, 1);
+  forward_packets(network, table.get_links(), options.thread_count, [&] {
     return is_stop_requested != 0 ||
            (options.parent_process_id != 0 && ::kill(options.parent_process_id, 0) != 0);
   });
@@ -266,6 +272,11 @@ int run_command(int argument_count, char** arguments) {
       ->capture_default_str();
   start->add_option("--parent-pid", options.parent_process_id, "Stop when this process exits")
       ->check(CLI::PositiveNumber);
+  start
+      ->add_option("--threads", options.thread_count,
+                   "Forwarding threads; up to one per site helps")
+      ->check(CLI::Range(std::size_t{1}, max_site_count))
+      ->capture_default_str();
   add_set_options(*add_command("set", "Change links; other conditions stay", set_conditions),
                   options);
   add_command("status", "Print the sites, conditions and counters as JSON", print_status);
