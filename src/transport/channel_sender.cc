@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t max_retained_byte_count = 2 * CongestionWindow::max_byte_count;
 // Bounds the time for which one channel keeps the thread from other peers and from receiving.
-constexpr int max_block_count_per_call = 4;
+constexpr int max_block_count_per_call = 6;
 
 static_assert(max_control_message_byte_count + max_fragment_header_byte_count <=
               max_block_byte_count);
@@ -35,17 +35,16 @@ bool MessageQueue::push_message(SharedBytes message) {
   return true;
 }
 
-std::string MessageQueue::take_block(bool may_split) {
+std::string MessageQueue::take_block(std::size_t byte_limit, bool may_split) {
   std::string block;
   block.reserve(std::min(
-      max_block_byte_count,
+      byte_limit,
       byte_count_ + messages_.size() * max_fragment_header_byte_count + max_data_shard_count));
   Encoder encoder(block);
-  while (!messages_.empty() &&
-         block.size() + max_fragment_header_byte_count < max_block_byte_count) {
+  while (!messages_.empty() && block.size() + max_fragment_header_byte_count < byte_limit) {
     const std::string_view message = messages_.front().get_view();
-    const std::string_view bytes = message.substr(
-        front_offset_, max_block_byte_count - max_fragment_header_byte_count - block.size());
+    const std::string_view bytes =
+        message.substr(front_offset_, byte_limit - max_fragment_header_byte_count - block.size());
     const bool is_last_fragment = front_offset_ + bytes.size() == message.size();
     if (!is_last_fragment && !may_split) {
       break;
@@ -64,15 +63,14 @@ std::string MessageQueue::take_block(bool may_split) {
 
 void ControlSender::transmit_blocks(BlockTransmitter transmit_block) {
   while (!queue_.is_empty()) {
-    const std::string block = queue_.take_block(/*may_split=*/false);
+    const std::string block = queue_.take_block(max_block_byte_count, /*may_split=*/false);
     transmit_block({.block_number = next_block_number_++, .bytes = block});
   }
 }
 
 void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmit_block) {
   std::size_t lost_index = 0;
-  for (int block_count = 0; block_count < max_block_count_per_call && has_sendable_block() &&
-                            window_.admit_block(in_flight_byte_count_, now);
+  for (int block_count = 0; block_count < max_block_count_per_call && now >= get_deadline();
        ++block_count) {
     const bool is_retransmission = lost_block_count_ > 0;
     if (is_retransmission) {
@@ -80,7 +78,8 @@ void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmi
         ++lost_index;
       }
     } else {
-      blocks_.push_back({.bytes = queue_.take_block(/*may_split=*/true)});
+      blocks_.push_back(
+          {.bytes = queue_.take_block(window_.get_max_block_byte_count(), /*may_split=*/true)});
       retained_byte_count_ += blocks_.back().bytes.size();
     }
     const std::size_t index = is_retransmission ? lost_index : blocks_.size() - 1;
@@ -107,10 +106,16 @@ void ReliableSender::handle_acknowledgement(const BlockAcknowledgement& acknowle
   for (Block& block : blocks_) {
     if (acknowledgement.contains_block(block_number++)) {
       set_state(block, BlockState::acknowledged);
-    } else if (block.send_time < loss_time) {
+    } else if (block.send_time < loss_time && block.state != BlockState::lost) {
+      window_.record_lost_block(block.send_time);
       set_state(block, BlockState::lost);
     }
   }
+}
+
+void ReliableSender::handle_sample(const PathSample& sample, Duration round_trip_time,
+                                   MonotonicTime now) {
+  window_.handle_sample(sample, round_trip_time, in_flight_byte_count_, now);
 }
 
 void ReliableSender::mark_in_flight_blocks_lost() {

@@ -31,7 +31,7 @@ class MessageQueue {
   // Returns false, dropping the message, if the queue is full.
   bool push_message(SharedBytes message);
   // Precondition: !is_empty(). Only with `may_split` does a message continue in the next block.
-  std::string take_block(bool may_split);
+  std::string take_block(std::size_t byte_limit, bool may_split);
 
   [[nodiscard]] bool is_empty() const { return messages_.empty(); }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -68,6 +68,7 @@ class ReliableSender {
   void transmit_blocks(MonotonicTime now, BlockTransmitter transmit_block);
   // Blocks that were sent before `loss_time` and are not acknowledged are lost.
   void handle_acknowledgement(const BlockAcknowledgement& acknowledgement, MonotonicTime loss_time);
+  void handle_sample(const PathSample& sample, Duration round_trip_time, MonotonicTime now);
   void mark_in_flight_blocks_lost();
   // Drops everything queued or outstanding; the receiver skips it.
   void discard_messages();

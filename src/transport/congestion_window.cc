@@ -1,6 +1,7 @@
 #include "transport/congestion_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace quorate {
 namespace {
@@ -12,14 +13,20 @@ constexpr Duration min_round_trip_time = 4ms;
 constexpr Duration min_round_duration = 15ms;
 // Two periods bound the error from clock drift to 2 ms at 100 parts per million.
 constexpr Duration base_delay_period = 10s;
-constexpr double pacing_gain = 1.25;
 // Timers have a resolution of one millisecond.
-constexpr Duration max_burst_duration = 2ms;
-constexpr std::size_t min_burst_byte_count = std::size_t{128} << 10U;
+constexpr Duration max_burst_duration = 1100us;
+constexpr Duration max_block_duration = 400us;
+constexpr std::size_t min_full_block_shard_count = 12;
+// A queue this long delays reports enough to make the link look dead, and the pause that follows
+// drains it within the round, so the minimum delay would never show it.
+constexpr Duration severe_queue_delay = 50ms;
+constexpr int max_severe_sample_count = 3;
 constexpr double congestion_loss_fraction = 0.1;
 constexpr std::uint64_t min_congestion_loss_count = 16;
+// Random loss rarely defeats the parity twice in a round; an overflowing buffer does.
+constexpr int min_congestion_lost_block_count = 2;
 constexpr double loss_reduction_factor = 0.7;
-constexpr int rounds_before_doubling = 8;
+constexpr int rounds_before_fast_growth = 3;
 constexpr int max_ineffective_reduction_count = 3;
 
 }  // namespace
@@ -28,42 +35,61 @@ CongestionWindow::CongestionWindow(CongestionOptions options)
     : options_(options),
       byte_count_(options.initial_byte_count),
       round_trip_time_(min_round_trip_time),
-      uncongested_round_count_(rounds_before_doubling) {}
-
-bool CongestionWindow::admit_block(std::size_t in_flight_byte_count, MonotonicTime now) {
-  const bool is_full = in_flight_byte_count >= byte_count_;
-  round_.is_limited = round_.is_limited || 4 * in_flight_byte_count >= 3 * byte_count_ ||
-                      (now < get_release_time() && 2 * in_flight_byte_count >= byte_count_);
-  return !is_full && now >= get_release_time();
-}
+      uncongested_round_count_(rounds_before_fast_growth) {}
 
 void CongestionWindow::record_block(std::size_t block_byte_count, std::size_t in_flight_byte_count,
                                     MonotonicTime now) {
-  pacing_time_ = std::max(pacing_time_, now) + get_pacing_time(block_byte_count);
+  pacing_time_ =
+      std::max(pacing_time_, now) + Duration(std::llround(static_cast<double>(block_byte_count) /
+                                                          get_pacing_bytes_per_microsecond()));
   round_.peak_in_flight_byte_count =
       std::max(round_.peak_in_flight_byte_count, in_flight_byte_count);
 }
 
-MonotonicTime CongestionWindow::get_release_time() const {
-  return pacing_time_ - std::max(max_burst_duration, get_pacing_time(min_burst_byte_count));
+void CongestionWindow::record_lost_block(MonotonicTime send_time) {
+  round_.lost_block_count += send_time >= round_.start_time ? 1 : 0;
 }
 
-Duration CongestionWindow::get_pacing_time(std::size_t byte_count) const {
-  return std::chrono::duration_cast<Duration>(round_trip_time_ * static_cast<double>(byte_count) /
-                                              (pacing_gain * static_cast<double>(byte_count_)));
+MonotonicTime CongestionWindow::get_release_time() const {
+  return pacing_time_ - max_burst_duration;
+}
+
+std::size_t CongestionWindow::get_max_block_byte_count() const {
+  const auto byte_count =
+      static_cast<std::size_t>(get_pacing_bytes_per_microsecond() * max_block_duration.count());
+  return std::clamp(byte_count / max_shard_byte_count, min_full_block_shard_count,
+                    max_data_shard_count) *
+         max_shard_byte_count;
+}
+
+double CongestionWindow::get_pacing_bytes_per_microsecond() const {
+  return options_.pacing_gain * static_cast<double>(byte_count_) /
+         static_cast<double>(round_trip_time_.count());
 }
 
 void CongestionWindow::handle_sample(const PathSample& sample, Duration round_trip_time,
-                                     MonotonicTime now) {
+                                     std::size_t in_flight_byte_count, MonotonicTime now) {
+  round_.peak_in_flight_byte_count =
+      std::max(round_.peak_in_flight_byte_count, in_flight_byte_count);
   round_trip_time_ = std::max(round_trip_time, min_round_trip_time);
   update_base_delay(sample.one_way_delay, now);
   if (sample.send_time < round_.start_time) {
     return;
   }
+  // The first sample's counts include shards that were sent before the round.
+  if (round_.min_delay != Duration::max()) {
+    round_.sent_shard_count += sample.sent_shard_count;
+    round_.lost_shard_count += sample.lost_shard_count;
+  }
   round_.min_delay = std::min(round_.min_delay, sample.one_way_delay);
-  round_.sent_shard_count += sample.sent_shard_count;
-  round_.lost_shard_count += sample.lost_shard_count;
-  if (sample.send_time >= round_.start_time + std::max(round_trip_time_, min_round_duration)) {
+  const bool is_severe = get_queue_delay(sample.one_way_delay) > severe_queue_delay;
+  round_.severe_sample_count = is_severe ? round_.severe_sample_count + 1 : 0;
+  if (round_.severe_sample_count == max_severe_sample_count) {
+    round_.min_delay = sample.one_way_delay;
+  }
+  if (round_.severe_sample_count == max_severe_sample_count ||
+      (!is_severe &&
+       sample.send_time >= round_.start_time + std::max(round_trip_time_, min_round_duration))) {
     finish_round();
     round_ = {.start_time = now};
   }
@@ -83,13 +109,17 @@ void CongestionWindow::update_base_delay(Duration delay, MonotonicTime now) {
   base_delay_ = std::min(base_delay_, delay);
 }
 
+Duration CongestionWindow::get_queue_delay(Duration delay) const {
+  return std::max(delay - std::min(base_delay_, previous_base_delay_), Duration::zero());
+}
+
 void CongestionWindow::finish_round() {
-  const Duration queue_delay =
-      std::max(round_.min_delay - std::min(base_delay_, previous_base_delay_), Duration::zero());
+  const Duration queue_delay = get_queue_delay(round_.min_delay);
   const bool has_heavy_loss =
-      round_.lost_shard_count >= min_congestion_loss_count &&
-      static_cast<double>(round_.lost_shard_count) >
-          congestion_loss_fraction * static_cast<double>(round_.sent_shard_count);
+      round_.lost_block_count >= min_congestion_lost_block_count ||
+      (round_.lost_shard_count >= min_congestion_loss_count &&
+       static_cast<double>(round_.lost_shard_count) >
+           congestion_loss_fraction * static_cast<double>(round_.sent_shard_count));
   const bool has_long_queue = queue_delay > options_.max_queue_delay;
   if (!has_long_queue) {
     ineffective_reduction_count_ = 0;
@@ -118,14 +148,17 @@ void CongestionWindow::finish_round() {
     const auto used_byte_count =
         static_cast<double>(std::min(byte_count_, round_.peak_in_flight_byte_count));
     byte_count_ = std::max(static_cast<std::size_t>(factor * used_byte_count), min_byte_count);
+    overflow_byte_count_ = has_heavy_loss ? static_cast<std::size_t>(used_byte_count) : 0;
     uncongested_round_count_ = 0;
-  } else if (round_.is_limited) {
-    const bool has_spare_capacity = queue_delay < options_.max_queue_delay / 4;
+  } else if (2 * round_.peak_in_flight_byte_count >= byte_count_) {
+    const bool has_spare_capacity =
+        queue_delay < options_.max_queue_delay / 4 && byte_count_ > overflow_byte_count_;
     uncongested_round_count_ =
-        has_spare_capacity ? std::min(uncongested_round_count_ + 1, rounds_before_doubling) : 0;
-    const std::size_t increase = uncongested_round_count_ == rounds_before_doubling
-                                     ? byte_count_
-                                     : byte_count_ / 16 + max_block_byte_count;
+        has_spare_capacity ? std::min(uncongested_round_count_ + 1, rounds_before_fast_growth) : 0;
+    const std::size_t increase = uncongested_round_count_ == rounds_before_fast_growth
+                                     ? static_cast<std::size_t>((options_.fast_growth_factor - 1) *
+                                                                static_cast<double>(byte_count_))
+                                     : byte_count_ / 16 + get_max_block_byte_count();
     byte_count_ = std::min(byte_count_ + increase, max_byte_count);
   }
 }

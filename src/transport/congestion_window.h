@@ -11,6 +11,10 @@ struct CongestionOptions {
   // A standing queue longer than this means congestion. A flow with a lower limit yields to one
   // with a higher limit.
   Duration max_queue_delay{};
+  // The window is multiplied by this in each round while the path shows spare capacity.
+  double fast_growth_factor = 2;
+  // Windows per round trip that pacing allows. More shortens bursts; less spares shallow buffers.
+  double pacing_gain = 1.5;
 };
 
 // Limits the bytes in flight on one channel, and paces them. It backs off on queueing delay and on
@@ -23,17 +27,20 @@ class CongestionWindow {
 
   explicit CongestionWindow(CongestionOptions options);
 
-  // Whether a block may be sent now. Call it only when one is waiting.
-  bool admit_block(std::size_t in_flight_byte_count, MonotonicTime now);
   // `in_flight_byte_count` includes the block.
   void record_block(std::size_t block_byte_count, std::size_t in_flight_byte_count,
                     MonotonicTime now);
-  void handle_sample(const PathSample& sample, Duration round_trip_time, MonotonicTime now);
+  // Parity did not repair the block that was sent at `send_time`.
+  void record_lost_block(MonotonicTime send_time);
+  void handle_sample(const PathSample& sample, Duration round_trip_time,
+                     std::size_t in_flight_byte_count, MonotonicTime now);
   // Forgets the delays of the previous route.
   void restart(MonotonicTime now);
 
   // The earliest time at which pacing admits a block.
   [[nodiscard]] MonotonicTime get_release_time() const;
+  // A block leaves in one burst, so a slow flow uses small ones.
+  [[nodiscard]] std::size_t get_max_block_byte_count() const;
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -41,15 +48,17 @@ class CongestionWindow {
   struct Round {
     MonotonicTime start_time;
     Duration min_delay = Duration::max();
+    int severe_sample_count = 0;  // Consecutive samples above severe_queue_delay.
     std::uint64_t sent_shard_count = 0;
     std::uint64_t lost_shard_count = 0;
+    int lost_block_count = 0;
     std::size_t peak_in_flight_byte_count = 0;
-    bool is_limited = false;
   };
 
   void update_base_delay(Duration delay, MonotonicTime now);
   void finish_round();
-  [[nodiscard]] Duration get_pacing_time(std::size_t byte_count) const;
+  [[nodiscard]] double get_pacing_bytes_per_microsecond() const;
+  [[nodiscard]] Duration get_queue_delay(Duration delay) const;
 
   CongestionOptions options_;
   std::size_t byte_count_;
@@ -61,6 +70,8 @@ class CongestionWindow {
   Duration previous_base_delay_ = Duration::max();
   MonotonicTime base_period_end_;
   int uncongested_round_count_;
+  // The window at which a buffer last overflowed. Growth is slow until it is passed.
+  std::size_t overflow_byte_count_ = 0;
   // Consecutive reductions that did not lower the delay below unreduced_delay_.
   int ineffective_reduction_count_ = 0;
   Duration unreduced_delay_{};

@@ -25,6 +25,8 @@ class DatagramProtocol {
   // Call after each burst of the calls above, and at the time that it returns.
   MonotonicTime transmit_packets(MonotonicTime now);
 
+  // The round trip within which a majority of the nodes, this one included, can be reached.
+  [[nodiscard]] Duration get_majority_round_trip_time() const;
   [[nodiscard]] const PeerSession& get_session(NodeId peer) const { return sessions_.at(peer); }
   [[nodiscard]] const RouteTable& get_routes() const { return routes_; }
 

@@ -8,6 +8,9 @@ namespace {
 
 // The loss rate covers about this many of the latest shards.
 constexpr double loss_memory_shard_count = 30'000;
+// A sample's loss beyond this is a burst from a full buffer, which more parity would only worsen.
+constexpr double max_random_loss_count = 2;
+constexpr double max_random_loss_fraction = 0.03;
 constexpr int round_trip_smoothing_divisor = 8;
 
 }  // namespace
@@ -38,14 +41,23 @@ std::optional<PathSample> PathEstimator::handle_feedback(const Feedback& feedbac
     const auto sent_count = static_cast<double>(sample.sent_shard_count);
     const double decay = std::exp(-sent_count / loss_memory_shard_count);
     sent_shard_sum_ = sent_shard_sum_ * decay + sent_count;
-    lost_shard_sum_ = lost_shard_sum_ * decay + static_cast<double>(sample.lost_shard_count);
+    lost_shard_sum_ = lost_shard_sum_ * decay +
+                      std::min(static_cast<double>(sample.lost_shard_count),
+                               max_random_loss_count + max_random_loss_fraction * sent_count);
   }
-  previous_counts_ = counts;
+  if (feedback.latest_send_time >= outage_end_time_) {
+    previous_counts_ = counts;
+  }
   return sample;
 }
 
 void PathEstimator::restart(MonotonicTime now) {
   restart_time_ = now;
+  exclude_outage(now);
+}
+
+void PathEstimator::exclude_outage(MonotonicTime now) {
+  outage_end_time_ = now;
   previous_counts_.reset();
 }
 

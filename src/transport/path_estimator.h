@@ -24,8 +24,10 @@ class PathEstimator {
   // Returns nothing for feedback on packets that precede the latest restart().
   std::optional<PathSample> handle_feedback(const Feedback& feedback,
                                             MonotonicTime report_send_time, MonotonicTime now);
-  // Call when the route changes or the peer restarts, so that an outage does not count as loss.
+  // Call when the route changes or the peer restarts.
   void restart(MonotonicTime now);
+  // Packets sent until now do not count as lost.
+  void exclude_outage(MonotonicTime now);
 
   [[nodiscard]] std::optional<Duration> get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] double get_loss_probability() const;
@@ -37,6 +39,7 @@ class PathEstimator {
   };
 
   MonotonicTime restart_time_;
+  MonotonicTime outage_end_time_;
   std::optional<Duration> round_trip_time_;
   std::optional<ShardCounts> previous_counts_;
   // Sums that decay as shards are sent. The prior keeps the first loss from dominating.

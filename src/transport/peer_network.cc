@@ -11,6 +11,7 @@
 #include "common/assert.h"
 #include "runtime/epoll_loop.h"
 #include "transport/connection_service.h"
+#include "transport/cycle_limiter.h"
 #include "transport/datagram_protocol.h"
 #include "transport/delivery_queue.h"
 #include "transport/link_keys.h"
@@ -86,16 +87,15 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override {
     std::unique_lock lock(mutex_);
-    const bool is_task_posted = !outbox_.empty();
     for (const NodeId destination : destinations) {
       if (const auto position = shared_peers_.find(destination); position != shared_peers_.end()) {
         position->second.outbox_byte_counts[get_channel_index(channel)] += message.size();
         outbox_.push_back({destination, channel, message});
       }
     }
-    if (!is_task_posted && !outbox_.empty()) {
+    if (!outbox_.empty() && !std::exchange(is_cycle_posted_, true)) {
       lock.unlock();
-      loop_.post([this] { transmit_packets(); });
+      loop_.post([this] { run_posted_cycle(); });
     }
   }
 
@@ -224,7 +224,24 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   // DescriptorHandler.
 
-  void handle_events(std::uint32_t /*events*/) override {
+  void handle_events(std::uint32_t /*events*/) override { run_cycle(); }
+
+  void run_posted_cycle() {
+    run_cycle();
+    const std::lock_guard lock(mutex_);
+    is_cycle_posted_ = !outbox_.empty();
+    if (is_cycle_posted_) {
+      loop_.post([this] { run_posted_cycle(); });
+    }
+  }
+
+  void run_cycle() {
+    cycle_limiter_.wait_for_next_cycle();
+    receive_packets();
+    transmit_packets();
+  }
+
+  void receive_packets() {
     bool has_more_datagrams = true;
     for (int call_count = 0; has_more_datagrams && call_count < max_receive_call_count;
          ++call_count) {
@@ -236,7 +253,6 @@ class UdpPeerNetwork final : public PeerNetwork,
       });
       deliveries_->flush();
     }
-    transmit_packets();
   }
 
   void handle_datagram(std::span<char> datagram, MonotonicTime now) {
@@ -267,7 +283,7 @@ class UdpPeerNetwork final : public PeerNetwork,
       loop_.post_after(deadline - get_current_time(), [this, deadline] {
         if (deadline == timer_deadline_) {
           timer_deadline_ = MonotonicTime::max();
-          transmit_packets();
+          run_cycle();
         }
       });
     }
@@ -321,6 +337,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     const bool is_statistics_due = now >= next_statistics_time_;
     if (is_statistics_due) {
       next_statistics_time_ = now + statistics_interval;
+      cycle_limiter_.set_round_trip_time(protocol_.get_majority_round_trip_time());
     }
     const std::lock_guard lock(mutex_);
     for (const auto& [peer, link] : links_) {
@@ -372,15 +389,17 @@ class UdpPeerNetwork final : public PeerNetwork,
   const std::shared_ptr<DeliveryQueue> deliveries_;
   std::unique_ptr<ConnectionService> connections_;
 
-  // Guarded by mutex_. A task is posted whenever outbox_ is not empty.
+  // Guarded by mutex_.
   mutable std::mutex mutex_;
   std::map<NodeId, SharedPeer> shared_peers_;
   std::optional<std::vector<PeerAddress>> new_peers_;
   std::vector<OutboundMessage> outbox_;
+  bool is_cycle_posted_ = false;
 
   std::optional<UdpSocket> socket_;
   DatagramProtocol protocol_;
   std::map<NodeId, Link> links_;
+  CycleLimiter cycle_limiter_;
   std::vector<OutboundMessage> taken_messages_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   MonotonicTime next_statistics_time_;

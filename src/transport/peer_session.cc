@@ -16,10 +16,12 @@ constexpr Duration min_reordering_allowance = 1ms;
 constexpr double max_repaired_loss_probability = 0.05;
 
 // A new sequencer must carry the whole stream at once, so its window starts large.
-constexpr CongestionOptions stream_congestion{.initial_byte_count = std::size_t{4} << 20U,
+constexpr CongestionOptions stream_congestion{.initial_byte_count = std::size_t{2} << 20U,
                                               .max_queue_delay = 20ms};
 constexpr CongestionOptions transfer_congestion{.initial_byte_count = std::size_t{512} << 10U,
-                                                .max_queue_delay = 4ms};
+                                                .max_queue_delay = 3ms,
+                                                .fast_growth_factor = 1.25,
+                                                .pacing_gain = 1};
 
 std::size_t get_reliable_index(Channel channel) {
   return channel == Channel::stream ? 0 : 1;
@@ -110,10 +112,10 @@ void PeerSession::handle_feedback(const Feedback& feedback, MonotonicTime report
   const MonotonicTime loss_time =
       feedback.latest_send_time - std::max(min_reordering_allowance, round_trip_time / 8);
   for (std::size_t index = 0; index < senders_.size(); ++index) {
-    senders_[index].handle_acknowledgement(feedback.acknowledgements[index], loss_time);
     if (sample) {
-      senders_[index].get_window().handle_sample(*sample, round_trip_time, now);
+      senders_[index].handle_sample(*sample, round_trip_time, now);
     }
+    senders_[index].handle_acknowledgement(feedback.acknowledgements[index], loss_time);
   }
 }
 
@@ -127,7 +129,10 @@ void PeerSession::set_next_hop(NodeId next_hop, MonotonicTime now) {
   }
   next_hop_ = next_hop;
   discard_time_ = now + unreachable_timeout;
-  restart_path(now);
+  path_.exclude_outage(now);
+  if (next_hop && std::exchange(measured_next_hop_, next_hop) != next_hop) {
+    restart_path(now);
+  }
 }
 
 void PeerSession::restart_path(MonotonicTime now) {

@@ -82,6 +82,7 @@ class PeerSession {
   NodeId peer_;
   ProtocolOutput& output_;
   NodeId next_hop_;
+  NodeId measured_next_hop_;    // The route that path_ and the congestion windows describe.
   MonotonicTime discard_time_;  // Applies while there is no next hop.
   MonotonicTime last_contact_time_;
   MonotonicTime last_report_time_;

@@ -1,5 +1,6 @@
 #include "transport/peer_network.h"
 
+#include <algorithm>
 #include <fstream>
 #include <future>
 #include <list>
