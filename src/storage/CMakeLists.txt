@@ -1,4 +1,4 @@
-# The imported targets of RocksDB's own package file need every compression library's as well.
-pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
+find_package(RocksDB REQUIRED)
 
-quorate_add_module(quorate_common PkgConfig::rocksdb)
+# The static library reads faster than the shared one; see journal/apply-path.md.
+quorate_add_module(quorate_common RocksDB::rocksdb)

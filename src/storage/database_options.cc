@@ -21,9 +21,11 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.optimize_filters_for_memory = true;
   // Indexes and filters are partitioned and cached, so that memory does not grow with the data.
+  // Large partitions are few enough that finding one in the cache rarely misses the CPU's.
   options.cache_index_and_filter_blocks = true;
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   options.partition_filters = true;
+  options.metadata_block_size = std::size_t{64} << 10U;
   options.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
   return options;
 }
@@ -31,7 +33,7 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
 }  // namespace
 
 MemoryPlan::MemoryPlan(std::size_t memory_budget)
-    : recent_table_size(std::min<std::size_t>(memory_budget / 10, max_recent_table_size)),
+    : recent_table_size(std::min(memory_budget / 10, max_recent_table_size)),
       // An eighth remains for compaction buffers and the filters being built.
       block_cache_size(memory_budget - memory_budget / 8 - 4 * recent_table_size) {}
 
@@ -41,10 +43,16 @@ rocksdb::Options make_database_options(const DiskStorageOptions& storage_options
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
   options.compression = rocksdb::kNoCompression;
 
+  options.write_buffer_size = plan.recent_table_size;
+  options.max_write_buffer_number = 3;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * plan.recent_table_size;
   options.target_file_size_base = 64 * mebibyte;
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.max_background_jobs = storage_options.background_thread_count;
+  options.max_subcompactions = storage_options.background_thread_count;
   options.compaction_readahead_size = 2 * mebibyte;
   // Writes files out steadily, so that their final sync does not delay the log's.
   options.bytes_per_sync = mebibyte;
