@@ -95,8 +95,8 @@ void GroupMember::handle_peer_role(NodeId sender, const Peer& peer) {
 
 bool GroupMember::requires_unanimous_election() const {
   const View& view = get_election_view();
-  return view.is_seed() ||
-         (state_.is_restored && !view.has_voter(identity_.node, state_.incarnation));
+  return view.is_seed() || (state_.is_restored && !view.nodes.empty() &&
+                            !view.has_voter(identity_.node, state_.incarnation));
 }
 
 // A cluster without voters, because it is new or because every directory was restored, needs every

@@ -105,9 +105,12 @@ void GroupMember::verify_log(const std::optional<EpochEnd>& epoch_end) {
       return;
     }
     const std::optional<LogPosition> own_end = log_.find_epoch_end(epoch_end->end.epoch);
+    // Ends of different epochs are not comparable: the lower one may lie inside a batch.
     const SequenceNumber common_sequence_number =
-        own_end ? std::min(own_end->sequence_number, epoch_end->end.sequence_number)
-                : SequenceNumber{};
+        !own_end ? SequenceNumber{}
+        : own_end->epoch == epoch_end->end.epoch
+            ? std::min(own_end->sequence_number, epoch_end->end.sequence_number)
+            : own_end->sequence_number;
     if (common_sequence_number < stable_sequence_number_) {
       // Only a superseded sequencer lacks stable entries, and only a node that lost its promises
       // follows one.

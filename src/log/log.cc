@@ -108,10 +108,18 @@ class Log::Implementation {
         [](const auto& descriptor) { return descriptor.base_position.sequence_number; });
     QUORATE_ASSERT(first_removed != descriptors.begin(), "sequence_number={} base_position={}",
                    sequence_number, descriptors.front().base_position);
-    QUORATE_LOG_DECLARE_OR_RETURN(
-        segment,
-        log_format::scan_segment(file_system_, std::prev(first_removed)->id, sequence_number));
-    QUORATE_LOG_RETURN_IF_ERROR(segment.damage);
+    auto scanned =
+        log_format::scan_segment(file_system_, std::prev(first_removed)->id, sequence_number);
+    const absl::Status scan_status = scanned.ok() ? scanned->damage : scanned.status();
+    if (absl::IsDataLoss(scan_status)) {
+      // The damaged segment becomes the last one, which the next open() scans and repairs.
+      descriptors.erase(first_removed, descriptors.end());
+      manifest_.condition = LogCondition::damaged;
+      manifest_.description = std::string(scan_status.message());
+      QUORATE_LOG_RETURN_IF_ERROR(manifest_store_.store(manifest_));
+    }
+    QUORATE_LOG_RETURN_IF_ERROR(scan_status);
+    log_format::RecoveredSegment& segment = *scanned;
     QUORATE_ASSERT(segment.summary.last_position.sequence_number == sequence_number,
                    "sequence_number={} is not a batch boundary; found {}", sequence_number,
                    segment.summary.last_position);

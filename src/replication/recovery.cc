@@ -55,12 +55,17 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
                  {decode_applied_view(applied)}, applied.timestamp);
 
   std::string damage = recovery.condition == LogCondition::damaged ? recovery.description : "";
-  const bool is_log_usable = index.contains(applied.position);
+  bool is_log_usable = index.contains(applied.position);
   if (is_log_usable) {
     index.truncate_after(applied.position.sequence_number);
     const absl::Status status = scan_log(log, log_state.last_position.sequence_number, index);
     if (absl::IsDataLoss(status)) {
       damage = std::string(status.message());
+      // If nothing was readable, the damage may lie before the storage's position.
+      if (index.get_last_position() == applied.position) {
+        is_log_usable = false;
+        index.reset(applied.position, decode_applied_view(applied));
+      }
     } else if (!status.ok()) {
       return status;
     }

@@ -103,6 +103,12 @@ TEST_F(LogTest, TruncatedClosedSegmentIsDamage) {
   expect_damage("000000000002.segment", 40, 70);
 }
 
+TEST_F(LogTest, TruncationIntoCorruptSegmentIsRepairedByReopening) {
+  flip_byte("000000000002.segment", 2000);
+  EXPECT_TRUE(absl::IsDataLoss(log->truncate_after(SequenceNumber{30})));
+  expect_damage("000000000002.segment", 0, 22);
+}
+
 TEST_F(LogTest, LossOfBothManifestsKeepsBatches) {
   truncate_file("manifest-a", 0);
   truncate_file("manifest-b", 20);

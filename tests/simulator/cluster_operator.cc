@@ -76,10 +76,7 @@ void ClusterOperator::record_disk_loss(std::size_t node_index) {
 }
 
 bool ClusterOperator::is_voting_quorum(NodeSet nodes) const {
-  std::vector<Configuration> configurations = environment_.model.list_possible_configurations();
-  for (const auto& [request_number, configuration] : requested_configurations_) {
-    configurations.push_back(configuration);
-  }
+  const auto configurations = environment_.model.list_possible_configurations();
   return !configurations.empty() &&
          std::ranges::all_of(configurations, [&](const Configuration& configuration) {
            return configuration.is_quorum(nodes & ~recovering_nodes_);
@@ -143,11 +140,14 @@ void ClusterOperator::change_configuration() {
   provisioned_nodes_ |= changed->nodes;
   // A removed node is no longer a voter when it is added again.
   recovering_nodes_ |= ~changed->nodes;
-  requested_configurations_[++request_count_] = *changed;
   sequencer->get_replica().change_configuration(
-      changed->make_descriptors(), [this, number = request_count_](const absl::Status& status) {
+      changed->make_descriptors(),
+      [this, request = environment_.model.record_requested_configuration(*changed)](
+          const absl::Status& status) {
         spdlog::info("simulator: change_configuration status={}", status.ToString());
-        requested_configurations_.erase(number);
+        if (absl::IsDeadlineExceeded(status)) {
+          undecided_requests_.push_back(request);
+        }
       });
 }
 

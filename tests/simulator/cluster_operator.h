@@ -45,9 +45,8 @@ class ClusterOperator {
   NodeSet provisioned_nodes_;
   // Until a node is a voter, and synced, on its current disk.
   NodeSet recovering_nodes_;
-  // Requested, and not yet answered.
-  std::map<std::uint64_t, Configuration> requested_configurations_;
-  std::uint64_t request_count_ = 0;
+  // Requests that timed out, and may still take effect.
+  std::vector<std::shared_ptr<const Configuration>> undecided_requests_;
   std::array<Duration, max_node_count> restart_times_{};
   Duration next_initialization_time_{0};
 };

@@ -95,7 +95,19 @@ std::vector<Configuration> Model::list_possible_configurations() const {
   for (const auto& [position, view] : undecided_views_) {
     configurations.push_back(Configuration::from_view(view));
   }
+  for (const auto& requested : requested_configurations_) {
+    if (const auto configuration = requested.lock()) {
+      configurations.push_back(*configuration);
+    }
+  }
   return configurations;
+}
+
+std::shared_ptr<const Configuration> Model::record_requested_configuration(
+    const Configuration& configuration) {
+  auto requested = std::make_shared<const Configuration>(configuration);
+  requested_configurations_.push_back(requested);
+  return requested;
 }
 
 void Model::decide_commit(const CommittedMutations& commit) {

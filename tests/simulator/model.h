@@ -3,7 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <optional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -77,7 +77,11 @@ class Model {
   }
   // The last applied view; without nodes before the cluster exists.
   [[nodiscard]] const View& get_decided_view() const { return decided_view_; }
-  // The decided configuration, and each one in a log entry that may yet be decided.
+  // A configuration applies once the sequencer appends it, even before it reaches a disk. So it is
+  // possible for as long as the result exists.
+  [[nodiscard]] std::shared_ptr<const Configuration> record_requested_configuration(
+      const Configuration& configuration);
+  // The decided configuration, and each one that may yet be decided.
   [[nodiscard]] std::vector<Configuration> list_possible_configurations() const;
 
  private:
@@ -102,6 +106,7 @@ class Model {
   std::map<LogPosition, LoggedBatch> logged_batches_;
   std::map<LogPosition, View> undecided_views_;
   View decided_view_;
+  std::vector<std::weak_ptr<const Configuration>> requested_configurations_;
   std::array<LogPosition, max_node_count> installed_positions_{};
   // The mutations of each decided entry; empty unless it is a commit.
   std::vector<std::string> entries_;
