@@ -245,39 +245,9 @@ absl::Status Database::ingest(RowIterator& rows,
   return convert_status(status);
 }
 
-absl::Status Database::write_to_memtable(std::span<const CommittedMutations> commits,
-                                         const StorageState& state) {
-  rocksdb::WriteBatch batch;
-  std::string stored_value;
-  for (const auto& [sequence_number, mutations] : commits) {
-    for (const Mutation& mutation : MutationReader(mutations)) {
-      if (mutation.kind == MutationKind::put) {
-        encode_stored_value(stored_value, {{}, mutation.value, {sequence_number, mutation.expiry}});
-        batch.Put(mutation.key, stored_value);
-      } else if (mutation.kind == MutationKind::remove) {
-        batch.Delete(mutation.key);
-      } else {
-        batch.DeleteRange(mutation.key, mutation.value);
-      }
-    }
-  }
-  batch.Put(state_key, encode(storage_format_version, state));
-  rocksdb::WriteOptions options;
-  options.disableWAL = true;
-  return convert_status(rocksdb_->Write(options, &batch));
-}
-
-absl::Status Database::flush_memtable(bool should_wait) {
-  rocksdb::FlushOptions options;
-  options.wait = should_wait;
-  return convert_status(rocksdb_->Flush(options));
-}
-
 absl::StatusOr<StorageState> Database::read_state() const {
-  rocksdb::ReadOptions options;
-  options.read_tier = rocksdb::kPersistedTier;
   std::string encoded;
-  const rocksdb::Status status = rocksdb_->Get(options, state_key, &encoded);
+  const rocksdb::Status status = rocksdb_->Get({}, state_key, &encoded);
   if (status.IsNotFound()) {
     return StorageState{};
   }

@@ -28,11 +28,6 @@ class Database : public std::enable_shared_from_this<Database> {
   // disk is full).
   absl::Status ingest(RowIterator& rows, const std::vector<DiscardedRange>& discarded_ranges,
                       const StorageState& state);
-  // The alternative to ingest(): one write batch, without the write-ahead log.
-  absl::Status write_to_memtable(std::span<const CommittedMutations> commits,
-                                 const StorageState& state);
-  absl::Status flush_memtable(bool should_wait);
-  // The flushed state.
   [[nodiscard]] absl::StatusOr<StorageState> read_state() const;
   // Precondition: `state` is what the last ingest() wrote. The snapshot keeps the database open.
   [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot(const StorageState& state);

@@ -43,10 +43,6 @@ rocksdb::Options make_database_options(const DiskStorageOptions& storage_options
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
   options.compression = rocksdb::kNoCompression;
 
-  options.write_buffer_size = plan.recent_table_size;
-  options.max_write_buffer_number = 3;
-  options.memtable_whole_key_filtering = true;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * plan.recent_table_size;
   options.target_file_size_base = 64 * mebibyte;

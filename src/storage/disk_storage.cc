@@ -59,16 +59,10 @@ class DiskStorage final : public Storage {
     return active_.state;
   }
   [[nodiscard]] LogPosition get_flushed_position() const override {
-    if (options_.uses_memtable) {
-      return get_database()->read_state().value_or(StorageState{}).position;
-    }
     const std::scoped_lock lock(mutex_);
     return flushed_state_.position;
   }
   void request_flush() override {
-    if (options_.uses_memtable) {
-      get_database()->flush_memtable(false).IgnoreError();
-    }
     const std::scoped_lock lock(mutex_);
     is_flush_requested_ = true;
     changed_.notify_all();
@@ -231,18 +225,6 @@ void DiskStorage::publish_snapshot() {
 
 absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
                                 const StorageState& state) {
-  if (options_.uses_memtable) {
-    if (absl::Status status = database_->write_to_memtable(commits, state); !status.ok()) {
-      return status;
-    }
-    std::shared_ptr<const Snapshot> snapshot = database_->take_snapshot(state);
-    const std::scoped_lock lock(mutex_, snapshot_mutex_);
-    active_.state = state;
-    flushed_snapshot_.reset();
-    layers_.reset();
-    snapshot_.swap(snapshot);
-    return absl::OkStatus();
-  }
   std::size_t apply_size = 0;
   for (const CommittedMutations& commit : commits) {
     apply_size += commit.mutations.size();
@@ -291,9 +273,6 @@ absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
 }
 
 absl::Status DiskStorage::flush() {
-  if (options_.uses_memtable) {
-    return get_database()->flush_memtable(true);
-  }
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Database> database = database_;
   const std::uint64_t target_count = sealed_count_ + (has_active_changes_ ? 1 : 0);
@@ -386,9 +365,6 @@ StorageStatistics DiskStorage::get_statistics() const {
 }
 
 absl::StatusOr<std::shared_ptr<const Checkpoint>> DiskStorage::create_checkpoint() {
-  if (options_.uses_memtable) {
-    return absl::UnimplementedError("checkpoints require uses_memtable=false");
-  }
   if (absl::Status status = flush(); !status.ok()) {
     return status;
   }

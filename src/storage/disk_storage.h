@@ -15,9 +15,6 @@ struct DiskStorageOptions {
   std::size_t memory_budget = std::size_t{1} << 30U;
   // Threads for flushes and compactions.
   int background_thread_count = 4;
-  // Applies through RocksDB's own memtable. Off because it costs several times the CPU; it exists
-  // only for the comparison in journal/apply-path.md.
-  bool uses_memtable = false;
   // Changes are flushed after this long at the latest, so that the log can be evicted.
   Duration max_flush_interval = std::chrono::seconds(60);
   // How often to look for files of expired rows.

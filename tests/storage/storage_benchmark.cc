@@ -246,9 +246,9 @@ int main(int argument_count, char** arguments) {
     return index < argument_count ? std::stod(arguments[index]) : default_value;
   };
   quorate::measure_certification();
-  quorate::measure_storage({.directory = arguments[1],
-                            .memory_budget = static_cast<std::size_t>(get_argument(4, 4096)) << 20U,
-                            .uses_memtable = std::getenv("QUORATE_USE_MEMTABLE") != nullptr},
-                           get_argument(2, 15e6), get_argument(3, 1e9));
+  quorate::measure_storage(
+      {.directory = arguments[1],
+       .memory_budget = static_cast<std::size_t>(get_argument(4, 4096)) << 20U},
+      get_argument(2, 15e6), get_argument(3, 1e9));
   std::filesystem::remove_all(arguments[1]);
 }
