@@ -29,7 +29,7 @@ struct SqlServerOptions {
   // From accept to the end of authentication.
   Duration authentication_timeout = std::chrono::seconds(30);
   // Called for each TLS handshake, from any thread, so that reloaded certificates take effect.
-  // Without it only loopback clients can connect.
+  // Without it only clients on this host can connect.
   std::function<std::shared_ptr<ssl_ctx_st>()> get_tls_context;
 };
 
@@ -49,8 +49,8 @@ class SqlServer {
   // `engine` must outlive the server.
   static absl::StatusOr<std::unique_ptr<SqlServer>> start(sql::Engine& engine,
                                                           SqlServerOptions options);
-  // Drains with no timeout, waits for commits in flight and joins the threads. Destroy the server
-  // while replication still runs, or after it has failed every pending commit.
+  // Drains with a zero timeout, waits for commits in flight and joins the threads. Destroy the
+  // server while replication still runs, or after it has failed every pending commit.
   ~SqlServer();
 
   // Stops listening and ends each connection with 57P01 once it is outside a transaction. After

@@ -258,12 +258,10 @@ void yield_fiber() {
   }
 }
 
-namespace fiber_internal {
-
-constinit thread_local int calls_until_clock_check = calls_per_clock_check;
+constinit thread_local int fiber_internal::calls_until_clock_check = calls_per_clock_check;
 
 void check_time_slice() {
-  calls_until_clock_check = calls_per_clock_check;
+  fiber_internal::calls_until_clock_check = calls_per_clock_check;
   if (current_fiber == nullptr) {
     return;
   }
@@ -274,8 +272,6 @@ void check_time_slice() {
     yield_fiber();
   }
 }
-
-}  // namespace fiber_internal
 
 std::size_t get_remaining_stack_size() {
   const auto* frame = static_cast<const char*>(__builtin_frame_address(0));

@@ -36,14 +36,16 @@ void yield_fiber();
 
 namespace fiber_internal {
 extern constinit thread_local int calls_until_clock_check;
-void check_time_slice();
 }  // namespace fiber_internal
 
-// Yields if the current fiber has run for about 250 us since it last resumed. Costs one decrement
-// on most calls, so call it once per row.
+// Reads the clock, and yields if the current fiber has run for 250 us since its first check after
+// it last resumed.
+void check_time_slice();
+
+// Calls check_time_slice() once in 32 calls, so it is cheap enough to call once per row.
 inline void yield_if_time_slice_expired() {
   if (--fiber_internal::calls_until_clock_check <= 0) [[unlikely]] {
-    fiber_internal::check_time_slice();
+    check_time_slice();
   }
 }
 

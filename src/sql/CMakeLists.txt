@@ -10,6 +10,7 @@ pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
 quorate_add_module(
   quorate_common
   $<TARGET_NAME_IF_EXISTS:quorate_transaction>
+  quorate_runtime
   ${PG_QUERY_LIBRARY}
   absl::btree
   absl::flat_hash_map
@@ -26,3 +27,5 @@ quorate_add_module(
   OpenSSL::Crypto
   PkgConfig::RE2
   spdlog::spdlog)
+set_source_files_properties(session/setting_definitions.cc PROPERTIES COMPILE_DEFINITIONS
+                            QUORATE_VERSION="${PROJECT_VERSION}")

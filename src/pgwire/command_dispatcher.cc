@@ -1,0 +1,187 @@
+#include "pgwire/command_dispatcher.h"
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include "sql/types/text.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using FormatList = absl::InlinedVector<sql::ValueFormat, 32>;
+
+FormatList read_formats(FieldReader& fields) {
+  FormatList formats(fields.read_integer<std::uint16_t>());
+  for (sql::ValueFormat& format : formats) {
+    const auto code = fields.read_integer<std::int16_t>();
+    if (code != 0 && code != 1) {
+      sql::throw_sql_error(sql::SqlState::invalid_parameter_value, "unsupported format code: {}",
+                           code);
+    }
+    format = static_cast<sql::ValueFormat>(code);
+  }
+  return formats;
+}
+
+// Names are quoted in errors and listed in views, which must be valid text.
+std::string_view read_new_name(FieldReader& fields) {
+  const std::string_view name = fields.read_string();
+  if (name.empty()) {
+    return name;
+  }
+  sql::validate_utf8(name);
+  return name;
+}
+
+}  // namespace
+
+bool CommandDispatcher::handle_message(const Message& message) {
+  if (message.type == 'X') {
+    return false;
+  }
+  // The rest of a COPY that failed.
+  if (message.type == 'd' || message.type == 'c' || message.type == 'f') {
+    return true;
+  }
+  if (is_skipping_until_sync_ && message.type != 'S') {
+    return true;
+  }
+  // COPY overwrites the message's body, but not this copy of its type.
+  const bool ends_request = message.type == 'S' || message.type == 'Q' || message.type == 'F';
+  is_between_requests_ = false;
+  try {
+    dispatch_message(message);
+  } catch (const FatalError&) {
+    throw;
+  } catch (const sql::ConnectionClosedError&) {
+    throw;
+  } catch (...) {
+    session_.report_current_exception();
+    if (!ends_request) {
+      // The client's Flush is skipped too, and it may be waiting for this error.
+      is_skipping_until_sync_ = true;
+      channel_.flush_output();
+    }
+  }
+  if (ends_request) {
+    is_skipping_until_sync_ = false;
+    channel_.send_ready_for_query(session_.finish_request());
+    channel_.flush_output();
+    is_between_requests_ = true;
+  } else {
+    channel_.flush_output_if_full();
+  }
+  return true;
+}
+
+void CommandDispatcher::dispatch_message(const Message& message) {
+  FieldReader fields(message.body);
+  switch (message.type) {
+    case 'B':
+      handle_bind(fields);
+      break;
+    case 'E': {
+      const std::string_view name = fields.read_string();
+      const auto max_row_count = fields.read_integer<std::int32_t>();
+      fields.require_end();
+      session_.execute_portal(name, static_cast<std::uint32_t>(std::max(max_row_count, 0)));
+      break;
+    }
+    case 'D':
+      handle_describe(fields);
+      break;
+    case 'S':
+      fields.require_end();
+      session_.commit_implicit_transaction();
+      break;
+    case 'Q': {
+      const std::string_view text = fields.read_string();
+      fields.require_end();
+      session_.execute_simple_query(text);
+      break;
+    }
+    case 'P':
+      handle_parse(fields);
+      break;
+    case 'C':
+      handle_close(fields);
+      break;
+    case 'H':
+      fields.require_end();
+      channel_.flush_output();
+      break;
+    case 'F':
+      sql::throw_unsupported("the function call sub-protocol");
+    default:
+      throw FatalError(
+          sql::SqlState::protocol_violation,
+          fmt::format("invalid frontend message type {}",
+                      static_cast<unsigned>(static_cast<unsigned char>(message.type))));
+  }
+}
+
+void CommandDispatcher::handle_parse(FieldReader& fields) {
+  const std::string_view name = read_new_name(fields);
+  const std::string_view text = fields.read_string();
+  absl::InlinedVector<sql::Type, 16> type_hints;
+  for (auto count = fields.read_integer<std::uint16_t>(); count > 0; --count) {
+    type_hints.push_back(sql::Type{fields.read_integer<sql::Oid>()});
+  }
+  fields.require_end();
+  session_.prepare_statement(name, text, type_hints);
+  channel_.send_parse_complete();
+}
+
+void CommandDispatcher::handle_bind(FieldReader& fields) {
+  sql::BindRequest request;
+  request.portal_name = read_new_name(fields);
+  request.statement_name = fields.read_string();
+  const FormatList parameter_formats = read_formats(fields);
+  absl::InlinedVector<std::optional<std::string_view>, 16> parameters;
+  for (auto count = fields.read_integer<std::uint16_t>(); count > 0; --count) {
+    const auto size = fields.read_integer<std::int32_t>();
+    if (size == -1) {
+      parameters.emplace_back();
+    } else {
+      parameters.emplace_back(fields.read_bytes(static_cast<std::uint32_t>(size)));
+    }
+  }
+  const FormatList result_formats = read_formats(fields);
+  fields.require_end();
+  request.parameter_formats = parameter_formats;
+  request.parameters = parameters;
+  request.result_formats = result_formats;
+  session_.bind_portal(request);
+  channel_.send_bind_complete();
+}
+
+void CommandDispatcher::handle_describe(FieldReader& fields) {
+  const auto kind = fields.read_integer<std::uint8_t>();
+  const std::string_view name = fields.read_string();
+  fields.require_end();
+  if (kind == 'P') {
+    session_.describe_portal(name);
+  } else if (kind == 'S') {
+    session_.describe_statement(name);
+  } else {
+    sql::throw_sql_error(sql::SqlState::protocol_violation, "invalid DESCRIBE message subtype {}",
+                         kind);
+  }
+}
+
+void CommandDispatcher::handle_close(FieldReader& fields) {
+  const auto kind = fields.read_integer<std::uint8_t>();
+  const std::string_view name = fields.read_string();
+  fields.require_end();
+  if (kind == 'P') {
+    session_.close_portal(name);
+  } else if (kind == 'S') {
+    session_.close_statement(name);
+  } else {
+    sql::throw_sql_error(sql::SqlState::protocol_violation, "invalid CLOSE message subtype {}",
+                         kind);
+  }
+  channel_.send_close_complete();
+}
+
+}  // namespace quorate::pgwire

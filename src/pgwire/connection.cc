@@ -1,0 +1,212 @@
+#include "pgwire/connection.h"
+
+#include <system_error>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include "pgwire/connection_loop.h"
+#include "runtime/fiber.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using sql::SqlError;
+using sql::SqlState;
+
+// A client may send its last statements and close without reading the replies.
+constexpr Duration disconnected_statement_timeout = std::chrono::seconds(1);
+
+}  // namespace
+
+Connection::Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin)
+    : loop_(loop),
+      stream_(descriptor, loop.get_context().options.get_tls_context),
+      reader_(stream_, loop.get_context().large_buffer_size),
+      channel_(stream_, reader_),
+      handshake_(std::make_unique<Handshake>(loop.get_context().engine, stream_, reader_, channel_,
+                                             std::move(origin))),
+      id_(id) {
+  set_deadline(loop.get_context().options.authentication_timeout);
+}
+
+void Connection::handle_events(std::uint32_t events) {
+  if (is_closed_) {
+    return;
+  }
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0 && session_) {
+    session_->abandon_statement(disconnected_statement_timeout);
+  }
+  stream_.handle_events(events);
+  if (!has_fiber_ && !is_closed_ && stream_.is_readable()) {
+    start_fiber();
+  }
+}
+
+void Connection::start_fiber() {
+  has_fiber_ = true;
+  try {
+    run_in_fiber(loop_.get_executor(), [this] { process_input(); });
+  } catch (const std::system_error& error) {
+    spdlog::error("closing a client connection: error=\"{}\"", error.what());
+    close_connection();
+  }
+}
+
+void Connection::process_input() {
+  try {
+    if (!fatal_error_ && (!handshake_ || process_handshake()) &&
+        (!dispatcher_ || process_commands()) && prepare_for_idle()) {
+      has_fiber_ = false;
+      return;
+    }
+  } catch (const FatalError& fatal) {
+    fatal_error_ = std::make_unique<SqlError>(fatal.error);
+  } catch (const SqlError& error) {
+    fatal_error_ = std::make_unique<SqlError>(error);
+  } catch (const sql::ConnectionClosedError&) {
+    // terminate() has set fatal_error_ if there is anything to say.
+    stream_.abort_waits();
+  } catch (const std::exception& error) {
+    spdlog::error("closing a client connection: error=\"{}\"", error.what());
+    fatal_error_ = std::make_unique<SqlError>(SqlState::internal_error, error.what());
+  }
+  close_connection();
+}
+
+// Returns false if the connection ends.
+bool Connection::process_handshake() {
+  const HandshakeResult result = handshake_->process_input();
+  if (result != HandshakeResult::authenticated) {
+    return result == HandshakeResult::incomplete;
+  }
+  session_.emplace(loop_.get_context().engine, channel_, handshake_->get_request(),
+                   [&loop = loop_, id = id_] { loop.terminate_connection(id); });
+  handshake_.reset();
+  dispatcher_.emplace(*session_, channel_);
+  const sql::TransactionStatus status = session_->finish_request();
+  channel_.send_cancellation_key(session_->get_cancellation_key());
+  channel_.send_ready_for_query(status);
+  channel_.flush_output();
+  return true;
+}
+
+// Returns false if the connection ends.
+bool Connection::process_commands() {
+  deadline_.reset();
+  while (const std::optional<Message> message = reader_.read_message(Framing::command)) {
+    if (!dispatcher_->handle_message(*message) || fatal_error_) {
+      return false;
+    }
+    if (loop_.is_draining() && dispatcher_->is_between_requests() &&
+        !session_->is_in_transaction()) {
+      break;
+    }
+    yield_if_time_slice_expired();
+  }
+  return true;
+}
+
+// Returns false if the connection ends.
+bool Connection::prepare_for_idle() {
+  if (fatal_error_) {
+    return false;
+  }
+  if (!session_) {
+    return true;
+  }
+  if (loop_.is_draining() && !session_->is_in_transaction()) {
+    fatal_error_ = std::make_unique<SqlError>(make_shutdown_error());
+    return false;
+  }
+  channel_.release_idle_memory();
+  if (const Duration timeout = session_->get_idle_timeout().duration; timeout > Duration::zero()) {
+    set_deadline(timeout);
+  }
+  return true;
+}
+
+void Connection::close_connection() {
+  is_closed_ = true;
+  dispatcher_.reset();
+  session_.reset();
+  stream_.abort_waits();
+  if (fatal_error_) {
+    if (fatal_error_->sqlstate == SqlState::invalid_password && handshake_) {
+      loop_.get_context().record_authentication_failure(handshake_->get_request());
+    }
+    try {
+      channel_.send_fatal_error(*fatal_error_);
+      channel_.flush_output();
+    } catch (const sql::ConnectionClosedError&) {
+      spdlog::debug("client did not receive its fatal error: error={:?}", fatal_error_->message);
+    }
+  }
+  stream_.close_socket();
+  loop_.remove_connection(id_);
+}
+
+void Connection::close_when_idle() {
+  if (!session_) {
+    terminate(SqlError(SqlState::cannot_connect_now, "the database system is shutting down"));
+  } else if (!has_fiber_) {
+    start_fiber();
+  }
+}
+
+void Connection::terminate(SqlError error) {
+  if (is_closed_ || fatal_error_) {
+    return;
+  }
+  fatal_error_ = std::make_unique<SqlError>(std::move(error));
+  if (!has_fiber_) {
+    close_connection();
+    return;
+  }
+  if (session_) {
+    session_->abandon_statement(Duration::zero());
+  }
+  stream_.abort_waits();
+}
+
+void Connection::set_deadline(Duration timeout) {
+  deadline_ = SystemClock().get_monotonic_time() + timeout;
+  start_timer();
+}
+
+void Connection::start_timer() {
+  if (timer_deadline_ && *timer_deadline_ <= *deadline_) {
+    return;
+  }
+  timer_deadline_ = deadline_;
+  loop_.get_executor().post_after(*deadline_ - SystemClock().get_monotonic_time(),
+                                  [&loop = loop_, id = id_, deadline = *deadline_] {
+                                    if (Connection* connection = loop.find_connection(id)) {
+                                      connection->handle_timer(deadline);
+                                    }
+                                  });
+}
+
+void Connection::handle_timer(MonotonicTime timer_deadline) {
+  if (timer_deadline_ != timer_deadline) {
+    return;
+  }
+  timer_deadline_.reset();
+  if (!deadline_ || is_closed_) {
+    return;
+  }
+  if (*deadline_ > timer_deadline) {
+    start_timer();
+  } else if (!session_) {
+    terminate(SqlError(SqlState::query_canceled, "canceling authentication due to timeout"));
+  } else {
+    const SqlState sqlstate = session_->get_idle_timeout().sqlstate;
+    terminate(
+        SqlError(sqlstate, sqlstate == SqlState::idle_session_timeout
+                               ? "terminating connection due to idle-session timeout"
+                               : "terminating connection due to idle-in-transaction timeout"));
+  }
+}
+
+}  // namespace quorate::pgwire

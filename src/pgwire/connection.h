@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "pgwire/command_dispatcher.h"
+#include "pgwire/handshake.h"
+#include "pgwire/socket_stream.h"
+#include "runtime/epoll_loop.h"
+
+namespace quorate::pgwire {
+
+class ConnectionLoop;
+
+// One client, confined to its loop's thread. It holds a fiber only while it has input to process.
+class Connection final : public DescriptorHandler {
+ public:
+  // Owns `descriptor`, and starts the authentication timeout.
+  Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin);
+
+  void handle_events(std::uint32_t events) override;
+
+  // Ends the connection with 57P01 as soon as it is outside a transaction.
+  void close_when_idle();
+  // Ends the connection with `error` as soon as its statement can be interrupted.
+  void terminate(sql::SqlError error);
+
+ private:
+  void start_fiber();
+  void process_input();
+  bool process_handshake();
+  bool process_commands();
+  bool prepare_for_idle();
+  void close_connection();
+  void set_deadline(Duration timeout);
+  void start_timer();
+  void handle_timer(MonotonicTime timer_deadline);
+
+  ConnectionLoop& loop_;
+  bool has_fiber_ = false;
+  bool is_closed_ = false;
+  SocketStream stream_;
+  MessageReader reader_;
+  ProtocolChannel channel_;
+  std::optional<sql::Session> session_;
+  std::optional<CommandDispatcher> dispatcher_;
+  // Null once authenticated.
+  std::unique_ptr<Handshake> handshake_;
+  std::unique_ptr<sql::SqlError> fatal_error_;
+  // Of authentication or of the idle timeout.
+  std::optional<MonotonicTime> deadline_;
+  // Timers cannot be cancelled, so a later deadline reuses the earliest pending one.
+  std::optional<MonotonicTime> timer_deadline_;
+  std::uint64_t id_;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,93 @@
+#include "pgwire/connection_loop.h"
+
+#include <utility>
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+namespace quorate::pgwire {
+
+sql::SqlError make_shutdown_error() {
+  return {sql::SqlState::admin_shutdown, "terminating connection due to administrator command"};
+}
+
+void ServerContext::record_authentication_failure(const sql::StartupRequest& request) {
+  const std::uint64_t failure_count = ++authentication_failure_count;
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  if (current_time - last_failure_log_time.load() >= std::chrono::seconds(1)) {
+    last_failure_log_time = current_time;
+    spdlog::warn("password authentication failed: user={:?} client_address={} failure_count={}",
+                 request.user_name, request.client_address, failure_count);
+  }
+}
+
+void ServerContext::record_closed_connection() {
+  if (--open_connection_count == 0) {
+    const std::lock_guard lock(mutex);
+    connections_closed.notify_all();
+  }
+}
+
+bool ServerContext::wait_until_connections_close(Duration timeout) {
+  std::unique_lock lock(mutex);
+  return connections_closed.wait_for(lock, timeout, [this] { return open_connection_count == 0; });
+}
+
+ConnectionLoop::ConnectionLoop(ServerContext& context, std::string thread_name)
+    : context_(context), loop_(std::move(thread_name)) {}
+
+ConnectionLoop::~ConnectionLoop() {
+  loop_.stop();
+}
+
+void ConnectionLoop::add_connection(int descriptor, ClientOrigin origin) {
+  loop_.post([this, descriptor, origin = std::move(origin)]() mutable {
+    const std::uint64_t id = next_connection_id_++;
+    Connection& connection = *(
+        connections_[id] = std::make_unique<Connection>(*this, id, descriptor, std::move(origin)));
+    if (!loop_.watch_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                                connection)) {
+      connection.terminate(sql::SqlError(sql::SqlState::insufficient_resources,
+                                         "the kernel refused to watch another connection"));
+    }
+  });
+}
+
+void ConnectionLoop::terminate_connection(std::uint64_t id) {
+  loop_.post([this, id] {
+    if (Connection* connection = find_connection(id)) {
+      connection->terminate(make_shutdown_error());
+    }
+  });
+}
+
+void ConnectionLoop::close_connections_when_idle() {
+  loop_.post([this] {
+    is_draining_ = true;
+    for (const auto& [id, connection] : connections_) {
+      connection->close_when_idle();
+    }
+  });
+}
+
+void ConnectionLoop::terminate_connections() {
+  loop_.post([this] {
+    for (const auto& [id, connection] : connections_) {
+      connection->terminate(make_shutdown_error());
+    }
+  });
+}
+
+Connection* ConnectionLoop::find_connection(std::uint64_t id) {
+  const auto position = connections_.find(id);
+  return position == connections_.end() ? nullptr : position->second.get();
+}
+
+void ConnectionLoop::remove_connection(std::uint64_t id) {
+  loop_.post([this, id] {
+    connections_.erase(id);
+    context_.record_closed_connection();
+  });
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "pgwire/connection.h"
+#include "pgwire/sql_server.h"
+#include "runtime/epoll_loop.h"
+
+namespace quorate::pgwire {
+
+[[nodiscard]] sql::SqlError make_shutdown_error();
+
+// What the loops of one server share. Thread-safe. No statement touches it.
+struct ServerContext {
+  // Counts the failure, and logs at most one a second.
+  void record_authentication_failure(const sql::StartupRequest& request);
+  void record_closed_connection();
+  // Returns false on timeout.
+  bool wait_until_connections_close(Duration timeout);
+
+  sql::Engine& engine;
+  const SqlServerOptions options;
+  std::atomic<std::size_t> large_buffer_size = 0;
+  std::atomic<std::uint64_t> open_connection_count = 0;
+  std::atomic<std::uint64_t> accepted_connection_count = 0;
+  std::atomic<std::uint64_t> refused_connection_count = 0;
+  std::atomic<std::uint64_t> authentication_failure_count = 0;
+  std::atomic<MonotonicTime> last_failure_log_time{};
+  std::mutex mutex;
+  std::condition_variable connections_closed;
+};
+
+// One thread and the connections that it serves.
+class ConnectionLoop {
+ public:
+  ConnectionLoop(ServerContext& context, std::string thread_name);
+  // Precondition: every connection has closed.
+  ~ConnectionLoop();
+
+  // These four are thread-safe.
+  void add_connection(int descriptor, ClientOrigin origin);
+  void terminate_connection(std::uint64_t id);
+  void close_connections_when_idle();
+  void terminate_connections();
+
+  // Null once the connection has been destroyed.
+  [[nodiscard]] Connection* find_connection(std::uint64_t id);
+  // Destroys the connection in a later task.
+  void remove_connection(std::uint64_t id);
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  [[nodiscard]] ServerContext& get_context() { return context_; }
+  [[nodiscard]] Executor& get_executor() { return loop_; }
+
+ private:
+  ServerContext& context_;
+  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  std::uint64_t next_connection_id_ = 0;
+  bool is_draining_ = false;
+  EpollLoop loop_;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,115 @@
+#include "pgwire/message_reader.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include <fmt/format.h>
+
+namespace quorate::pgwire {
+namespace {
+
+constexpr std::size_t initial_capacity = 2048;
+constexpr std::size_t max_idle_capacity = std::size_t{16} << 10U;
+// A client that keeps the buffer full, as in COPY, is read in steps of this size.
+constexpr std::size_t streaming_capacity = std::size_t{64} << 10U;
+constexpr std::size_t large_capacity = std::size_t{1} << 20U;
+
+std::size_t get_counted_size(std::size_t capacity) {
+  return capacity > large_capacity ? capacity : 0;
+}
+
+std::size_t get_size_limit(Framing framing, char type) {
+  const bool is_large = type == 'B' || type == 'Q' || type == 'P' || type == 'd';
+  return framing == Framing::command && is_large ? max_large_message_size : max_small_message_size;
+}
+
+}  // namespace
+
+MessageReader::MessageReader(ByteStream& stream, std::atomic<std::size_t>& large_buffer_size)
+    : stream_(stream), large_buffer_size_(large_buffer_size) {
+  resize_buffer(initial_capacity);
+}
+
+MessageReader::~MessageReader() {
+  large_buffer_size_ -= get_counted_size(capacity_);
+}
+
+std::optional<Message> MessageReader::read_message(Framing framing) {
+  const std::size_t type_size = framing == Framing::startup ? 0 : 1;
+  if (!fill_buffer(type_size + 4)) {
+    return std::nullopt;
+  }
+  const char type = type_size == 0 ? '\0' : buffer_[begin_];
+  const auto length = FieldReader({&buffer_[begin_ + type_size], 4}).read_integer<std::uint32_t>();
+  if (length < 4 || length > get_size_limit(framing, type)) [[unlikely]] {
+    throw FatalError(sql::SqlState::protocol_violation,
+                     fmt::format("invalid message length {}: the allowed range is 4 to {}", length,
+                                 get_size_limit(framing, type)));
+  }
+  if (!fill_buffer(type_size + length)) {
+    return std::nullopt;
+  }
+  const Message message{type, {buffer_.get() + begin_ + type_size + 4, length - 4}};
+  begin_ += type_size + length;
+  return message;
+}
+
+Message MessageReader::wait_for_message() {
+  while (true) {
+    if (const std::optional<Message> message = read_message(Framing::command)) {
+      return *message;
+    }
+    stream_.wait_until_readable();
+  }
+}
+
+// Returns whether `required_size` unconsumed bytes are buffered.
+bool MessageReader::fill_buffer(std::size_t required_size) {
+  while (end_ - begin_ < required_size) {
+    if (end_ == capacity_) {
+      const std::size_t useful_capacity = std::max(required_size, streaming_capacity);
+      resize_buffer(std::min(capacity_ * 2, useful_capacity));
+    } else if (begin_ == end_) {
+      begin_ = end_ = 0;
+    }
+    const std::size_t byte_count = stream_.read_available({&buffer_[end_], capacity_ - end_});
+    if (byte_count == 0) {
+      if (begin_ == end_ && capacity_ > max_idle_capacity) {
+        resize_buffer(initial_capacity);
+      }
+      return false;
+    }
+    end_ += byte_count;
+  }
+  return true;
+}
+
+// Also moves the unconsumed bytes to the front.
+void MessageReader::resize_buffer(std::size_t capacity) {
+  const std::size_t buffered_size = end_ - begin_;
+  if (capacity == capacity_) {
+    std::memmove(buffer_.get(), buffer_.get() + begin_, buffered_size);
+  } else {
+    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+    // Wraps around when the buffer shrinks.
+    const std::size_t growth = get_counted_size(capacity) - get_counted_size(capacity_);
+    if (growth != 0 && (large_buffer_size_ += growth) > max_total_large_buffer_size &&
+        capacity > capacity_) {
+      large_buffer_size_ -= growth;
+      throw FatalError(sql::SqlState::out_of_memory,
+                       fmt::format("the large messages being received exceed the limit of {} bytes",
+                                   max_total_large_buffer_size));
+    }
+    std::copy_n(buffer_.get() + begin_, buffered_size, buffer.get());
+    buffer_ = std::move(buffer);
+    capacity_ = capacity;
+  }
+  begin_ = 0;
+  end_ = buffered_size;
+}
+
+void FieldReader::throw_malformed(const char* message) {
+  throw sql::SqlError(sql::SqlState::protocol_violation, message);
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "pgwire/byte_stream.h"
+#include "sql/types/sql_error.h"
+
+namespace quorate::pgwire {
+
+// Bind, Query, Parse and CopyData.
+inline constexpr std::size_t max_large_message_size = std::size_t{257} << 20U;
+// Every other message, and every message before authentication.
+inline constexpr std::size_t max_small_message_size = 10'000;
+// The input buffers above 1 MiB of all of a server's connections together.
+inline constexpr std::size_t max_total_large_buffer_size = std::size_t{1} << 30U;
+
+// The client is sent `error` with severity FATAL, and the connection ends.
+struct FatalError : std::exception {
+  explicit FatalError(sql::SqlError fatal_error) : error(std::move(fatal_error)) {}
+  FatalError(sql::SqlState sqlstate, std::string message) : error(sqlstate, std::move(message)) {}
+  [[nodiscard]] const char* what() const noexcept override { return error.what(); }
+
+  sql::SqlError error;
+};
+
+struct Message {
+  // Zero for a startup packet.
+  char type = 0;
+  std::string_view body;
+};
+
+enum class Framing : std::uint8_t { startup, authentication, command };
+
+// Splits a stream into messages. The buffer grows only as bytes arrive.
+class MessageReader {
+ public:
+  // `large_buffer_size` is the server's running total for max_total_large_buffer_size.
+  MessageReader(ByteStream& stream, std::atomic<std::size_t>& large_buffer_size);
+  ~MessageReader();
+
+  // Returns nullopt if no whole message is available now. The body is valid until the next call.
+  // Throws FatalError for an invalid length.
+  std::optional<Message> read_message(Framing framing);
+  // Suspends the fiber until a message arrives.
+  Message wait_for_message();
+  [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
+
+ private:
+  bool fill_buffer(std::size_t required_size);
+  void resize_buffer(std::size_t capacity);
+
+  ByteStream& stream_;
+  std::atomic<std::size_t>& large_buffer_size_;
+  std::unique_ptr<char[]> buffer_;
+  std::size_t capacity_ = 0;
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
+};
+
+// Reads the fields of one message. Throws 08P01 if they are truncated.
+class FieldReader {
+ public:
+  explicit FieldReader(std::string_view body) : remaining_(body) {}
+
+  std::string_view read_bytes(std::size_t byte_count) {
+    if (byte_count > remaining_.size()) [[unlikely]] {
+      throw_malformed("insufficient data left in message");
+    }
+    const std::string_view bytes(remaining_.data(), byte_count);
+    remaining_.remove_prefix(byte_count);
+    return bytes;
+  }
+  template <typename Integer>
+  Integer read_integer() {
+    std::uint32_t value = 0;
+    for (const char byte : read_bytes(sizeof(Integer))) {
+      value = (value << 8U) | static_cast<unsigned char>(byte);
+    }
+    return static_cast<Integer>(value);
+  }
+  std::string_view read_string() {
+    const std::size_t size = remaining_.find('\0');
+    if (size == std::string_view::npos) [[unlikely]] {
+      throw_malformed("invalid string in message");
+    }
+    return read_bytes(size + 1).substr(0, size);
+  }
+  void require_end() const {
+    if (!remaining_.empty()) [[unlikely]] {
+      throw_malformed("invalid message format");
+    }
+  }
+
+ private:
+  [[noreturn]] static void throw_malformed(const char* message);
+
+  std::string_view remaining_;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,169 @@
+#include "pgwire/scram.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include "common/assert.h"
+#include "pgwire/message_reader.h"
+
+namespace quorate::pgwire {
+namespace {
+
+constexpr std::string_view plain_mechanism = "SCRAM-SHA-256";
+constexpr std::string_view binding_mechanism = "SCRAM-SHA-256-PLUS";
+
+unsigned char* get_bytes(std::string& text) {
+  return reinterpret_cast<unsigned char*>(text.data());
+}
+
+const unsigned char* get_bytes(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string make_random_bytes(int byte_count) {
+  std::string bytes(static_cast<std::size_t>(byte_count), '\0');
+  QUORATE_ASSERT(RAND_bytes(get_bytes(bytes), byte_count) == 1, "RAND_bytes() failed");
+  return bytes;
+}
+
+std::string compute_hmac(std::string_view key, std::string_view data) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  QUORATE_ASSERT(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), get_bytes(data),
+                      data.size(), get_bytes(digest), nullptr) != nullptr,
+                 "HMAC() failed");
+  return digest;
+}
+
+std::string compute_hash(std::string_view data) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(get_bytes(data), data.size(), get_bytes(digest));
+  return digest;
+}
+
+std::string decode_base64(const std::string& text) {
+  std::string bytes;
+  return absl::Base64Unescape(text, &bytes) ? bytes : std::string();
+}
+
+[[noreturn]] void throw_malformed(std::string detail) {
+  throw FatalError(sql::SqlError(sql::SqlState::protocol_violation, "malformed SCRAM message")
+                       .with_detail(std::move(detail)));
+}
+
+std::vector<std::string> split_attributes(std::string_view message) {
+  return absl::StrSplit(std::string(message), ',');
+}
+
+std::string get_attribute(const std::vector<std::string>& attributes, std::size_t index,
+                          char name) {
+  if (index >= attributes.size() || !attributes[index].starts_with(std::string{name, '='})) {
+    throw_malformed(fmt::format("Expected attribute \"{}\".", name));
+  }
+  return attributes[index].substr(2);
+}
+
+}  // namespace
+
+ScramExchange::ScramExchange(std::string_view user_name, const std::optional<std::string>& verifier,
+                             std::optional<std::string> channel_binding)
+    : channel_binding_(std::move(channel_binding)) {
+  if (!verifier || !parse_verifier(*verifier)) {
+    static const std::string salt_key = make_random_bytes(32);
+    iteration_count_ = "4096";
+    encoded_salt_ = absl::Base64Escape(compute_hmac(salt_key, user_name).substr(0, 16));
+    stored_key_.clear();
+  }
+}
+
+bool ScramExchange::parse_verifier(std::string_view verifier) {
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(verifier), absl::ByAnyChar("$:"));
+  if (parts.size() != 5 || parts[0] != plain_mechanism) {
+    return false;
+  }
+  iteration_count_ = parts[1];
+  encoded_salt_ = parts[2];
+  stored_key_ = decode_base64(parts[3]);
+  server_key_ = decode_base64(parts[4]);
+  return stored_key_.size() == SHA256_DIGEST_LENGTH;
+}
+
+std::string ScramExchange::list_mechanisms() const {
+  std::string mechanisms;
+  if (channel_binding_) {
+    mechanisms.append(binding_mechanism).push_back('\0');
+  }
+  return mechanisms.append(plain_mechanism).append(2, '\0');
+}
+
+std::string ScramExchange::handle_first_message(std::string_view mechanism,
+                                                std::string_view message) {
+  const bool uses_binding = channel_binding_ && mechanism == binding_mechanism;
+  if (!uses_binding && mechanism != plain_mechanism) {
+    throw FatalError(sql::SqlState::protocol_violation,
+                     "client selected an invalid SASL authentication mechanism");
+  }
+  const std::vector<std::string> attributes = split_attributes(message);
+  if (attributes.size() < 4) {
+    throw_malformed("The first message has fewer than 4 attributes.");
+  }
+  // "y" says that the client supports binding but saw no offer: someone removed ours.
+  const std::string& binding_flag = attributes[0];
+  if (uses_binding ? binding_flag != "p=tls-server-end-point"
+                   : binding_flag != "n" && (binding_flag != "y" || channel_binding_)) {
+    throw FatalError(sql::SqlState::invalid_authorization_specification,
+                     "SCRAM channel binding negotiation error");
+  }
+  if (!attributes[1].empty()) {
+    throw FatalError(sql::make_unsupported_error("a SCRAM authorization identity"));
+  }
+  // The role is the one in the startup packet, so this attribute's value is ignored.
+  get_attribute(attributes, 2, 'n');
+  nonce_ = get_attribute(attributes, 3, 'r');
+  if (!std::ranges::all_of(nonce_, [](char byte) { return byte > ' ' && byte <= '~'; })) {
+    throw_malformed("The nonce has non-printable characters.");
+  }
+  nonce_ += absl::Base64Escape(make_random_bytes(18));
+
+  const std::string header = binding_flag + ",,";
+  expected_binding_ = absl::Base64Escape(uses_binding ? header + *channel_binding_ : header);
+  std::string reply = fmt::format("r={},s={},i={}", nonce_, encoded_salt_, iteration_count_);
+  transcript_ = fmt::format("{},{},", message.substr(header.size()), reply);
+  return reply;
+}
+
+std::optional<std::string> ScramExchange::handle_final_message(std::string_view message) {
+  const std::vector<std::string> attributes = split_attributes(message);
+  if (get_attribute(attributes, 0, 'c') != expected_binding_) {
+    throw FatalError(sql::SqlState::invalid_authorization_specification,
+                     "SCRAM channel binding check failed");
+  }
+  if (get_attribute(attributes, 1, 'r') != nonce_) {
+    throw_malformed("The nonce does not match.");
+  }
+  std::string client_key = decode_base64(get_attribute(attributes, attributes.size() - 1, 'p'));
+  if (client_key.size() != SHA256_DIGEST_LENGTH) {
+    throw_malformed("The proof is not 32 bytes of Base64.");
+  }
+  transcript_ += message.substr(0, message.rfind(','));
+  const std::string signature = compute_hmac(stored_key_, transcript_);
+  for (std::size_t index = 0; index < client_key.size(); ++index) {
+    client_key[index] = static_cast<char>(client_key[index] ^ signature[index]);
+  }
+  const std::string client_key_hash = compute_hash(client_key);
+  if (stored_key_.empty() ||
+      CRYPTO_memcmp(client_key_hash.data(), stored_key_.data(), SHA256_DIGEST_LENGTH) != 0) {
+    return std::nullopt;
+  }
+  return "v=" + absl::Base64Escape(compute_hmac(server_key_, transcript_));
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,221 @@
+#include "pgwire/socket_stream.h"
+
+#include <array>
+#include <cerrno>
+#include <utility>
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "runtime/fiber.h"
+#include "sql/session/client_channel.h"
+
+namespace quorate::pgwire {
+namespace {
+
+[[noreturn]] void throw_tls_failure() {
+  // The error queue belongs to the thread, and would confuse the next connection's SSL_get_error().
+  ERR_clear_error();
+  throw sql::ConnectionClosedError();
+}
+
+}  // namespace
+
+SocketStream::SocketStream(int descriptor, const TlsContextSource& get_tls_context)
+    : descriptor_(descriptor), get_tls_context_(get_tls_context) {}
+
+SocketStream::~SocketStream() {
+  close_socket();
+}
+
+void SocketStream::close_socket() {
+  if (tls_ != nullptr) {
+    if (SSL_is_init_finished(tls_) != 0 && !is_output_broken_) {
+      SSL_shutdown(tls_);
+      ERR_clear_error();
+    }
+    SSL_free(std::exchange(tls_, nullptr));
+  }
+  if (descriptor_ >= 0) {
+    close(std::exchange(descriptor_, -1));
+  }
+}
+
+ssize_t SocketStream::receive_bytes(std::span<char> buffer) {
+  if (!is_readable_) {
+    errno = EAGAIN;
+    return -1;
+  }
+  const ssize_t byte_count = recv(descriptor_, buffer.data(), buffer.size(), 0);
+  // New data raises a new edge. The end of the stream may already have raised its only one.
+  is_readable_ = has_peer_closed_ || byte_count == static_cast<ssize_t>(buffer.size());
+  return byte_count;
+}
+
+ssize_t SocketStream::send_bytes(std::string_view bytes) const {
+  return send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+}
+
+std::size_t SocketStream::read_available(std::span<char> buffer) {
+  if (tls_ == nullptr) {
+    const ssize_t byte_count = receive_bytes(buffer);
+    if (byte_count > 0) {
+      return static_cast<std::size_t>(byte_count);
+    }
+    if (byte_count < 0 && errno == EAGAIN) {
+      return 0;
+    }
+    throw sql::ConnectionClosedError();
+  }
+  while (is_readable_ || SSL_has_pending(tls_) != 0) {
+    std::size_t byte_count = 0;
+    ERR_clear_error();
+    if (SSL_read_ex(tls_, buffer.data(), buffer.size(), &byte_count) == 1) {
+      return byte_count;
+    }
+    const int error = SSL_get_error(tls_, 0);
+    if (error == SSL_ERROR_WANT_READ) {
+      break;
+    }
+    if (error != SSL_ERROR_WANT_WRITE) {
+      is_output_broken_ = true;
+      throw_tls_failure();
+    }
+    wait_for_event();
+  }
+  return 0;
+}
+
+std::size_t SocketStream::write_available(std::string_view bytes) {
+  if (tls_ == nullptr) {
+    const ssize_t byte_count = send_bytes(bytes);
+    if (byte_count < 0 && errno != EAGAIN) {
+      throw sql::ConnectionClosedError();
+    }
+    return byte_count < 0 ? 0 : static_cast<std::size_t>(byte_count);
+  }
+  std::size_t byte_count = 0;
+  ERR_clear_error();
+  if (SSL_write_ex(tls_, bytes.data(), bytes.size(), &byte_count) != 1) {
+    const int error = SSL_get_error(tls_, 0);
+    if (error != SSL_ERROR_WANT_WRITE && error != SSL_ERROR_WANT_READ) {
+      throw_tls_failure();
+    }
+  }
+  return byte_count;
+}
+
+void SocketStream::write_all(std::string_view bytes) {
+  if (std::exchange(is_output_broken_, true)) {
+    throw sql::ConnectionClosedError();
+  }
+  while (!bytes.empty()) {
+    const std::size_t byte_count = write_available(bytes);
+    if (byte_count == 0) {
+      wait_for_event();
+    }
+    bytes.remove_prefix(byte_count);
+  }
+  is_output_broken_ = false;
+}
+
+void SocketStream::wait_until_readable() {
+  while (!is_readable_) {
+    wait_for_event();
+  }
+}
+
+void SocketStream::wait_for_event() {
+  if (!are_waits_aborted_) {
+    waiting_fiber_ = get_current_fiber();
+    suspend_fiber();
+  }
+  if (are_waits_aborted_) {
+    throw sql::ConnectionClosedError();
+  }
+}
+
+void SocketStream::handle_events(std::uint32_t events) {
+  has_peer_closed_ = has_peer_closed_ || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  is_readable_ = is_readable_ || has_peer_closed_ || (events & EPOLLIN) != 0;
+  if (waiting_fiber_ != nullptr) {
+    resume_fiber(*std::exchange(waiting_fiber_, nullptr));
+  }
+}
+
+void SocketStream::abort_waits() {
+  are_waits_aborted_ = true;
+  handle_events(0);
+}
+
+const BIO_METHOD* SocketStream::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "quorate socket");
+    BIO_meth_set_read(result, [](BIO* bio, char* buffer, int size) {
+      const ssize_t byte_count = static_cast<SocketStream*>(BIO_get_data(bio))
+                                     ->receive_bytes({buffer, static_cast<std::size_t>(size)});
+      BIO_clear_retry_flags(bio);
+      if (byte_count < 0 && errno == EAGAIN) {
+        BIO_set_retry_read(bio);
+      }
+      return static_cast<int>(byte_count);
+    });
+    BIO_meth_set_write(result, [](BIO* bio, const char* bytes, int size) {
+      const ssize_t byte_count = static_cast<SocketStream*>(BIO_get_data(bio))
+                                     ->send_bytes({bytes, static_cast<std::size_t>(size)});
+      BIO_clear_retry_flags(bio);
+      if (byte_count < 0 && errno == EAGAIN) {
+        BIO_set_retry_write(bio);
+      }
+      return static_cast<int>(byte_count);
+    });
+    BIO_meth_set_ctrl(
+        result, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return result;
+  }();
+  return method;
+}
+
+bool SocketStream::can_start_tls() const {
+  return tls_ == nullptr && get_tls_context_;
+}
+
+void SocketStream::start_tls() {
+  tls_ = SSL_new(get_tls_context_().get());
+  BIO* bio = tls_ != nullptr ? BIO_new(get_bio_method()) : nullptr;
+  if (bio == nullptr) {
+    throw_tls_failure();
+  }
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_, bio, bio);
+  // Without read-ahead, a record's header and body take one system call each.
+  SSL_set_read_ahead(tls_, 1);
+  SSL_set_mode(tls_, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  // PostgreSQL clients never resume sessions.
+  SSL_set_options(tls_, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_set_num_tickets(tls_, 0);
+  SSL_set_accept_state(tls_);
+}
+
+std::optional<std::string> SocketStream::get_channel_binding() const {
+  X509* certificate = tls_ != nullptr ? SSL_get_certificate(tls_) : nullptr;
+  int digest_id = NID_undef;
+  if (certificate == nullptr ||
+      X509_get_signature_info(certificate, &digest_id, nullptr, nullptr, nullptr) != 1) {
+    return std::nullopt;
+  }
+  const EVP_MD* digest =
+      digest_id == NID_md5 || digest_id == NID_sha1 ? EVP_sha256() : EVP_get_digestbynid(digest_id);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+  unsigned int hash_size = 0;
+  if (digest == nullptr || X509_digest(certificate, digest, hash.data(), &hash_size) != 1) {
+    return std::nullopt;
+  }
+  return std::string(hash.begin(), hash.begin() + hash_size);
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include <sys/types.h>
+
+#include "pgwire/byte_stream.h"
+
+struct ssl_ctx_st;
+struct ssl_st;
+struct bio_method_st;
+
+namespace quorate {
+class Fiber;
+}
+
+namespace quorate::pgwire {
+
+using TlsContextSource = std::function<std::shared_ptr<ssl_ctx_st>()>;
+
+// A non-blocking socket, optionally under TLS, that an edge-triggered epoll watches. It remembers
+// that a short read drained the socket, so it never makes a read that would block. Not thread-safe.
+class SocketStream final : public ByteStream {
+ public:
+  // Owns `descriptor`. `get_tls_context` may be empty, and must outlive the stream.
+  SocketStream(int descriptor, const TlsContextSource& get_tls_context);
+  ~SocketStream() override;
+  SocketStream(const SocketStream&) = delete;
+  SocketStream& operator=(const SocketStream&) = delete;
+
+  std::size_t read_available(std::span<char> buffer) override;
+  void wait_until_readable() override;
+  void write_all(std::string_view bytes) override;
+  [[nodiscard]] bool can_start_tls() const override;
+  void start_tls() override;
+  [[nodiscard]] bool is_encrypted() const override { return tls_ != nullptr; }
+  [[nodiscard]] std::optional<std::string> get_channel_binding() const override;
+
+  // Records epoll's `events` and resumes a waiting fiber.
+  void handle_events(std::uint32_t events);
+  // Makes the current wait and all later ones throw.
+  void abort_waits();
+  [[nodiscard]] bool is_readable() const { return is_readable_; }
+  void close_socket();
+
+ private:
+  static const bio_method_st* get_bio_method();
+  ssize_t receive_bytes(std::span<char> buffer);
+  [[nodiscard]] ssize_t send_bytes(std::string_view bytes) const;
+  std::size_t write_available(std::string_view bytes);
+  void wait_for_event();
+
+  int descriptor_;
+  bool is_readable_ = false;
+  bool has_peer_closed_ = false;
+  bool are_waits_aborted_ = false;
+  // A write was abandoned, possibly in the middle of a message.
+  bool is_output_broken_ = false;
+  Fiber* waiting_fiber_ = nullptr;
+  ssl_st* tls_ = nullptr;
+  const TlsContextSource& get_tls_context_;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,204 @@
+#include "pgwire/sql_server.h"
+
+#include <array>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "pgwire/connection_loop.h"
+
+namespace quorate {
+namespace {
+
+// Connections past the limit that are kept long enough to be told so, or to cancel a statement.
+constexpr std::size_t max_refusing_connection_count = 256;
+// The kernel lowers this to net.core.somaxconn.
+constexpr int listen_backlog = 65'535;
+constexpr Duration accept_retry_delay = std::chrono::milliseconds(200);
+
+bool set_socket_option(int descriptor, int level, int option, int value) {
+  return setsockopt(descriptor, level, option, &value, sizeof(value)) == 0;
+}
+
+absl::StatusOr<int> open_listener(const SqlServerOptions& options) {
+  const auto make_error = [&options](std::string_view reason) {
+    return absl::UnavailableError(
+        fmt::format("cannot listen on sql_address {}:{}: {}", options.host, options.port, reason));
+  };
+  const addrinfo hints{.ai_flags = AI_PASSIVE, .ai_socktype = SOCK_STREAM};
+  addrinfo* address = nullptr;
+  if (const int error = getaddrinfo(options.host.c_str(), std::to_string(options.port).c_str(),
+                                    &hints, &address)) {
+    return make_error(gai_strerror(error));
+  }
+  const absl::Cleanup free_address = [address] { freeaddrinfo(address); };
+  const int descriptor = socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  // Accepted sockets inherit these options. Keep-alive finds a vanished client in 2 minutes.
+  if (descriptor < 0 || !set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1) ||
+      !set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1) ||
+      !set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1) ||
+      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 60) ||
+      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 10) ||
+      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 6) ||
+      bind(descriptor, address->ai_addr, address->ai_addrlen) != 0 ||
+      listen(descriptor, listen_backlog) != 0) {
+    const absl::Status error = make_error(std::generic_category().message(errno));
+    close(descriptor);
+    return error;
+  }
+  return descriptor;
+}
+
+pgwire::ClientOrigin describe_address(const sockaddr_storage& address, socklen_t address_size) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{'0'};
+  getnameinfo(reinterpret_cast<const sockaddr*>(&address), address_size, host.data(), host.size(),
+              port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
+  const std::string_view text = host.data();
+  return {
+      .address = std::string(text),
+      .port = static_cast<std::uint16_t>(std::stoi(port.data())),
+      .is_same_host = text.starts_with("127.") || text.starts_with("::ffff:127.") || text == "::1"};
+}
+
+pgwire::ClientOrigin describe_local_address(int descriptor) {
+  sockaddr_storage address{};
+  socklen_t address_size = sizeof(address);
+  getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &address_size);
+  return describe_address(address, address_size);
+}
+
+}  // namespace
+
+// Accepts on a thread of its own, so that a connection storm is spread evenly over the loops.
+struct SqlServer::State final : DescriptorHandler {
+  State(sql::Engine& engine, SqlServerOptions options, int listener_descriptor)
+      : context{.engine = engine, .options = std::move(options)}, listener(listener_descriptor) {
+    for (std::size_t index = 0; index < std::max<std::size_t>(context.options.thread_count, 1);
+         ++index) {
+      loops.push_back(
+          std::make_unique<pgwire::ConnectionLoop>(context, fmt::format("sql-{}", index)));
+    }
+    port = describe_local_address(listener).port;
+  }
+
+  void handle_events(std::uint32_t /*events*/) override {
+    // The bound lets drain() stop this thread during a flood.
+    for (int accepted_count = 0; accepted_count < 256; ++accepted_count) {
+      sockaddr_storage address{};
+      socklen_t address_size = sizeof(address);
+      const int descriptor = accept4(listener, reinterpret_cast<sockaddr*>(&address), &address_size,
+                                     SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (descriptor >= 0) {
+        assign_connection(descriptor, describe_address(address, address_size));
+      } else if (errno == EAGAIN) {
+        return;
+      } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+        retry_accept_later(errno);
+        return;
+      }
+    }
+    accept_loop.post([this] { handle_events(0); });
+  }
+
+  void retry_accept_later(int error) {
+    if (std::exchange(is_retry_pending, true)) {
+      return;
+    }
+    spdlog::warn("cannot accept SQL connections: error=\"{}\" open_connection_count={}",
+                 std::generic_category().message(error), context.open_connection_count.load());
+    accept_loop.post_after(accept_retry_delay, [this] {
+      is_retry_pending = false;
+      handle_events(0);
+    });
+  }
+
+  void assign_connection(int descriptor, pgwire::ClientOrigin origin) {
+    origin.is_same_host =
+        origin.is_same_host || origin.address == describe_local_address(descriptor).address;
+    const std::uint64_t open_count = context.open_connection_count;
+    origin.exceeds_connection_limit = open_count >= context.options.max_connection_count;
+    ++(origin.exceeds_connection_limit ? context.refused_connection_count
+                                       : context.accepted_connection_count);
+    if (open_count >= context.options.max_connection_count + max_refusing_connection_count) {
+      close(descriptor);
+      return;
+    }
+    ++context.open_connection_count;
+    loops[next_loop_index++ % loops.size()]->add_connection(descriptor, std::move(origin));
+  }
+
+  pgwire::ServerContext context;
+  std::vector<std::unique_ptr<pgwire::ConnectionLoop>> loops;
+  int listener;
+  std::uint16_t port = 0;
+  std::size_t next_loop_index = 0;
+  bool is_retry_pending = false;
+  std::once_flag stop_listening_flag;
+  EpollLoop accept_loop{"sql-accept"};
+};
+
+absl::StatusOr<std::unique_ptr<SqlServer>> SqlServer::start(sql::Engine& engine,
+                                                            SqlServerOptions options) {
+  const absl::StatusOr<int> listener = open_listener(options);
+  if (!listener.ok()) {
+    return listener.status();
+  }
+  std::unique_ptr<SqlServer> server(
+      new SqlServer(std::make_unique<State>(engine, std::move(options), *listener)));
+  State& state = *server->state_;
+  if (!state.accept_loop.watch_descriptor(*listener, EPOLLIN | EPOLLET, state)) {
+    return absl::UnavailableError(fmt::format("cannot watch the SQL listener: errno={}", errno));
+  }
+  return server;
+}
+
+SqlServer::SqlServer(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+SqlServer::~SqlServer() {
+  drain(Duration::zero());
+  while (!state_->context.wait_until_connections_close(std::chrono::seconds(5))) {
+    spdlog::warn("waiting for commits in flight: open_connection_count={}",
+                 state_->context.open_connection_count.load());
+  }
+}
+
+void SqlServer::drain(Duration timeout) {
+  std::call_once(state_->stop_listening_flag, [this] {
+    state_->accept_loop.stop();
+    close(state_->listener);
+  });
+  for (const auto& loop : state_->loops) {
+    loop->close_connections_when_idle();
+  }
+  if (!state_->context.wait_until_connections_close(timeout)) {
+    for (const auto& loop : state_->loops) {
+      loop->terminate_connections();
+    }
+  }
+}
+
+std::uint16_t SqlServer::get_port() const {
+  return state_->port;
+}
+
+SqlServerStatistics SqlServer::get_statistics() const {
+  const pgwire::ServerContext& context = state_->context;
+  return {.open_connection_count = context.open_connection_count,
+          .accepted_connection_count = context.accepted_connection_count,
+          .refused_connection_count = context.refused_connection_count,
+          .authentication_failure_count = context.authentication_failure_count};
+}
+
+}  // namespace quorate

@@ -1,0 +1,94 @@
+#include "sql/session/compiled_statement.h"
+
+#include "sql/parser/nodes.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t max_display_character_count = 1024;
+
+StatementKind get_statement_kind(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
+      return StatementKind::transaction_control;
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+      return StatementKind::set;
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
+      return StatementKind::show;
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+      return StatementKind::prepare;
+    case PG_QUERY__NODE__NODE_EXECUTE_STMT:
+      return StatementKind::execute;
+    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
+      return StatementKind::deallocate;
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      return StatementKind::declare_cursor;
+    case PG_QUERY__NODE__NODE_FETCH_STMT:
+      return StatementKind::fetch;
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+      return StatementKind::close_cursor;
+    case PG_QUERY__NODE__NODE_DISCARD_STMT:
+      return StatementKind::discard;
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      return StatementKind::unlisten;
+    default:
+      return is_plannable_statement(node) ? StatementKind::query : StatementKind::utility;
+  }
+}
+
+// Only decides whether a node outside the primary component answers 25006 or 57P03.
+bool is_writing_statement(const Node& node, StatementKind kind) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return true;
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+      return node.copy_stmt->is_from != 0;
+    case PG_QUERY__NODE__NODE_LOCK_STMT:
+    case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
+      return false;
+    default:
+      return kind == StatementKind::utility;
+  }
+}
+
+}  // namespace
+
+bool CompiledStatement::can_run_after_failure() const {
+  if (kind != StatementKind::transaction_control) {
+    return kind == StatementKind::empty;
+  }
+  const auto command = parsed.node->transaction_stmt->kind;
+  return command == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
+         command == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
+         command == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO;
+}
+
+std::string_view CompiledStatement::get_display_text() const {
+  if (kind == StatementKind::utility) {
+    if (parsed.node->node_case == PG_QUERY__NODE__NODE_CREATE_ROLE_STMT) {
+      return "CREATE ROLE <redacted>";
+    }
+    if (parsed.node->node_case == PG_QUERY__NODE__NODE_ALTER_ROLE_STMT) {
+      return "ALTER ROLE <redacted>";
+    }
+  }
+  return std::string_view(text).substr(0, find_character_offset(text, max_display_character_count));
+}
+
+StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,
+                                    std::span<const Type> type_hints) {
+  auto statement = std::make_shared<CompiledStatement>();
+  statement->text = text;
+  statement->type_hints.assign(type_hints.begin(), type_hints.end());
+  if (parsed.node != nullptr) {
+    statement->kind = get_statement_kind(*parsed.node);
+    statement->is_writing = is_writing_statement(*parsed.node, statement->kind);
+  }
+  statement->parsed = std::move(parsed);
+  return statement;
+}
+
+}  // namespace quorate::sql

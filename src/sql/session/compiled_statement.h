@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/parser/parser.h"
+#include "sql/planner/plan.h"
+
+namespace quorate::sql {
+
+enum class StatementKind : std::uint8_t {
+  empty,
+  query,    // has a plan
+  utility,  // runs through execute_utility_statement()
+  transaction_control,
+  set,
+  show,
+  prepare,
+  execute,
+  deallocate,
+  declare_cursor,  // has the plan of its query
+  fetch,
+  close_cursor,
+  discard,
+  unlisten,
+};
+
+// One statement and, once planned, its plan. Immutable and thread-safe.
+struct CompiledStatement {
+  std::string text;
+  // As the client declared them.
+  std::vector<Type> type_hints;
+  StatementKind kind = StatementKind::empty;
+  bool is_writing = false;
+  // Empty for a planned query: the tree is far larger than the text.
+  ParsedStatement parsed;
+
+  std::shared_ptr<const Plan> plan;
+  // What `plan` is valid for.
+  std::uint64_t catalog_version = 0;
+  std::string search_path_key;
+
+  [[nodiscard]] bool needs_plan() const {
+    return kind == StatementKind::query || kind == StatementKind::declare_cursor;
+  }
+  [[nodiscard]] std::span<const Type> get_parameter_types() const {
+    return plan ? plan->parameter_types : type_hints;
+  }
+  // True for the statements that a failed transaction block accepts.
+  [[nodiscard]] bool can_run_after_failure() const;
+  // For logs and views: shortened, and without passwords.
+  [[nodiscard]] std::string_view get_display_text() const;
+};
+
+using StatementPointer = std::shared_ptr<const CompiledStatement>;
+
+// Returns an unplanned statement. `text` parses to `parsed`, whose node is null if there is none.
+[[nodiscard]] StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,
+                                                  std::span<const Type> type_hints);
+
+}  // namespace quorate::sql

@@ -1,0 +1,188 @@
+#include "sql/session/cursor_commands.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/parser/nodes.h"
+#include "sql/session/statement_runner.h"
+#include "sql/session/transaction_commands.h"
+
+namespace quorate::sql {
+namespace {
+
+// Bits of DeclareCursorStmt::options.
+constexpr int binary_option = 0x01;
+constexpr int scroll_option = 0x02;
+constexpr int no_scroll_option = 0x04;
+constexpr int hold_option = 0x20;
+
+// Counts are clamped to this, so that arithmetic on positions cannot overflow.
+constexpr std::int64_t max_distance = INT64_MAX / 4;
+
+using RowVisitor = absl::FunctionRef<void(std::span<const Value>)>;
+
+Portal& resolve_cursor(SessionState& session, std::string_view name) {
+  Portal* cursor = session.portals.find_portal(name);
+  if (cursor == nullptr) {
+    throw_sql_error(SqlState::invalid_cursor_name, "cursor \"{}\" does not exist", name);
+  }
+  return *cursor;
+}
+
+void open_execution(SessionState& session, Portal& cursor) {
+  cursor.has_failed = true;
+  session.transaction.open_snapshot({.is_for_write = cursor.statement->is_writing});
+  session.transaction.has_used_snapshot = true;
+  session.environment.revalidate_statement(cursor.statement);
+  cursor.execution.emplace(cursor.statement->plan, cursor.parameters,
+                           session.environment.get_context());
+  cursor.is_started = true;
+  cursor.has_failed = false;
+}
+
+void require_scrolling(const Portal& cursor) {
+  if (!cursor.is_scrollable) {
+    throw SqlError(SqlState::object_not_in_prerequisite_state, "cursor can only scan forward")
+        .with_hint("Declare it with SCROLL option to enable backward scan.");
+  }
+}
+
+// Moves to row `target`, or just outside the rows. Returns whether the row exists.
+bool seek_row(StatementContext& context, Portal& cursor, std::int64_t target) {
+  const auto position = static_cast<std::uint64_t>(std::max<std::int64_t>(target, 0));
+  if (position <= cursor.position && cursor.position > 0) {
+    require_scrolling(cursor);
+  }
+  if (cursor.is_scrollable) {
+    cursor.position = std::min<std::uint64_t>(position, cursor.rows.get_row_count() + 1);
+    cursor.is_past_end = cursor.position > cursor.rows.get_row_count();
+  }
+  while (cursor.position < position && cursor.advance()) {
+    context.check_interrupts();
+  }
+  return cursor.position > 0 && !cursor.is_past_end;
+}
+
+void visit_fetched_rows(StatementContext& context, Portal& cursor,
+                        const PgQuery__FetchStmt& command, RowVisitor visit_row) {
+  std::int64_t count = std::clamp<std::int64_t>(command.how_many, -max_distance, max_distance);
+  const auto get_position = [&cursor] { return static_cast<std::int64_t>(cursor.position); };
+  std::optional<std::int64_t> target;
+  if (command.direction == PG_QUERY__FETCH_DIRECTION__FETCH_ABSOLUTE) {
+    if (count < 0) {
+      require_scrolling(cursor);
+      count += static_cast<std::int64_t>(cursor.rows.get_row_count()) + 1;
+    }
+    target = count;
+  } else if (command.direction == PG_QUERY__FETCH_DIRECTION__FETCH_RELATIVE || count == 0) {
+    target = get_position() + count;
+  } else if (command.direction == PG_QUERY__FETCH_DIRECTION__FETCH_BACKWARD) {
+    count = -count;
+  }
+  if (target) {
+    if (seek_row(context, cursor, *target)) {
+      visit_row(cursor.get_row());
+    }
+    return;
+  }
+  for (; count > 0 && cursor.advance(); --count, context.check_interrupts()) {
+    visit_row(cursor.get_row());
+  }
+  for (; count < 0 && seek_row(context, cursor, get_position() - 1);
+       ++count, context.check_interrupts()) {
+    visit_row(cursor.get_row());
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal) {
+  const CompiledStatement& statement = *portal.statement;
+  const bool is_query = statement.kind == StatementKind::query && statement.plan->returns_rows &&
+                        !statement.is_writing;
+  return portal.is_cursor || is_query ? statement.plan : nullptr;
+}
+
+void run_declare_command(SessionState& session, Portal& portal) {
+  const StatementPointer statement = portal.statement;
+  const PgQuery__DeclareCursorStmt& command = *statement->parsed.node->declare_cursor_stmt;
+  const bool is_holdable = (command.options & hold_option) != 0;
+  const bool is_scrollable = (command.options & scroll_option) != 0;
+  if ((command.options & binary_option) != 0) {
+    throw_unsupported("DECLARE BINARY CURSOR");
+  }
+  if (is_scrollable && (command.options & no_scroll_option) != 0) {
+    throw SqlError(SqlState::invalid_cursor_definition, "cannot specify both SCROLL and NO SCROLL");
+  }
+  if (!is_holdable && !session.is_in_statement_group()) {
+    require_block(session, "DECLARE CURSOR");
+  }
+  session.rerun_log.disable();
+  Portal& cursor = session.portals.create_portal(command.portalname, statement);
+  cursor.parameters = std::move(portal.parameters);
+  cursor.is_cursor = true;
+  cursor.is_holdable = is_holdable;
+  cursor.is_scrollable = is_scrollable;
+  open_execution(session, cursor);
+  if (is_holdable || is_scrollable) {
+    StatementContext& context = session.environment.get_context();
+    cursor.has_failed = true;
+    while (cursor.execution->next()) {
+      cursor.rows.append_row(cursor.execution->get_row(), context);
+    }
+    cursor.execution.reset();
+    cursor.has_failed = false;
+  }
+  session.send_command_complete("DECLARE CURSOR");
+}
+
+bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit) {
+  const PgQuery__FetchStmt& command = *portal.statement->parsed.node->fetch_stmt;
+  session.rerun_log.disable();
+  Portal& cursor = resolve_cursor(session, command.portalname);
+  if (!find_cursor_plan(cursor)) {
+    throw_unsupported("FETCH from a portal that is not a read-only query");
+  }
+  if (!cursor.is_started) {
+    open_execution(session, cursor);
+  } else if (cursor.execution) {
+    session.transaction.open_snapshot({});
+  }
+  StatementContext& context = session.environment.get_context();
+  const std::shared_ptr<const Plan> plan = find_cursor_plan(cursor);
+  const RowFormat format = make_row_format(*plan, portal.result_formats);
+  const bool is_move = command.ismove != 0;
+  std::uint64_t row_count = 0;
+  visit_fetched_rows(context, cursor, command, [&](std::span<const Value> row) {
+    ++row_count;
+    if (is_move) {
+      return;
+    }
+    if (has_row_limit) {
+      portal.rows.append_row(row, context);
+    } else {
+      session.channel.send_row(row, format, *context.evaluation);
+    }
+  });
+  if (!is_move) {
+    portal.rows_plan = plan;
+  }
+  if (!is_move && has_row_limit) {
+    return true;
+  }
+  session.send_command_complete(fmt::format("{} {}", is_move ? "MOVE" : "FETCH", row_count));
+  return false;
+}
+
+std::string run_close_command(SessionState& session, const PgQuery__ClosePortalStmt& command) {
+  const std::string_view name = command.portalname;
+  if (name.empty()) {
+    session.portals.close_portals_if([](const Portal&) { return true; });
+    return "CLOSE CURSOR ALL";
+  }
+  resolve_cursor(session, name);
+  session.portals.close_portal(name);
+  return "CLOSE CURSOR";
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "sql/session/session_state.h"
+
+struct PgQuery__ClosePortalStmt;
+
+namespace quorate::sql {
+
+// Null unless FETCH can read from `portal`.
+[[nodiscard]] std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal);
+
+// `portal` holds the DECLARE statement and its parameters.
+void run_declare_command(SessionState& session, Portal& portal);
+// `portal` holds FETCH or MOVE. Sends the result and returns false or, for a FETCH with
+// `has_row_limit`, stores the rows in `portal` and returns true.
+[[nodiscard]] bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit);
+// Returns the command tag.
+[[nodiscard]] std::string run_close_command(SessionState& session,
+                                            const PgQuery__ClosePortalStmt& command);
+
+}  // namespace quorate::sql

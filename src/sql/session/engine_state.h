@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "sql/catalog/schema_service.h"
+#include "sql/executor/statement_context.h"
+#include "sql/functions/registry.h"
+#include "sql/session/engine.h"
+#include "sql/session/plan_cache.h"
+#include "sql/session/session_registry.h"
+
+namespace quorate::sql {
+
+class ForwardedTransactionExecutor;
+
+// What the sessions of one thread share, so that threads never write the same cache line.
+struct alignas(64) EngineShard {
+  explicit EngineShard(std::size_t plan_cache_size) : plan_cache(plan_cache_size) {}
+
+  std::atomic<std::uint64_t> statement_count = 0;
+  std::atomic<std::uint64_t> error_count = 0;
+  std::atomic<std::uint64_t> slow_statement_count = 0;
+  std::atomic<std::uint64_t> local_rerun_count = 0;
+  std::atomic<std::uint64_t> plan_cache_miss_count = 0;
+  // The slow-query log's budget for the current second.
+  std::atomic<std::int64_t> slow_log_second = 0;
+  std::atomic<std::uint32_t> slow_log_line_count = 0;
+  PlanCache plan_cache;
+};
+
+struct Engine::State {
+  State(TransactionManager& manager, EngineOptions engine_options);
+  ~State();
+
+  // Returns the calling thread's shard, which lives as long as the engine.
+  [[nodiscard]] EngineShard& get_thread_shard();
+
+  TransactionManager& transaction_manager;
+  const EngineOptions options;
+  const FunctionRegistry& functions;
+  const WallTime start_time;
+  QueryMemoryPool memory_pool;
+  SessionRegistry sessions;
+  SchemaService schema_service;
+  std::mutex shard_mutex;
+  std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.
+  std::unique_ptr<ForwardedTransactionExecutor> forwarded_executor;
+};
+
+}  // namespace quorate::sql

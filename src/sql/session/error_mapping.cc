@@ -1,0 +1,97 @@
+#include "sql/session/error_mapping.h"
+
+#include <new>
+
+#include <spdlog/spdlog.h>
+
+#include "common/codec.h"
+#include "common/mutation.h"
+#include "sql/table/row_codec.h"
+#include "transaction/errors.h"
+
+namespace quorate::sql {
+namespace {
+
+SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catalog) {
+  SqlError error(SqlState::serialization_failure, conflict.what());
+  std::string_view key = conflict.key;
+  std::string subject = "A row";
+  if (key.starts_with(catalog_key_prefix)) {
+    subject = "The schema";
+  } else if (const KeyOwner owner = find_key_owner(catalog, key); owner.table != nullptr) {
+    error.table_name = owner.table->name;
+    subject = fmt::format("A row of table \"{}\"", owner.table->name);
+  }
+  error.detail = fmt::format("{} that the transaction used changed after its snapshot {}", subject,
+                             conflict.snapshot_sequence_number);
+  error.detail += conflict.winning_sequence_number
+                      ? fmt::format(", at sequence number {}.", conflict.winning_sequence_number)
+                      : ".";
+  error.hint = "Nothing was written. Retry the transaction.";
+  return error;
+}
+
+std::string_view get_hint(SqlState sqlstate) {
+  switch (sqlstate) {
+    case SqlState::read_only_sql_transaction:
+      return "Nothing was written. Use another node.";
+    case SqlState::cannot_connect_now:
+      return "Use another node.";
+    case SqlState::transaction_resolution_unknown:
+      return "The transaction may have committed. Check on another node, or resend it "
+             "idempotently.";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
+SqlError convert_current_exception(const Catalog& catalog) {
+  try {
+    throw;
+  } catch (const SqlError& error) {
+    return error;
+  } catch (const ConflictError& conflict) {
+    return make_conflict_error(conflict, catalog);
+  } catch (const TransactionError& error) {
+    const auto sqlstate = static_cast<SqlState>(pack_sqlstate(error.get_sqlstate()));
+    return SqlError(sqlstate, error.what()).with_hint(std::string(get_hint(sqlstate)));
+  } catch (const std::bad_alloc&) {
+    return {SqlState::out_of_memory, "out of memory"};
+  } catch (const DecodeError& error) {
+    spdlog::error("a statement read malformed data: error={:?}", error.what());
+    return {SqlState::data_corrupted, fmt::format("malformed stored data: {}", error.what())};
+  } catch (const std::exception& error) {
+    spdlog::error("a statement failed with an internal error: error={:?}", error.what());
+    return {SqlState::internal_error, error.what()};
+  }
+}
+
+bool is_current_exception_transaction_error() {
+  try {
+    throw;
+  } catch (const TransactionError&) {
+    return true;
+  } catch (...) {
+    return false;
+  }
+}
+
+std::string get_error_class(const SqlError& error) {
+  return format_sqlstate(error.sqlstate).substr(0, 2);
+}
+
+KeyOwner find_key_owner(const Catalog& catalog, std::string_view& key) {
+  const StorageId storage_id = key.empty() ? StorageId() : read_storage_prefix(key);
+  for (const auto& [oid, relation] : catalog.get_relations()) {
+    for (const Index& index : relation->indexes) {
+      if (storage_id && index.storage_id == storage_id) {
+        return {relation.get(), &index};
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "sql/catalog/catalog.h"
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+
+// Converts the exception being handled to the error that the client receives.
+[[nodiscard]] SqlError convert_current_exception(const Catalog& catalog);
+
+// Whether the exception being handled is a TransactionError.
+[[nodiscard]] bool is_current_exception_transaction_error();
+
+// The first two characters of the SQLSTATE.
+[[nodiscard]] std::string get_error_class(const SqlError& error);
+
+struct KeyOwner {
+  const Relation* table = nullptr;
+  const Index* index = nullptr;
+};
+
+// Consumes the index's prefix from `key`. Both pointers are null if `catalog` has no such index.
+[[nodiscard]] KeyOwner find_key_owner(const Catalog& catalog, std::string_view& key);
+
+}  // namespace quorate::sql

@@ -1,0 +1,114 @@
+#include "sql/session/portal.h"
+
+#include <utility>
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t max_retained_parameter_count = 64;
+
+}  // namespace
+
+void RowBuffer::append_row(std::span<const Value> row, const StatementContext& context) {
+  std::size_t row_size = 2 * sizeof(std::vector<Value>) + row.size_bytes();
+  for (const Value& value : row) {
+    row_size += value.get_heap_size();
+  }
+  pool_ = context.memory_pool;
+  byte_count_ += row_size;
+  if ((pool_->used_byte_count += row_size) > pool_->capacity ||
+      byte_count_ > context.memory_limit) {
+    throw SqlError(SqlState::out_of_memory, "out of memory for the rows of a cursor")
+        .with_detail(fmt::format("quorate.statement_memory_limit is {} bytes, and all queries "
+                                 "together may use {} bytes.",
+                                 context.memory_limit, pool_->capacity))
+        .with_hint("A cursor without SCROLL and WITH HOLD does not store its rows.");
+  }
+  rows_.emplace_back(row.begin(), row.end());
+}
+
+void RowBuffer::clear() {
+  if (byte_count_ > 0) {
+    pool_->used_byte_count -= std::exchange(byte_count_, 0);
+    rows_ = decltype(rows_)();
+  }
+}
+
+bool Portal::advance() {
+  if (is_past_end) {
+    return false;
+  }
+  const bool had_failed = std::exchange(has_failed, true);
+  is_past_end = execution ? !execution->next() : position >= rows.get_row_count();
+  has_failed = had_failed;
+  ++position;
+  return !is_past_end;
+}
+
+void Portal::reset() {
+  execution.reset();
+  statement = nullptr;
+  parameters.clear();
+  if (parameters.capacity() > max_retained_parameter_count) {
+    parameters.shrink_to_fit();
+  }
+  result_formats.clear();
+  rows.clear();
+  rows_plan = nullptr;
+  position = 0;
+  is_started = is_past_end = has_failed = false;
+}
+
+Portal& PortalSet::create_portal(std::string_view name, StatementPointer statement) {
+  Portal* portal = &unnamed_portal_;
+  if (name.empty()) {
+    portal->reset();
+  } else {
+    if (named_portals_.size() >= max_portal_count) {
+      throw_sql_error(SqlState::program_limit_exceeded,
+                      "a session cannot have more than {} cursors", max_portal_count);
+    }
+    const auto [position, is_new] = named_portals_.try_emplace(std::string(name));
+    if (!is_new) {
+      throw_sql_error(SqlState::duplicate_cursor, "cursor \"{}\" already exists", name);
+    }
+    portal = &position->second;
+  }
+  portal->statement = std::move(statement);
+  portal->creation_index = created_count_++;
+  return *portal;
+}
+
+Portal* PortalSet::find_portal(std::string_view name) {
+  if (name.empty()) {
+    return unnamed_portal_.statement ? &unnamed_portal_ : nullptr;
+  }
+  const auto position = named_portals_.find(name);
+  return position == named_portals_.end() ? nullptr : &position->second;
+}
+
+void PortalSet::close_portal(std::string_view name) {
+  if (name.empty()) {
+    unnamed_portal_.reset();
+  } else if (const auto position = named_portals_.find(name); position != named_portals_.end()) {
+    named_portals_.erase(position);
+  }
+}
+
+void PortalSet::close_portals_if(absl::FunctionRef<bool(Portal&)> should_close) {
+  if (unnamed_portal_.statement && should_close(unnamed_portal_)) {
+    unnamed_portal_.reset();
+  }
+  for (auto position = named_portals_.begin(); position != named_portals_.end();) {
+    position = should_close(position->second) ? named_portals_.erase(position) : ++position;
+  }
+}
+
+void PortalSet::finish_transaction(bool is_committed) {
+  close_portals_if([is_committed](Portal& portal) {
+    portal.is_held = portal.is_held || (portal.is_holdable && is_committed);
+    return !portal.is_held;
+  });
+}
+
+}  // namespace quorate::sql

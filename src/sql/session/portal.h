@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "sql/executor/execution.h"
+#include "sql/session/client_channel.h"
+#include "sql/session/compiled_statement.h"
+
+namespace quorate::sql {
+
+inline constexpr std::size_t max_portal_count = 10'000;
+
+using FormatList = absl::InlinedVector<ValueFormat, 16>;
+
+// Materialized rows, counted against the statement's memory limit and the node's query memory.
+class RowBuffer {
+ public:
+  RowBuffer() = default;
+  RowBuffer(const RowBuffer&) = delete;
+  RowBuffer& operator=(const RowBuffer&) = delete;
+  ~RowBuffer() { clear(); }
+
+  // Throws 53200.
+  void append_row(std::span<const Value> row, const StatementContext& context);
+  void clear();
+  [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
+  [[nodiscard]] std::span<const Value> get_row(std::size_t index) const { return rows_[index]; }
+
+ private:
+  std::vector<std::vector<Value>> rows_;
+  std::size_t byte_count_ = 0;
+  QueryMemoryPool* pool_ = nullptr;
+};
+
+// A statement with its parameters, and the rows that it has yet to return: a protocol portal or an
+// SQL cursor.
+struct Portal {
+  // Moves to the next row of `execution` or, without one, of `rows`.
+  [[nodiscard]] bool advance();
+  [[nodiscard]] std::span<const Value> get_row() const {
+    return execution ? execution->get_row() : rows.get_row(position - 1);
+  }
+  // Keeps only the capacity of small buffers.
+  void reset();
+
+  // Null in a closed portal.
+  StatementPointer statement;
+  std::vector<Value> parameters;
+  FormatList result_formats;
+  std::optional<Execution> execution;
+  // One-based; zero is before the first row.
+  std::uint64_t position = 0;
+  std::uint64_t creation_index = 0;
+  bool is_started = false;
+  bool is_past_end = false;
+  // Its statement threw, so it cannot continue.
+  bool has_failed = false;
+  // Created by DECLARE, whose statement it holds.
+  bool is_cursor = false;
+  bool is_scrollable = false;
+  bool is_holdable = false;
+  // A holdable cursor whose transaction has committed.
+  bool is_held = false;
+  RowBuffer rows;
+  // Describes `rows` for SHOW and FETCH, which have no plan of their own.
+  std::shared_ptr<const Plan> rows_plan;
+};
+
+// A session's portals. References stay valid until the portal is closed.
+class PortalSet {
+ public:
+  // Replaces the unnamed portal. Throws 42P03 if a named one exists.
+  Portal& create_portal(std::string_view name, StatementPointer statement);
+  // Null if absent.
+  [[nodiscard]] Portal* find_portal(std::string_view name);
+  void close_portal(std::string_view name);
+  void close_portals_if(absl::FunctionRef<bool(Portal&)> should_close);
+  // Closes all but the holdable cursors that have committed.
+  void finish_transaction(bool is_committed);
+
+  [[nodiscard]] std::uint64_t get_created_count() const { return created_count_; }
+  [[nodiscard]] const auto& get_named_portals() const { return named_portals_; }
+
+ private:
+  Portal unnamed_portal_;
+  std::uint64_t created_count_ = 0;
+  std::map<std::string, Portal, std::less<>> named_portals_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,100 @@
+#include "sql/session/prepare_commands.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pg_query.h>
+
+#include "sql/parser/nodes.h"
+#include "sql/planner/standalone_expression.h"
+#include "sql/session/statement_runner.h"
+
+namespace quorate::sql {
+namespace {
+
+// Returns the text after the first AS keyword. The parse tree does not record where it starts.
+std::string get_prepared_text(const std::string& command_text) {
+  const PgQueryScanResult result = pg_query_scan(command_text.c_str());
+  const absl::Cleanup free_result = [&result] { pg_query_free_scan_result(result); };
+  PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
+      nullptr, result.pbuf.len, reinterpret_cast<const std::uint8_t*>(result.pbuf.data));
+  const absl::Cleanup free_scan = [scan] { pg_query__scan_result__free_unpacked(scan, nullptr); };
+  for (std::size_t index = 0; scan != nullptr && index + 1 < scan->n_tokens; ++index) {
+    if (scan->tokens[index]->token == PG_QUERY__TOKEN__AS) {
+      return command_text.substr(static_cast<std::size_t>(scan->tokens[index + 1]->start));
+    }
+  }
+  throw SqlError(SqlState::internal_error, "cannot find the query of PREPARE");
+}
+
+}  // namespace
+
+std::string run_prepare_command(SessionState& session, const ParsedStatement& parsed) {
+  const PgQuery__PrepareStmt& command = *parsed.node->prepare_stmt;
+  StatementEnvironment& environment = session.environment;
+  session.prepared_statements.check_new_name(command.name);
+  ParsedStatement query = parsed;
+  query.node = command.query;
+  const std::string text = get_prepared_text(std::string(parsed.text));
+  StatementPointer statement;
+  run_with_catalog(session, {.is_fresh = environment.get_settings().is_linearizable}, [&] {
+    std::vector<Type> type_hints;
+    for (const Node* type_name : QUORATE_NODES(command, argtypes)) {
+      type_hints.push_back(
+          resolve_type_name(*type_name->type_name, environment.get_context()).drop_typmod());
+    }
+    statement = classify_statement(query, text, type_hints);
+    if (statement->kind != StatementKind::query) {
+      throw_unsupported("PREPARE of SELECT INTO");
+    }
+    environment.plan_statement(statement);
+  });
+  session.prepared_statements.replace_statement(
+      command.name,
+      PreparedStatement{.statement = std::move(statement),
+                        .is_from_sql = true,
+                        .preparation_time = environment.get_evaluation().statement_time});
+  return "PREPARE";
+}
+
+std::string run_deallocate_command(SessionState& session, const PgQuery__DeallocateStmt& command) {
+  const std::string_view name = command.name;
+  if (name.empty()) {
+    session.prepared_statements.remove_named_statements();
+    return "DEALLOCATE ALL";
+  }
+  static_cast<void>(session.prepared_statements.resolve_statement(name));
+  session.prepared_statements.replace_statement(name, std::nullopt);
+  return "DEALLOCATE";
+}
+
+void bind_execute_command(SessionState& session, Portal& portal) {
+  const StatementPointer execute_statement = portal.statement;
+  const PgQuery__ExecuteStmt& command = *execute_statement->parsed.node->execute_stmt;
+  StatementEnvironment& environment = session.environment;
+  StatementPointer& target = session.prepared_statements.resolve_statement(command.name).statement;
+  if (target->kind != StatementKind::query) {
+    throw_unsupported("EXECUTE of a statement that is not a query");
+  }
+  if (command.n_params != target->get_parameter_types().size()) {
+    throw SqlError(
+        SqlState::syntax_error,
+        fmt::format("wrong number of parameters for prepared statement \"{}\"", command.name))
+        .with_detail(fmt::format("Expected {} parameters but got {}.",
+                                 target->get_parameter_types().size(), command.n_params));
+  }
+  portal.has_failed = true;
+  run_with_snapshot(session, target->is_writing, [&] {
+    environment.revalidate_statement(target);
+    portal.parameters.clear();
+    for (std::size_t index = 0; index < command.n_params; ++index) {
+      const StandaloneExpression argument =
+          bind_standalone_expression(*command.params[index], environment.get_context(),
+                                     {.target_type = target->plan->parameter_types[index],
+                                      .clause_name = "EXECUTE parameters",
+                                      .source_text = execute_statement->parsed.source_text});
+      portal.parameters.push_back(argument.evaluate({}, environment.get_evaluation()));
+    }
+  });
+  portal.statement = target;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,323 @@
+#include "sql/session/session.h"
+
+#include <utility>
+
+#include "sql/session/error_mapping.h"
+#include "sql/session/session_state.h"
+#include "sql/session/setting_commands.h"
+#include "sql/session/statement_runner.h"
+#include "sql/session/transaction_commands.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+void begin_work(SessionState& session) {
+  session.monitor.begin_work();
+  session.transaction.ensure_active(session.environment.get_evaluation().statement_time);
+}
+
+Portal& resolve_portal(SessionState& session, std::string_view name) {
+  Portal* portal = session.portals.find_portal(name);
+  if (portal == nullptr) {
+    throw_sql_error(SqlState::invalid_cursor_name, "portal \"{}\" does not exist", name);
+  }
+  return *portal;
+}
+
+void replace_prepared_statement(SessionState& session, std::string_view name,
+                                std::optional<PreparedStatement> statement) {
+  session.rerun_log.add_change(
+      name, session.prepared_statements.replace_statement(name, std::move(statement)));
+}
+
+// Needs an attached transaction.
+void validate_plan(SessionState& session, PreparedStatement& prepared) {
+  if (prepared.has_fixed_types) {
+    session.environment.revalidate_statement(prepared.statement);
+  } else {
+    session.environment.plan_statement(prepared.statement);
+    prepared.has_fixed_types = true;
+  }
+}
+
+void run_simple_statement(SessionState& session, StatementPointer statement) {
+  check_block_state(session, *statement);
+  if (statement->needs_plan()) {
+    run_with_snapshot(session, statement->is_writing,
+                      [&] { session.environment.plan_statement(statement, false); });
+  }
+  Portal& portal = session.portals.create_portal("", std::move(statement));
+  if (const std::shared_ptr<const Plan> plan = describe_result(session, portal)) {
+    session.channel.send_row_description({plan->columns, {}});
+  }
+  run_portal(session, portal, 0);
+  session.portals.close_portal("");
+}
+
+void run_simple_statements(SessionState& session, std::string_view text) {
+  if (StatementPointer cached = session.environment.find_cached_statement(text, {})) {
+    run_simple_statement(session, std::move(cached));
+    return;
+  }
+  validate_utf8(text);
+  std::vector<ParsedStatement> statements = parse_statements(text);
+  if (statements.empty()) {
+    session.channel.send_empty_query_response();
+  }
+  session.has_multiple_statements = statements.size() > 1;
+  for (const ParsedStatement& parsed : statements) {
+    if (&parsed != statements.data()) {
+      session.monitor.end_work();
+      begin_work(session);
+    }
+    StatementPointer statement =
+        classify_statement(parsed, session.has_multiple_statements ? parsed.text : text, {});
+    session.environment.cache_command(statement);
+    run_simple_statement(session, std::move(statement));
+  }
+}
+
+void decode_parameters(SessionState& session, const BindRequest& request, Portal& portal) {
+  const std::span<const Type> types = portal.statement->plan->parameter_types;
+  const EvaluationContext& context = session.environment.get_evaluation();
+  portal.parameters.resize(types.size());
+  std::size_t index = 0;
+  try {
+    for (; index < types.size(); ++index) {
+      if (const std::optional<std::string_view>& bytes = request.parameters[index]) {
+        portal.parameters[index] = get_format(request.parameter_formats, index) == ValueFormat::text
+                                       ? parse_text_value(*bytes, types[index], context)
+                                       : parse_binary_value(*bytes, types[index], context);
+      }
+    }
+  } catch (SqlError& error) {
+    error.context =
+        request.portal_name.empty()
+            ? fmt::format("unnamed portal parameter ${}", index + 1)
+            : fmt::format("portal \"{}\" parameter ${}", request.portal_name, index + 1);
+    throw;
+  }
+}
+
+void send_result_description(SessionState& session, const CompiledStatement& statement,
+                             const Plan* plan, std::span<const ValueFormat> formats) {
+  if (plan == nullptr) {
+    session.channel.send_no_data();
+  } else {
+    check_block_state(session, statement);
+    session.channel.send_row_description(make_row_format(*plan, formats));
+  }
+}
+
+}  // namespace
+
+Session::State::State(Engine::State& engine, ClientChannel& client_channel)
+    : channel(client_channel), environment(engine), transaction(environment), monitor(environment) {
+  environment.get_evaluation().set_service(this);
+}
+
+void Session::State::send_notice(const SqlError& notice) {
+  const std::string error_class = get_error_class(notice);
+  const bool is_warning = error_class == "01" || error_class == "25";
+  const Settings& settings = environment.get_settings();
+  if (is_warning ? settings.sends_warnings : settings.sends_notices) {
+    channel.send_notice(is_warning ? "WARNING" : "NOTICE", notice);
+  }
+}
+
+void Session::State::send_command_complete(std::string_view tag) {
+  completion_begin = channel.get_output_position();
+  channel.send_command_complete(tag);
+  completion_end = channel.get_output_position();
+}
+
+Session::~Session() {
+  roll_back_transaction(*state_);
+}
+
+void Session::execute_simple_query(std::string_view text) {
+  SessionState& session = *state_;
+  begin_work(session);
+  session.prepared_statements.replace_statement("", std::nullopt);
+  run_simple_statements(session, text);
+  if (session.transaction.is_in_block() || !session.transaction.is_active()) {
+    return;
+  }
+  try {
+    commit_transaction(session);
+  } catch (...) {
+    // As in PostgreSQL, the error takes the place of the last statement's CommandComplete.
+    if (session.completion_begin >= session.channel.get_flushed_position() &&
+        session.completion_end == session.channel.get_output_position()) {
+      session.channel.retract_output(*session.completion_begin);
+    }
+    throw;
+  }
+}
+
+void Session::prepare_statement(std::string_view name, std::string_view text,
+                                std::span<const Type> parameter_type_hints) {
+  SessionState& session = *state_;
+  StatementEnvironment& environment = session.environment;
+  begin_work(session);
+  // An unnamed statement is usually bound at once, which validates its plan on the transaction's
+  // own snapshot.
+  PreparedStatement prepared{.has_fixed_types = !name.empty(),
+                             .preparation_time = environment.get_evaluation().statement_time};
+  try {
+    prepared.statement = environment.find_cached_statement(text, parameter_type_hints);
+    if (!prepared.statement) {
+      prepared.statement = environment.parse_single_statement(text, parameter_type_hints);
+    }
+    check_block_state(session, *prepared.statement);
+    if (prepared.statement->needs_plan() && (!name.empty() || !prepared.statement->plan)) {
+      run_with_catalog(session,
+                       {.is_for_write = prepared.statement->is_writing,
+                        .is_fresh = !name.empty() && environment.get_settings().is_linearizable},
+                       [&] { environment.plan_statement(prepared.statement); });
+    }
+  } catch (...) {
+    if (name.empty()) {
+      replace_prepared_statement(session, name, std::nullopt);
+    }
+    throw;
+  }
+  session.prepared_statements.check_new_name(name);
+  replace_prepared_statement(session, name, std::move(prepared));
+  session.monitor.end_work();
+}
+
+void Session::bind_portal(const BindRequest& request) {
+  SessionState& session = *state_;
+  begin_work(session);
+  PreparedStatement& prepared =
+      session.prepared_statements.resolve_statement(request.statement_name);
+  if (request.parameter_formats.size() > 1 &&
+      request.parameter_formats.size() != request.parameters.size()) {
+    throw_sql_error(SqlState::protocol_violation,
+                    "bind message has {} parameter formats but {} parameters",
+                    request.parameter_formats.size(), request.parameters.size());
+  }
+  check_block_state(session, *prepared.statement);
+  if (prepared.statement->plan) {
+    run_with_snapshot(session, prepared.statement->is_writing,
+                      [&] { validate_plan(session, prepared); });
+  }
+  if (const std::size_t required_count = prepared.statement->get_parameter_types().size();
+      request.parameters.size() != required_count) {
+    throw_sql_error(
+        SqlState::protocol_violation,
+        "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+        request.parameters.size(), request.statement_name, required_count);
+  }
+  Portal& portal = session.portals.create_portal(request.portal_name, prepared.statement);
+  portal.result_formats.assign(request.result_formats.begin(), request.result_formats.end());
+  if (portal.statement->plan) {
+    portal.has_failed = true;
+    decode_parameters(session, request, portal);
+    if (portal.statement->kind == StatementKind::query) {
+      static_cast<void>(make_row_format(*portal.statement->plan, portal.result_formats));
+    }
+    portal.has_failed = false;
+  }
+}
+
+void Session::describe_statement(std::string_view name) {
+  SessionState& session = *state_;
+  begin_work(session);
+  PreparedStatement& prepared = session.prepared_statements.resolve_statement(name);
+  if (prepared.statement->plan && session.transaction.get_status() != TransactionStatus::failed) {
+    run_with_catalog(session, {.is_for_write = prepared.statement->is_writing},
+                     [&] { validate_plan(session, prepared); });
+  }
+  const std::shared_ptr<const Plan> plan = describe_result(session, *prepared.statement);
+  if (plan) {
+    check_block_state(session, *prepared.statement);
+  }
+  session.channel.send_parameter_description(prepared.statement->get_parameter_types());
+  send_result_description(session, *prepared.statement, plan.get(), {});
+  session.monitor.end_work();
+}
+
+void Session::describe_portal(std::string_view name) {
+  const Portal& portal = resolve_portal(*state_, name);
+  send_result_description(*state_, *portal.statement, describe_result(*state_, portal).get(),
+                          portal.result_formats);
+}
+
+void Session::execute_portal(std::string_view name, std::uint32_t max_row_count) {
+  SessionState& session = *state_;
+  begin_work(session);
+  run_portal(session, resolve_portal(session, name), max_row_count);
+  session.monitor.end_work();
+}
+
+void Session::close_statement(std::string_view name) {
+  replace_prepared_statement(*state_, name, std::nullopt);
+}
+
+void Session::close_portal(std::string_view name) {
+  state_->portals.close_portal(name);
+}
+
+void Session::commit_implicit_transaction() {
+  SessionState& session = *state_;
+  if (session.transaction.is_active() && !session.transaction.is_in_block()) {
+    session.monitor.begin_work();
+    commit_transaction(session);
+  }
+}
+
+void Session::report_current_exception() {
+  SessionState& session = *state_;
+  const SqlError error = convert_current_exception(session.environment.get_catalog());
+  if (session.transaction.is_in_block()) {
+    const bool ends_snapshot =
+        session.transaction.find_snapshot() != nullptr && is_current_exception_transaction_error();
+    session.portals.close_portals_if([ends_snapshot](const Portal& portal) {
+      return portal.has_failed || (ends_snapshot && portal.execution);
+    });
+    if (ends_snapshot) {
+      session.transaction.invalidate_snapshot(std::current_exception());
+    }
+    session.transaction.fail_block();
+  } else {
+    roll_back_transaction(session);
+  }
+  session.monitor.record_error(error);
+  session.channel.send_error(error);
+}
+
+TransactionStatus Session::finish_request() {
+  SessionState& session = *state_;
+  session.has_multiple_statements = false;
+  if (session.reported_settings != session.environment.share_settings()) {
+    report_changed_settings(session);
+  }
+  session.monitor.finish_request(session.transaction.get_status());
+  return session.transaction.get_status();
+}
+
+void Session::abandon_statement(Duration grace_period) {
+  state_->monitor.abandon_work(grace_period);
+}
+
+bool Session::is_in_transaction() const {
+  return state_->transaction.is_active();
+}
+
+IdleTimeout Session::get_idle_timeout() const {
+  const Settings& settings = state_->environment.get_settings();
+  if (state_->transaction.is_in_block() || state_->transaction.find_snapshot() != nullptr) {
+    return {settings.idle_in_transaction_timeout, SqlState::idle_in_transaction_session_timeout};
+  }
+  return {settings.idle_session_timeout, SqlState::idle_session_timeout};
+}
+
+CancellationKey Session::get_cancellation_key() const {
+  return state_->monitor.get_record().key;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,194 @@
+#include "sql/session/session_functions.h"
+
+#include <algorithm>
+
+#include "runtime/fiber.h"
+#include "sql/catalog/privileges.h"
+#include "sql/functions/registry.h"
+#include "sql/session/session_state.h"
+#include "sql/session/setting_commands.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr FunctionOptions stable_options{.volatility = Volatility::stable};
+constexpr FunctionOptions volatile_options{.volatility = Volatility::volatile_call};
+// How soon pg_sleep notices a cancellation.
+constexpr Duration sleep_step = std::chrono::milliseconds(20);
+
+StatementEnvironment& get_environment(const FunctionCall& call) {
+  return call.context.get_service<StatementEnvironment>();
+}
+
+SessionState& get_session(const FunctionCall& call) {
+  return call.context.get_service<SessionState>();
+}
+
+Value get_version(const FunctionCall& /*call*/) {
+  return Value::from_string(
+      fmt::format("PostgreSQL {}", find_setting_definition("server_version")->default_value));
+}
+
+Value get_current_user(const FunctionCall& call) {
+  StatementEnvironment& environment = get_environment(call);
+  return Value::from_string(environment.get_role_name(environment.get_context().role_oid));
+}
+
+Value get_session_user(const FunctionCall& call) {
+  const StatementEnvironment& environment = get_environment(call);
+  return Value::from_string(environment.get_role_name(environment.get_settings().session_role_oid));
+}
+
+std::vector<Value> list_search_path(const FunctionCall& call, bool includes_implicit_schema) {
+  const StatementContext& context = get_environment(call).get_context();
+  std::vector<std::string_view> names;
+  if (includes_implicit_schema &&
+      std::ranges::find(context.search_path, "pg_catalog") == context.search_path.end()) {
+    names.emplace_back("pg_catalog");
+  }
+  for (const std::string& name : context.search_path) {
+    if (context.catalog->find_schema(name) != nullptr &&
+        std::ranges::find(names, name) == names.end()) {
+      names.emplace_back(name);
+    }
+  }
+  std::vector<Value> values(names.size());
+  std::ranges::transform(names, values.begin(),
+                         [](std::string_view name) { return Value::from_string(name); });
+  return values;
+}
+
+Value get_current_schema(const FunctionCall& call) {
+  const std::vector<Value> names = list_search_path(call, false);
+  return names.empty() ? Value() : names.front();
+}
+
+Value read_setting(const FunctionCall& call, std::string_view name, bool allows_missing) {
+  const std::optional<std::string_view> value =
+      find_setting_value(get_environment(call).get_settings(), convert_to_lower_case(name));
+  if (!value && !allows_missing) {
+    throw_unknown_setting(name);
+  }
+  return value ? Value::from_string(*value) : Value();
+}
+
+Value get_current_setting(const FunctionCall& call) {
+  return read_setting(call, call.get_string(0), call.get_argument_count() > 1 && call.get_bool(1));
+}
+
+Value set_config(const FunctionCall& call) {
+  if (call[0].is_null()) {
+    throw SqlError(SqlState::null_value_not_allowed, "SET requires parameter name");
+  }
+  set_setting(get_session(call), call.get_string(0),
+              call[1].is_null() ? std::nullopt : std::optional(call.get_string(1)),
+              call[2].is_true());
+  return read_setting(call, call.get_string(0), false);
+}
+
+Value sleep_seconds(const FunctionCall& call) {
+  SessionState& session = get_session(call);
+  const MonotonicTime start_time = SystemClock().get_monotonic_time();
+  while (true) {
+    session.monitor.throw_if_interrupted();
+    const std::chrono::duration<double> remaining =
+        std::chrono::duration<double>(call.get_double(0)) -
+        (SystemClock().get_monotonic_time() - start_time);
+    if (!(remaining.count() > 0)) {
+      return Value::from_string("");
+    }
+    sleep_for(remaining < sleep_step ? std::chrono::ceil<Duration>(remaining) : sleep_step);
+  }
+}
+
+// Null, with a warning, if there is no such session.
+std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
+  SessionState& session = get_session(call);
+  std::shared_ptr<SessionRecord> target = session.environment.get_engine().sessions.find_session(
+      static_cast<std::int32_t>(call.get_integer(0)));
+  if (!target) {
+    session.send_notice({SqlState::warning,
+                         fmt::format("PID {} is not a session on this node", call.get_integer(0))});
+    return nullptr;
+  }
+  const Catalog& catalog = session.environment.get_catalog();
+  const Oid role_oid = session.environment.get_context().role_oid;
+  if (!has_privileges_of_role(catalog, role_oid, target->role_oid) ||
+      (is_superuser(catalog, target->role_oid) && !is_superuser(catalog, role_oid))) {
+    throw SqlError(SqlState::insufficient_privilege,
+                   "must be a member of the role whose session is being signaled");
+  }
+  return target;
+}
+
+Value cancel_backend(const FunctionCall& call) {
+  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
+  if (target) {
+    target->is_cancel_requested = true;
+  }
+  return Value::from_bool(target != nullptr);
+}
+
+Value terminate_backend(const FunctionCall& call) {
+  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
+  if (target) {
+    get_environment(call).get_engine().sessions.terminate_session(target->key.process_id);
+  }
+  return Value::from_bool(target != nullptr);
+}
+
+}  // namespace
+
+void register_session_functions(FunctionRegistry& registry) {
+  registry.add_function("version", {}, types::text, get_version, stable_options);
+  registry.add_function("current_user", {}, types::name, get_current_user, stable_options);
+  registry.add_function("session_user", {}, types::name, get_session_user, stable_options);
+  registry.add_function(
+      "current_database", {}, types::name,
+      [](const FunctionCall&) { return Value::from_string(database_name); }, stable_options);
+  registry.add_function("current_schema", {}, types::name, get_current_schema, stable_options);
+  registry.add_function(
+      "current_schemas", {types::boolean}, types::name_array,
+      [](const FunctionCall& call) {
+        return Value::from_array(list_search_path(call, call.get_bool(0)));
+      },
+      stable_options);
+  registry.add_function("current_setting", {types::text, types::boolean}, types::text,
+                        get_current_setting,
+                        {.volatility = Volatility::stable, .optional_parameter_count = 1});
+  registry.add_function("set_config", {types::text, types::text, types::boolean}, types::text,
+                        set_config, {.volatility = Volatility::volatile_call, .is_strict = false});
+  registry.add_function(
+      "pg_client_encoding", {}, types::name,
+      [](const FunctionCall& call) { return read_setting(call, "client_encoding", false); },
+      stable_options);
+  registry.add_function(
+      "pg_backend_pid", {}, types::int4,
+      [](const FunctionCall& call) {
+        return Value::from_integer(get_session(call).monitor.get_record().key.process_id);
+      },
+      stable_options);
+  registry.add_function(
+      "pg_postmaster_start_time", {}, types::timestamptz,
+      [](const FunctionCall& call) {
+        return Value::from_integer(
+            convert_to_timestamp(get_session(call).environment.get_engine().start_time));
+      },
+      stable_options);
+  // Every node that accepts a connection is a primary.
+  registry.add_function(
+      "pg_is_in_recovery", {}, types::boolean,
+      [](const FunctionCall&) { return Value::from_bool(false); }, volatile_options);
+  // Connection pools call it on release. No function takes an advisory lock.
+  registry.add_function(
+      "pg_advisory_unlock_all", {}, types::void_type,
+      [](const FunctionCall&) { return Value::from_string(""); }, volatile_options);
+  registry.add_function("pg_sleep", {types::float8}, types::void_type, sleep_seconds,
+                        volatile_options);
+  registry.add_function("pg_cancel_backend", {types::int4}, types::boolean, cancel_backend,
+                        volatile_options);
+  registry.add_function("pg_terminate_backend", {types::int4}, types::boolean, terminate_backend,
+                        volatile_options);
+}
+
+}  // namespace quorate::sql

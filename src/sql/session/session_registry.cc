@@ -1,0 +1,54 @@
+#include "sql/session/session_registry.h"
+
+#include <algorithm>
+
+#include <openssl/rand.h>
+
+#include "common/assert.h"
+
+namespace quorate::sql {
+
+void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record) {
+  QUORATE_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&record->key.secret),
+                            sizeof(record->key.secret)) == 1,
+                 "RAND_bytes() failed");
+  const std::lock_guard lock(mutex_);
+  do {
+    last_process_id_ = last_process_id_ % INT32_MAX + 1;
+  } while (!records_.try_emplace(last_process_id_, record).second);
+  record->key.process_id = last_process_id_;
+}
+
+void SessionRegistry::remove_session(const SessionRecord& record) {
+  const std::lock_guard lock(mutex_);
+  records_.erase(record.key.process_id);
+}
+
+std::shared_ptr<SessionRecord> SessionRegistry::find_session(std::int32_t process_id) {
+  const std::lock_guard lock(mutex_);
+  const auto position = records_.find(process_id);
+  return position == records_.end() ? nullptr : position->second;
+}
+
+void SessionRegistry::terminate_session(std::int32_t process_id) {
+  // The lock keeps the session, and therefore its callback's target, alive.
+  const std::lock_guard lock(mutex_);
+  const auto position = records_.find(process_id);
+  if (position != records_.end() && position->second->request_termination) {
+    position->second->request_termination();
+  }
+}
+
+std::vector<std::shared_ptr<SessionRecord>> SessionRegistry::list_sessions() {
+  std::vector<std::shared_ptr<SessionRecord>> records;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [process_id, record] : records_) {
+      records.push_back(record);
+    }
+  }
+  std::ranges::sort(records, {}, [](const auto& record) { return record->key.process_id; });
+  return records;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sql/session/compiled_statement.h"
+#include "sql/session/session.h"
+
+namespace quorate::sql {
+
+// What the sessions view shows.
+struct SessionActivity {
+  bool is_running = false;
+  TransactionStatus status = TransactionStatus::idle;
+  // The running or latest statement; null before the first.
+  StatementPointer statement;
+  WallTime statement_time;
+  WallTime transaction_time;
+  std::uint64_t statement_count = 0;
+  std::uint64_t error_count = 0;
+  std::uint64_t conflict_count = 0;
+  Duration busy_duration{};
+  std::string application_name;
+};
+
+// The part of a session that other threads may see.
+struct SessionRecord {
+  std::atomic<bool> is_cancel_requested = false;
+  std::mutex mutex;
+  SessionActivity activity;  // Guarded by `mutex`.
+
+  // Constant once registered.
+  CancellationKey key;
+  Oid role_oid = 0;
+  std::string user_name;
+  std::string client_address;
+  std::uint16_t client_port = 0;
+  WallTime start_time;
+  std::function<void()> request_termination;
+};
+
+// A node's sessions. Thread-safe. Only connecting, disconnecting, cancelling and the views lock it.
+class SessionRegistry {
+ public:
+  // Assigns record->key.
+  void add_session(const std::shared_ptr<SessionRecord>& record);
+  void remove_session(const SessionRecord& record);
+  // Null if absent.
+  [[nodiscard]] std::shared_ptr<SessionRecord> find_session(std::int32_t process_id);
+  void terminate_session(std::int32_t process_id);
+  // Ordered by process identifier.
+  [[nodiscard]] std::vector<std::shared_ptr<SessionRecord>> list_sessions();
+
+ private:
+  std::mutex mutex_;
+  absl::flat_hash_map<std::int32_t, std::shared_ptr<SessionRecord>> records_;
+  std::int32_t last_process_id_ = 0;
+};
+
+}  // namespace quorate::sql

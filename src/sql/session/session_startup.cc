@@ -1,0 +1,118 @@
+// Logging in: the parts of session.h that precede the first statement.
+
+#include <utility>
+
+#include "sql/session/error_mapping.h"
+#include "sql/session/session_state.h"
+#include "sql/session/setting_commands.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::string_view stale_reads_name = "quorate.allow_stale_reads";
+
+bool requests_stale_reads(const StartupRequest& request) {
+  bool is_requested = false;
+  for (const auto& [name, value] : request.settings) {
+    if (convert_to_lower_case(name) == stale_reads_name) {
+      is_requested = normalize_setting(stale_reads_name, value) == "on";
+    }
+  }
+  return is_requested;
+}
+
+// Returns a snapshot that has the request's role, if it was created before this call.
+Transaction take_login_snapshot(Engine::State& engine, const StartupRequest& request) {
+  try {
+    const bool allows_stale_reads = requests_stale_reads(request);
+    Transaction snapshot =
+        engine.transaction_manager.begin({.allows_stale_reads = allows_stale_reads});
+    if (!allows_stale_reads &&
+        engine.schema_service.get_catalog(snapshot)->find_role(request.user_name) == nullptr) {
+      snapshot = engine.transaction_manager.begin({.is_linearizable = true});
+    }
+    if (engine.schema_service.get_catalog(snapshot)->get_roles().empty()) {
+      throw SqlError(SqlState::cannot_connect_now, "the cluster is being initialized");
+    }
+    return snapshot;
+  } catch (const TransactionError&) {
+    throw convert_current_exception(Catalog());
+  }
+}
+
+const Role& resolve_login_role(const Catalog& catalog, const StartupRequest& request) {
+  const Role* role = catalog.find_role(request.user_name);
+  if (role == nullptr || !role->can_login) {
+    throw_sql_error(SqlState::invalid_authorization_specification,
+                    "role \"{}\" is not permitted to log in", request.user_name);
+  }
+  if (request.database_name != database_name) {
+    throw SqlError(SqlState::invalid_catalog_name,
+                   fmt::format("database \"{}\" does not exist", request.database_name))
+        .with_hint(fmt::format("The cluster's database is \"{}\".", database_name));
+  }
+  return *role;
+}
+
+}  // namespace
+
+std::optional<std::string> find_password_verifier(Engine& engine, const StartupRequest& request) {
+  Transaction snapshot = take_login_snapshot(engine.get_state(), request);
+  const std::shared_ptr<const Catalog> catalog =
+      engine.get_state().schema_service.get_catalog(snapshot);
+  const Role* role = catalog->find_role(request.user_name);
+  if (role == nullptr || role->scram_verifier.empty() ||
+      (role->password_expiry && *role->password_expiry < SystemClock().get_wall_time())) {
+    return std::nullopt;
+  }
+  return role->scram_verifier;
+}
+
+void cancel_statement(Engine& engine, CancellationKey key) {
+  const std::shared_ptr<SessionRecord> record =
+      engine.get_state().sessions.find_session(key.process_id);
+  if (record && record->key.secret == key.secret) {
+    record->is_cancel_requested = true;
+  }
+}
+
+Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& request,
+                 std::function<void()> request_termination)
+    : state_(std::make_unique<State>(engine.get_state(), channel)) {
+  SessionState& session = *state_;
+  StatementEnvironment& environment = session.environment;
+  {
+    Transaction snapshot = take_login_snapshot(engine.get_state(), request);
+    environment.attach_transaction(snapshot);
+    environment.detach_transaction();
+  }
+  const Role& role = resolve_login_role(environment.get_catalog(), request);
+  session.authenticated_role_oid = role.oid;
+
+  auto settings = std::make_shared<Settings>();
+  assign_session_role(*settings, role);
+  const auto threshold = std::chrono::floor<std::chrono::milliseconds>(
+      std::max(engine.get_state().options.slow_query_threshold, Duration(-1)));
+  constexpr std::string_view threshold_name = "log_min_duration_statement";
+  assign_setting(*settings, threshold_name,
+                 normalize_setting(threshold_name, std::to_string(threshold.count())));
+  environment.use_settings(settings);
+  session.startup_settings = std::move(settings);
+  for (const auto& [name, value] : request.settings) {
+    set_setting(session, name, value, false);
+  }
+  session.transaction.finish_transaction(true);
+  session.startup_settings = environment.share_settings();
+
+  SessionRecord& record = session.monitor.get_record();
+  record.role_oid = session.authenticated_role_oid;
+  record.user_name = request.user_name;
+  record.client_address = request.client_address;
+  record.client_port = request.client_port;
+  record.start_time = SystemClock().get_wall_time();
+  record.request_termination = std::move(request_termination);
+  session.monitor.register_session();
+}
+
+}  // namespace quorate::sql

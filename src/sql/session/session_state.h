@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "sql/session/implicit_rerun.h"
+#include "sql/session/portal.h"
+#include "sql/session/prepared_statements.h"
+#include "sql/session/session.h"
+#include "sql/session/session_transaction.h"
+#include "sql/session/statement_environment.h"
+#include "sql/session/statement_monitor.h"
+
+namespace quorate::sql {
+
+// The parts of a session. It is a service of its EvaluationContext.
+struct Session::State {
+  State(Engine::State& engine, ClientChannel& client_channel);
+
+  // Sends a WARNING for SQLSTATE classes 01 and 25, otherwise a NOTICE, if the settings allow.
+  void send_notice(const SqlError& notice);
+  void send_command_complete(std::string_view tag);
+  // Whether statements share a transaction on purpose: in a block, or in one Query message.
+  [[nodiscard]] bool is_in_statement_group() const {
+    return transaction.is_in_block() || has_multiple_statements;
+  }
+
+  ClientChannel& channel;
+  StatementEnvironment environment;
+  SessionTransaction transaction;
+  StatementMonitor monitor;
+  PortalSet portals;
+  PreparedStatementSet prepared_statements;
+  RerunLog rerun_log;
+  bool has_multiple_statements = false;
+  // The output positions of the current statement's CommandComplete, if it has been sent.
+  std::optional<std::uint64_t> completion_begin;
+  std::uint64_t completion_end = 0;
+  // The role that logged in.
+  Oid authenticated_role_oid = 0;
+  // What RESET returns to.
+  std::shared_ptr<const Settings> startup_settings;
+  // What the client has been told.
+  std::shared_ptr<const Settings> reported_settings;
+};
+
+using SessionState = Session::State;
+
+}  // namespace quorate::sql

@@ -1,0 +1,155 @@
+#include "sql/session/session_transaction.h"
+
+#include <utility>
+
+namespace quorate::sql {
+
+void SessionTransaction::fail_block() {
+  status_ = TransactionStatus::failed;
+  if (savepoints_.empty()) {
+    discard_snapshot();
+  }
+}
+
+void SessionTransaction::finish_transaction(bool is_committed) {
+  discard_snapshot();
+  if (initial_settings_) {
+    environment_.use_settings(is_committed ? lasting_settings_ : initial_settings_);
+    initial_settings_ = lasting_settings_ = nullptr;
+  }
+  if (savepoints_.capacity() > 0) {
+    savepoints_ = std::vector<Savepoint>();
+  }
+  snapshot_error_ = nullptr;
+  status_ = TransactionStatus::idle;
+  is_active_ = false;
+}
+
+Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
+                                              RetryState* retry_state) const {
+  const Settings& settings = environment_.get_settings();
+  const bool is_serializable =
+      settings.is_serializable.value_or(settings.is_serializable_by_default);
+  return environment_.get_engine().transaction_manager.begin(
+      {.isolation_level = is_serializable ? IsolationLevel::serializable : IsolationLevel::snapshot,
+       .is_linearizable = request.is_fresh,
+       .allows_stale_reads = settings.allows_stale_reads && !request.is_fresh,
+       .starts_with_write = request.is_for_write,
+       .retry_state = retry_state});
+}
+
+void SessionTransaction::open_snapshot(SnapshotRequest request) {
+  if (snapshot_error_) {
+    std::rethrow_exception(snapshot_error_);
+  }
+  request.is_fresh = request.is_fresh || environment_.get_settings().is_linearizable;
+  if (snapshot_ && request.is_fresh && !is_snapshot_fresh_) {
+    if (has_used_snapshot) {
+      throw SqlError(SqlState::active_sql_transaction,
+                     "quorate.read_consistency must be set before the transaction's first query");
+    }
+    discard_snapshot();
+  }
+  if (!snapshot_) {
+    snapshot_.emplace(take_snapshot(request, &retry_state_));
+    is_snapshot_fresh_ = request.is_fresh;
+  }
+  environment_.get_context().is_read_only = is_read_only();
+  environment_.attach_transaction(*snapshot_);
+}
+
+void SessionTransaction::commit_snapshot() {
+  if (snapshot_error_) {
+    std::rethrow_exception(snapshot_error_);
+  }
+  if (!snapshot_) {
+    return;
+  }
+  try {
+    environment_.get_schema().run_deferred_checks();
+  } catch (const SqlError&) {
+    snapshot_->confirm_reads();
+    throw;
+  }
+  snapshot_->commit();
+  environment_.detach_transaction();
+  snapshot_.reset();
+  has_used_snapshot = false;
+}
+
+void SessionTransaction::discard_snapshot() {
+  if (snapshot_) {
+    environment_.get_schema().finish_rollback();
+    environment_.detach_transaction();
+    snapshot_.reset();
+  }
+  has_used_snapshot = false;
+}
+
+void SessionTransaction::invalidate_snapshot(std::exception_ptr error) {
+  discard_snapshot();
+  snapshot_error_ = std::move(error);
+}
+
+void SessionTransaction::create_savepoint(std::string_view name, std::uint64_t portal_count) {
+  if (savepoints_.size() >= max_savepoint_count) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "a transaction cannot have more than {} savepoints", max_savepoint_count);
+  }
+  savepoints_.push_back(
+      {.name = std::string(name),
+       .write_position = snapshot_ ? snapshot_->create_savepoint() : WritePosition(),
+       .settings = environment_.share_settings(),
+       .lasting_settings = lasting_settings_ ? lasting_settings_ : environment_.share_settings(),
+       .portal_count = portal_count});
+}
+
+std::vector<SessionTransaction::Savepoint>::iterator SessionTransaction::find_savepoint(
+    std::string_view name) {
+  for (auto position = savepoints_.end(); position != savepoints_.begin();) {
+    if ((--position)->name == name) {
+      return position;
+    }
+  }
+  throw_sql_error(SqlState::invalid_savepoint_specification, "savepoint \"{}\" does not exist",
+                  name);
+}
+
+void SessionTransaction::release_savepoint(std::string_view name) {
+  savepoints_.erase(find_savepoint(name), savepoints_.end());
+}
+
+std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) {
+  savepoints_.erase(find_savepoint(name) + 1, savepoints_.end());
+  const Savepoint& savepoint = savepoints_.back();
+  if (snapshot_) {
+    snapshot_->roll_back_to(savepoint.write_position);
+    environment_.attach_transaction(*snapshot_);
+  }
+  if (initial_settings_) {
+    environment_.use_settings(savepoint.settings);
+    lasting_settings_ = savepoint.lasting_settings;
+  }
+  status_ = TransactionStatus::in_block;
+  return savepoint.portal_count;
+}
+
+void SessionTransaction::change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change) {
+  const auto copy_and_change = [change](const Settings& settings) {
+    auto copy = std::make_shared<Settings>(settings);
+    change(*copy);
+    return copy;
+  };
+  if (!initial_settings_) {
+    initial_settings_ = lasting_settings_ = environment_.share_settings();
+  }
+  std::shared_ptr<const Settings> settings = copy_and_change(environment_.get_settings());
+  if (!is_local) {
+    lasting_settings_ = lasting_settings_ == environment_.share_settings()
+                            ? settings
+                            : copy_and_change(*lasting_settings_);
+  }
+  environment_.use_settings(std::move(settings));
+}
+
+}  // namespace quorate::sql

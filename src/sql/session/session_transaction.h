@@ -1,0 +1,105 @@
+#pragma once
+
+#include <cstdint>
+#include <exception>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/session/statement_environment.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate::sql {
+
+inline constexpr std::size_t max_savepoint_count = 1'000'000;
+
+struct SnapshotRequest {
+  bool is_for_write = false;
+  // Linearizable, whatever quorate.read_consistency says.
+  bool is_fresh = false;
+};
+
+// A session's transaction as SQL sees it: its status, savepoints and transactional settings. The
+// snapshot is taken at the first statement that reads data. Not thread-safe.
+class SessionTransaction {
+ public:
+  explicit SessionTransaction(StatementEnvironment& environment) : environment_(environment) {}
+
+  // Begins an implicit transaction at `current_time`, unless one is active.
+  void ensure_active(WallTime current_time) {
+    if (!is_active_) {
+      is_active_ = true;
+      environment_.get_evaluation().transaction_time = current_time;
+    }
+  }
+  // Turns the active transaction into a block.
+  void begin_block() { status_ = TransactionStatus::in_block; }
+  // Until a rollback, the block accepts no further statement.
+  void fail_block();
+  // Ends the transaction. With `is_committed`, commit_snapshot() has succeeded or had no work.
+  void finish_transaction(bool is_committed);
+
+  // Takes the snapshot if there is none, and prepares the environment for a statement.
+  void open_snapshot(SnapshotRequest request);
+  // Returns a snapshot that is not the transaction's, for catalog look-ups.
+  [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
+                                          RetryState* retry_state = nullptr) const;
+  // Certifies and commits the writes. The snapshot is gone afterwards, also after an exception.
+  void commit_snapshot();
+  // Drops the snapshot and the writes.
+  void discard_snapshot();
+  // As discard_snapshot(), but every later use of the transaction's data throws `error`, even after
+  // a rollback to a savepoint.
+  void invalidate_snapshot(std::exception_ptr error);
+
+  // `portal_count` is the number of portals that the session has ever created.
+  void create_savepoint(std::string_view name, std::uint64_t portal_count);
+  void release_savepoint(std::string_view name);
+  // Returns the savepoint's portal_count.
+  std::uint64_t roll_back_to_savepoint(std::string_view name);
+
+  // Applies `change` to the settings until the transaction ends or, unless `is_local`, beyond.
+  void change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change);
+
+  [[nodiscard]] TransactionStatus get_status() const { return status_; }
+  [[nodiscard]] bool is_active() const { return is_active_; }
+  [[nodiscard]] bool is_in_block() const { return status_ != TransactionStatus::idle; }
+  [[nodiscard]] bool is_read_only() const {
+    const Settings& settings = environment_.get_settings();
+    return settings.is_read_only.value_or(settings.is_read_only_by_default);
+  }
+  [[nodiscard]] bool has_savepoints() const { return !savepoints_.empty(); }
+  // Null without a snapshot.
+  [[nodiscard]] Transaction* find_snapshot() { return snapshot_ ? &*snapshot_ : nullptr; }
+  [[nodiscard]] bool is_snapshot_fresh() const { return snapshot_ && is_snapshot_fresh_; }
+
+  // Whether a statement has read or written through the snapshot.
+  bool has_used_snapshot = false;
+
+ private:
+  struct Savepoint {
+    std::string name;
+    WritePosition write_position;
+    std::shared_ptr<const Settings> settings;
+    std::shared_ptr<const Settings> lasting_settings;
+    std::uint64_t portal_count = 0;
+  };
+
+  std::vector<Savepoint>::iterator find_savepoint(std::string_view name);
+
+  StatementEnvironment& environment_;
+  TransactionStatus status_ = TransactionStatus::idle;
+  bool is_active_ = false;
+  bool is_snapshot_fresh_ = false;
+  RetryState retry_state_;
+  std::optional<Transaction> snapshot_;
+  std::exception_ptr snapshot_error_;
+  // Both are null until the transaction changes a setting. The second applies after a commit.
+  std::shared_ptr<const Settings> initial_settings_;
+  std::shared_ptr<const Settings> lasting_settings_;
+  std::vector<Savepoint> savepoints_;
+};
+
+}  // namespace quorate::sql

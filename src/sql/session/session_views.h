@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+
+namespace quorate::sql {
+
+// Returns pg_settings, pg_prepared_statements, pg_cursors, pg_stat_activity, quorate.sessions and
+// quorate.conflicting_keys. Each describes the reader's own session or node.
+[[nodiscard]] std::vector<Relation> make_session_views();
+
+}  // namespace quorate::sql

@@ -1,0 +1,336 @@
+#include "sql/session/setting_commands.h"
+
+#include <array>
+
+#include "sql/catalog/privileges.h"
+#include "sql/parser/nodes.h"
+#include "sql/session/statement_runner.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::array<std::string_view, 3> transaction_mode_names{
+    "transaction_isolation", "transaction_read_only", "transaction_deferrable"};
+
+void change_settings(SessionState& session, bool is_local,
+                     absl::FunctionRef<void(Settings&)> change) {
+  // A rerun gives all of its statements the same settings.
+  if (!session.rerun_log.entries.empty()) {
+    session.rerun_log.disable();
+  }
+  session.transaction.change_settings(is_local, change);
+}
+
+const Role& resolve_role_setting(const Catalog& catalog, std::string_view name) {
+  const Role* role = catalog.find_role(name);
+  if (role == nullptr) {
+    throw_sql_error(SqlState::invalid_parameter_value, "role \"{}\" does not exist", name);
+  }
+  return *role;
+}
+
+void set_role(SessionState& session, std::string_view name, bool is_local) {
+  const Catalog& catalog = session.environment.get_catalog();
+  const Oid session_role_oid = session.environment.get_settings().session_role_oid;
+  const Oid role_oid = name == "none" ? 0 : resolve_role_setting(catalog, name).oid;
+  if (role_oid != 0 && !is_member_of_role(catalog, session_role_oid, role_oid)) {
+    throw_sql_error(SqlState::insufficient_privilege, "permission denied to set role \"{}\"", name);
+  }
+  change_settings(session, is_local, [&](Settings& settings) {
+    settings.role_oid = role_oid;
+    assign_setting(settings, "role", name);
+    assign_setting(settings, "is_superuser",
+                   is_superuser(catalog, settings.get_current_role_oid()) ? "on" : "off");
+  });
+}
+
+void set_session_authorization(SessionState& session, std::string_view name, bool is_local) {
+  const Catalog& catalog = session.environment.get_catalog();
+  const Role& role = resolve_role_setting(catalog, name);
+  if (role.oid != session.authenticated_role_oid &&
+      !is_superuser(catalog, session.authenticated_role_oid)) {
+    throw SqlError(SqlState::insufficient_privilege,
+                   "permission denied to set session authorization");
+  }
+  change_settings(session, is_local,
+                  [&role](Settings& settings) { assign_session_role(settings, role); });
+}
+
+// `value` differs from the current one.
+void prepare_transaction_mode_change(SessionState& session, std::string_view name,
+                                     std::string_view value) {
+  SessionTransaction& transaction = session.transaction;
+  if (name == "transaction_read_only" && value == "on") {
+    return;
+  }
+  if (transaction.has_used_snapshot || transaction.has_savepoints()) {
+    throw SqlError(SqlState::active_sql_transaction,
+                   name == "transaction_isolation"
+                       ? "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+                   : name == "transaction_read_only"
+                       ? "transaction read-write mode must be set before any query"
+                       : "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+  }
+  transaction.discard_snapshot();
+}
+
+std::string format_constant(const Node& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_A_CONST) {
+    throw SqlError(SqlState::syntax_error, "SET takes only constants");
+  }
+  const PgQuery__AConst& constant = *node.a_const;
+  switch (constant.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return std::to_string(constant.ival->ival);
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      return constant.fval->fval;
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      return constant.sval->sval;
+    default:
+      throw SqlError(SqlState::syntax_error, "SET takes only numbers and strings");
+  }
+}
+
+// SET TIME ZONE INTERVAL '+02:00'.
+std::string format_zone_interval(const PgQuery__TypeCast& cast) {
+  const std::string text = format_constant(*cast.arg);
+  const Interval interval = parse_text_value(text, types::interval, {}).get_interval();
+  const std::int64_t seconds = interval.microseconds / 1'000'000;
+  if (interval.months != 0 || interval.days != 0 || std::abs(seconds) >= 168 * 3600) {
+    throw_sql_error(SqlState::invalid_parameter_value,
+                    "invalid value for parameter \"TimeZone\": \"INTERVAL '{}'\"", text);
+  }
+  return TimeZone::from_offset(static_cast<std::int32_t>(seconds)).get_name();
+}
+
+std::string join_arguments(const PgQuery__VariableSetStmt& command) {
+  const std::string name = convert_to_lower_case(command.name);
+  if (command.n_args > 1 && name != "search_path" && name != "datestyle") {
+    throw_sql_error(SqlState::invalid_parameter_value, "SET {} takes only one argument", name);
+  }
+  std::string value;
+  for (const Node* argument : QUORATE_NODES(command, args)) {
+    if (argument->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+      return format_zone_interval(*argument->type_cast);
+    }
+    const std::string text = format_constant(*argument);
+    value += value.empty() ? "" : ", ";
+    value += name == "search_path" ? quote_identifier(text) : text;
+  }
+  return value;
+}
+
+void warn_outside_block(SessionState& session, std::string_view command_name) {
+  if (!session.is_in_statement_group()) {
+    session.send_notice({SqlState::no_active_sql_transaction,
+                         fmt::format("{} can only be used in transaction blocks", command_name)});
+  }
+}
+
+// Keeps the roles, and the modes of the current transaction.
+void reset_all_settings(SessionState& session) {
+  const std::shared_ptr<const Settings> previous = session.environment.share_settings();
+  if (previous == session.startup_settings) {
+    return;
+  }
+  change_settings(session, false, [&session](Settings& settings) {
+    const Settings current = std::exchange(settings, *session.startup_settings);
+    settings.session_role_oid = current.session_role_oid;
+    settings.role_oid = current.role_oid;
+    for (const std::string_view name : {"role", "session_authorization", "is_superuser"}) {
+      assign_setting(settings, name, *find_setting_value(current, name));
+    }
+    for (const auto& [name, value] : current.values) {
+      if (find_setting_definition(name) == nullptr) {
+        settings.values.try_emplace(name);
+      }
+    }
+  });
+  copy_transaction_modes(session, *previous);
+}
+
+}  // namespace
+
+void assign_session_role(Settings& settings, const Role& role) {
+  settings.session_role_oid = role.oid;
+  settings.role_oid = 0;
+  settings.values.erase("role");
+  assign_setting(settings, "session_authorization", role.name);
+  assign_setting(settings, "is_superuser", role.is_superuser ? "on" : "off");
+}
+
+void set_setting(SessionState& session, std::string_view setting_name,
+                 std::optional<std::string_view> value, bool is_local) {
+  const std::string name = convert_to_lower_case(setting_name);
+  const std::string canonical_value = normalize_setting(
+      name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
+  if (name == "role" || name == "session_authorization") {
+    run_with_catalog(session, {}, [&] {
+      (name == "role" ? set_role : set_session_authorization)(session, canonical_value, is_local);
+    });
+    return;
+  }
+  const std::shared_ptr<const Settings> previous = session.environment.share_settings();
+  const SettingDefinition* definition = find_setting_definition(name);
+  const SettingAccess access = definition != nullptr ? definition->access : SettingAccess::user;
+  if (access == SettingAccess::superuser &&
+      !is_superuser(session.environment.get_catalog(), previous->get_current_role_oid())) {
+    throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"",
+                    name);
+  }
+  is_local = is_local || access == SettingAccess::transaction;
+  if (is_local && find_setting_value(*previous, name) == canonical_value) {
+    return;
+  }
+  if (access == SettingAccess::transaction) {
+    prepare_transaction_mode_change(session, name, canonical_value);
+  }
+  change_settings(session, is_local,
+                  [&](Settings& settings) { assign_setting(settings, name, canonical_value); });
+  if (name.starts_with("default_transaction_")) {
+    copy_transaction_modes(session, *previous);
+  }
+}
+
+void apply_transaction_modes(SessionState& session, NodeList modes, std::string_view prefix) {
+  for (const Node* mode : modes) {
+    set_setting(session, std::string(prefix) + mode->def_elem->defname,
+                format_constant(*mode->def_elem->arg), false);
+  }
+}
+
+void copy_transaction_modes(SessionState& session, const Settings& source) {
+  change_settings(session, true, [&source](Settings& settings) {
+    for (const std::string_view name : transaction_mode_names) {
+      assign_setting(settings, name, *find_setting_value(source, name));
+    }
+  });
+}
+
+std::string run_set_command(SessionState& session, const PgQuery__VariableSetStmt& command) {
+  const std::string_view name = command.name;
+  const bool is_local = command.is_local != 0;
+  if (is_local) {
+    warn_outside_block(session, "SET LOCAL");
+  }
+  switch (command.kind) {
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
+      set_setting(session, name, join_arguments(command), is_local);
+      return "SET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_DEFAULT:
+      set_setting(session, name, std::nullopt, is_local);
+      return "SET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET:
+      set_setting(session, name, std::nullopt, false);
+      return "RESET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
+      reset_all_settings(session);
+      return "RESET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT:
+      set_setting(
+          session, name,
+          find_setting_value(session.environment.get_settings(), convert_to_lower_case(name)),
+          is_local);
+      return "SET";
+    default:
+      if (name == "TRANSACTION") {
+        warn_outside_block(session, "SET TRANSACTION");
+      } else if (name != "SESSION CHARACTERISTICS") {
+        throw_unsupported(fmt::format("SET {}", name));
+      }
+      apply_transaction_modes(session, QUORATE_NODES(command, args),
+                              name == "TRANSACTION" ? "" : "default_");
+      return "SET";
+  }
+}
+
+std::string run_discard_command(SessionState& session, const PgQuery__DiscardStmt& command) {
+  switch (command.target) {
+    case PG_QUERY__DISCARD_MODE__DISCARD_ALL:
+      if (session.is_in_statement_group()) {
+        throw SqlError(SqlState::active_sql_transaction,
+                       "DISCARD ALL cannot run inside a transaction block");
+      }
+      session.portals.close_portals_if([](const Portal&) { return true; });
+      session.prepared_statements.remove_named_statements();
+      session.environment.get_schema().discard_sequence_state();
+      change_settings(session, false,
+                      [&session](Settings& settings) { settings = *session.startup_settings; });
+      return "DISCARD ALL";
+    case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
+      session.environment.get_schema().discard_sequence_state();
+      return "DISCARD SEQUENCES";
+    case PG_QUERY__DISCARD_MODE__DISCARD_PLANS:
+      // A plan depends only on its cache key and the catalog, so a new one would be identical.
+      return "DISCARD PLANS";
+    default:
+      return "DISCARD TEMP";
+  }
+}
+
+std::shared_ptr<const Plan> describe_show_command(const PgQuery__VariableShowStmt& command) {
+  auto plan = std::make_shared<Plan>();
+  plan->returns_rows = true;
+  const std::string name = convert_to_lower_case(command.name);
+  if (name == "all") {
+    plan->columns = {{"name", types::text}, {"setting", types::text}, {"description", types::text}};
+  } else {
+    const SettingDefinition* definition = find_setting_definition(name);
+    plan->columns = {{definition != nullptr ? std::string(definition->name) : name, types::text}};
+  }
+  return plan;
+}
+
+void run_show_command(SessionState& session, Portal& portal) {
+  const PgQuery__VariableShowStmt& command = *portal.statement->parsed.node->variable_show_stmt;
+  const auto get_value = [&session](std::string_view name) {
+    const std::optional<std::string_view> value =
+        find_setting_value(session.environment.get_settings(), convert_to_lower_case(name));
+    if (!value) {
+      throw_unknown_setting(name);
+    }
+    return Value::from_string(*value);
+  };
+  const StatementContext& context = session.environment.get_context();
+  portal.rows_plan = describe_show_command(command);
+  if (portal.rows_plan->columns.size() == 1) {
+    portal.rows.append_row(std::array{get_value(command.name)}, context);
+    return;
+  }
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    portal.rows.append_row(
+        std::array{Value::from_string(definition.name), get_value(definition.name),
+                   Value::from_string(definition.description)},
+        context);
+  }
+}
+
+void report_changed_settings(SessionState& session) {
+  static const auto reported_names = [] {
+    std::vector<std::pair<std::string, std::string_view>> names;
+    for (const SettingDefinition& definition : get_setting_definitions()) {
+      if (definition.is_reported) {
+        names.emplace_back(convert_to_lower_case(definition.name), definition.name);
+      }
+    }
+    return names;
+  }();
+  const std::shared_ptr<const Settings> previous =
+      std::exchange(session.reported_settings, session.environment.share_settings());
+  for (const auto& [name, display_name] : reported_names) {
+    const std::string_view value = *find_setting_value(*session.reported_settings, name);
+    if (previous && find_setting_value(*previous, name) == value) {
+      continue;
+    }
+    session.channel.send_parameter_status(display_name, value);
+    if (name == "application_name") {
+      SessionRecord& record = session.monitor.get_record();
+      const std::lock_guard lock(record.mutex);
+      record.activity.application_name = value;
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,282 @@
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include "sql/session/settings.h"
+#include "sql/types/sql_error.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum SettingAccess;
+using enum SettingType;
+
+constexpr std::string_view isolation_levels =
+    "serializable|repeatable read|read committed|read uncommitted";
+constexpr std::string_view no_effect = "Accepted for compatibility; has no effect.";
+
+template <auto field>
+void apply_boolean(Settings& settings, std::string_view value) {
+  settings.*field = value == "on";
+}
+
+template <auto field>
+void apply_isolation_level(Settings& settings, std::string_view value) {
+  settings.*field = value == "serializable";
+}
+
+template <Duration Settings::* field>
+void apply_duration(Settings& settings, std::string_view value) {
+  settings.*field = std::chrono::milliseconds(parse_setting_number(duration, value));
+}
+
+void apply_message_level(Settings& settings, std::string_view value) {
+  settings.sends_warnings = value != "error";
+  settings.sends_notices = value != "error" && value != "warning";
+}
+
+std::vector<std::string> split_search_path(std::string_view value) {
+  // SET search_path = '' gives a quoted empty name.
+  const bool is_empty = value.find_first_not_of(' ') == std::string_view::npos || value == "\"\"";
+  return is_empty ? std::vector<std::string>() : split_identifiers(value, ',');
+}
+
+std::optional<std::string> normalize_search_path(std::string_view value) {
+  try {
+    split_search_path(value);
+  } catch (const SqlError&) {
+    return std::nullopt;
+  }
+  return std::string(value);
+}
+
+std::optional<std::string> normalize_application_name(std::string_view value) {
+  std::string name(value.substr(0, 63));
+  std::ranges::replace_if(name, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  return name;
+}
+
+// As in PostgreSQL, SQL_ASCII means no conversion: the client's bytes must still be UTF-8.
+std::optional<std::string> normalize_encoding(std::string_view value) {
+  std::string name = convert_to_lower_case(value);
+  std::erase_if(name, [](char byte) { return !absl::ascii_isalnum(byte); });
+  if (name == "utf8" || name == "unicode") {
+    return "UTF8";
+  }
+  if (name == "sqlascii") {
+    return "SQL_ASCII";
+  }
+  throw make_unsupported_error(fmt::format("client_encoding = \"{}\"", value))
+      .with_hint("The supported values are UTF8 and SQL_ASCII.");
+}
+
+std::optional<std::string> normalize_date_style(std::string_view value) {
+  const std::vector<std::string> words =
+      absl::StrSplit(convert_to_lower_case(value), absl::ByAnyChar(", "), absl::SkipEmpty());
+  const bool is_default = std::ranges::all_of(words, [](const std::string& word) {
+    return word == "iso" || word == "mdy" || word == "us" || word == "default" ||
+           word.starts_with("noneuro");
+  });
+  return std::string(is_default ? "ISO, MDY" : value);
+}
+
+std::optional<std::string> normalize_time_zone(std::string_view value) {
+  const std::optional<TimeZone> zone = TimeZone::find_by_setting(value);
+  return zone ? std::optional(zone->get_name()) : std::nullopt;
+}
+
+std::optional<std::string> normalize_locale(std::string_view value) {
+  return std::string(value == "POSIX" || value.empty() ? "C" : value);
+}
+
+SettingDefinition mark_reported(SettingDefinition definition) {
+  definition.is_reported = true;
+  return definition;
+}
+
+SettingDefinition set_choices(std::string_view choices, SettingDefinition definition) {
+  definition.choices = choices;
+  return definition;
+}
+
+SettingDefinition set_range(std::int64_t minimum, std::int64_t maximum,
+                            SettingDefinition definition) {
+  definition.minimum = minimum;
+  definition.maximum = maximum;
+  return definition;
+}
+
+SettingDefinition set_normalizer(std::optional<std::string> (*normalize)(std::string_view),
+                                 SettingDefinition definition) {
+  definition.normalize = normalize;
+  return definition;
+}
+
+std::vector<SettingDefinition> list_effective_settings() {
+  return {
+      set_choices("prefix|linearizable",
+                  {"quorate.read_consistency", "prefix", enumeration, user,
+                   "Whether a transaction sees every commit acknowledged before it began.",
+                   [](Settings& settings, std::string_view value) {
+                     settings.is_linearizable = value == "linearizable";
+                   }}),
+      {"quorate.retry_implicit_transactions", "on", boolean, user,
+       "Runs a conflicting implicit transaction again instead of returning 40001.",
+       apply_boolean<&Settings::retries_implicit_transactions>},
+      {"quorate.allow_stale_reads", "off", boolean, user,
+       "Permits reading the last consistent prefix outside the primary component.",
+       apply_boolean<&Settings::allows_stale_reads>},
+      set_range(1024, INT32_MAX,
+                {"quorate.statement_memory_limit", "256MB", memory, user,
+                 "The memory that one statement or cursor may use for materialized rows.",
+                 [](Settings& settings, std::string_view value) {
+                   settings.statement_memory_limit = 1024 * parse_setting_number(memory, value);
+                 }}),
+      set_normalizer(normalize_application_name,
+                     mark_reported({"application_name", "", text, user,
+                                    "The client's name in views and logs."})),
+      set_normalizer(normalize_encoding, mark_reported({"client_encoding", "UTF8", text, user,
+                                                        "The client's character encoding."})),
+      set_choices("debug5|debug4|debug3|debug2|debug1|debug|log|info|notice|warning|error",
+                  {"client_min_messages", "notice", enumeration, user,
+                   "The lowest severity that is sent to the client.", apply_message_level}),
+      set_choices(isolation_levels, {"default_transaction_isolation", "serializable", enumeration,
+                                     user, "The isolation level of new transactions.",
+                                     apply_isolation_level<&Settings::is_serializable_by_default>}),
+      mark_reported({"default_transaction_read_only", "off", boolean, user,
+                     "Whether new transactions are read-only.",
+                     apply_boolean<&Settings::is_read_only_by_default>}),
+      {"default_transaction_deferrable", "off", boolean, user, no_effect},
+      set_choices(isolation_levels, {"transaction_isolation", "serializable", enumeration,
+                                     transaction, "The current transaction's isolation level.",
+                                     apply_isolation_level<&Settings::is_serializable>}),
+      {"transaction_read_only", "off", boolean, transaction,
+       "Whether the current transaction is read-only.", apply_boolean<&Settings::is_read_only>},
+      {"transaction_deferrable", "off", boolean, transaction, no_effect},
+      set_range(-15, 3,
+                {"extra_float_digits", "1", integer, user,
+                 "Digits printed for floating-point values; above 0, the shortest exact form.",
+                 [](Settings& settings, std::string_view value) {
+                   settings.extra_float_digits =
+                       static_cast<int>(parse_setting_number(integer, value));
+                 }}),
+      {"statement_timeout", "0", duration, user, "Cancels a statement that runs longer.",
+       apply_duration<&Settings::statement_timeout>},
+      {"idle_in_transaction_session_timeout", "0", duration, user,
+       "Ends a connection that stays idle this long inside a transaction.",
+       apply_duration<&Settings::idle_in_transaction_timeout>},
+      {"idle_session_timeout", "0", duration, user,
+       "Ends a connection that stays idle this long outside a transaction.",
+       apply_duration<&Settings::idle_session_timeout>},
+      set_range(-1, INT32_MAX,
+                {"log_min_duration_statement", "-1", duration, superuser,
+                 "Logs requests that take at least this long; -1 logs none.",
+                 apply_duration<&Settings::slow_query_threshold>}),
+      {"role", "none", text, user, "The role whose privileges apply."},
+      mark_reported({"session_authorization", "", text, user, "The session's role."}),
+      set_normalizer(normalize_search_path,
+                     {"search_path", "\"$user\", public", text, user,
+                      "The schemas in which unqualified names are looked up.",
+                      [](Settings& settings, std::string_view value) {
+                        settings.search_path = split_search_path(value);
+                      }}),
+      set_normalizer(normalize_time_zone,
+                     mark_reported({"TimeZone", "UTC", text, user,
+                                    "The time zone for reading and printing timestamps.",
+                                    [](Settings& settings, std::string_view value) {
+                                      settings.time_zone =
+                                          TimeZone::find_by_setting(value).value_or(TimeZone());
+                                    }})),
+  };
+}
+
+std::vector<SettingDefinition> list_constant_settings() {
+  constexpr std::string_view single_value = "Only the default value is supported.";
+  constexpr std::string_view property = "A property of the server.";
+  return {
+      set_normalizer(normalize_date_style,
+                     mark_reported({"DateStyle", "ISO, MDY", text, default_only, single_value})),
+      set_choices(
+          "postgres|postgres_verbose|sql_standard|iso_8601",
+          mark_reported({"IntervalStyle", "postgres", enumeration, default_only, single_value})),
+      mark_reported({"standard_conforming_strings", "on", boolean, default_only, single_value}),
+      set_choices("hex|escape", {"bytea_output", "hex", enumeration, default_only, single_value}),
+      set_choices("origin|replica|local",
+                  {"session_replication_role", "origin", enumeration, default_only, single_value}),
+      set_choices("safe_encoding|on|off",
+                  {"backslash_quote", "safe_encoding", enumeration, default_only, single_value}),
+      set_choices("scram-sha-256|md5", {"password_encryption", "scram-sha-256", enumeration,
+                                        default_only, single_value}),
+      set_normalizer(normalize_locale, {"lc_monetary", "C", text, default_only, single_value}),
+      set_normalizer(normalize_locale, {"lc_numeric", "C", text, default_only, single_value}),
+      set_normalizer(normalize_locale, {"lc_time", "C", text, default_only, single_value}),
+      {"array_nulls", "on", boolean, default_only, single_value},
+      {"default_table_access_method", "heap", text, default_only, single_value},
+      {"default_tablespace", "", text, default_only, single_value},
+      {"default_with_oids", "off", boolean, default_only, single_value},
+      {"quote_all_identifiers", "off", boolean, default_only, single_value},
+      {"transform_null_equals", "off", boolean, default_only, single_value},
+      mark_reported({"in_hot_standby", "off", boolean, read_only, property}),
+      mark_reported({"integer_datetimes", "on", boolean, read_only, property}),
+      mark_reported(
+          {"is_superuser", "off", boolean, read_only, "Whether the role is a superuser."}),
+      mark_reported({"server_encoding", "UTF8", text, read_only, property}),
+      mark_reported({"server_version", "15.1 (Quorate " QUORATE_VERSION ")", text, read_only,
+                     "The PostgreSQL release whose SQL the server accepts."}),
+      {"server_version_num", "150001", integer, read_only, property},
+      {"lc_collate", "C", text, read_only, property},
+      {"lc_ctype", "C", text, read_only, property},
+      {"max_function_args", "100", integer, read_only, property},
+      {"max_identifier_length", "63", integer, read_only, property},
+      {"max_index_keys", "32", integer, read_only, property},
+      {"max_prepared_transactions", "0", integer, read_only, property},
+  };
+}
+
+// None of these can change a result here: there are no locks to wait for, no row policies, stored
+// functions or XML, and every commit is synchronous.
+std::vector<SettingDefinition> list_ignored_settings() {
+  std::vector<SettingDefinition> definitions{
+      set_choices("local|remote_write|remote_apply|on|off",
+                  {"synchronous_commit", "on", enumeration, user, no_effect}),
+      set_choices("content|document", {"xmloption", "content", enumeration, user, no_effect}),
+      set_choices("auto|force_generic_plan|force_custom_plan",
+                  {"plan_cache_mode", "auto", enumeration, user, no_effect}),
+      {"lc_messages", "C", text, user, no_effect},
+      {"lock_timeout", "0", duration, user, no_effect},
+      {"deadlock_timeout", "1s", duration, user, no_effect},
+      {"work_mem", "4MB", memory, user, no_effect},
+      {"maintenance_work_mem", "64MB", memory, user, no_effect},
+      {"max_parallel_workers_per_gather", "0", integer, user, no_effect},
+      {"jit", "off", boolean, user, no_effect},
+  };
+  for (const std::string_view name :
+       {"check_function_bodies", "enable_bitmapscan", "enable_hashagg", "enable_hashjoin",
+        "enable_indexonlyscan", "enable_indexscan", "enable_mergejoin", "enable_nestloop",
+        "enable_seqscan", "enable_sort", "escape_string_warning", "row_security",
+        "synchronize_seqscans"}) {
+    definitions.push_back({name, "on", boolean, user, no_effect});
+  }
+  return definitions;
+}
+
+}  // namespace
+
+std::span<const SettingDefinition> get_setting_definitions() {
+  static const std::vector<SettingDefinition> definitions = [] {
+    std::vector<SettingDefinition> result;
+    for (const auto& group :
+         {list_effective_settings(), list_constant_settings(), list_ignored_settings()}) {
+      result.insert(result.end(), group.begin(), group.end());
+    }
+    std::ranges::sort(result, {}, [](const SettingDefinition& definition) {
+      return convert_to_lower_case(definition.name);
+    });
+    return result;
+  }();
+  return definitions;
+}
+
+}  // namespace quorate::sql

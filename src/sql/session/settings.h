@@ -1,0 +1,105 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/time.h"
+#include "sql/types/time_zone.h"
+#include "sql/types/type.h"
+
+namespace quorate::sql {
+
+inline constexpr std::size_t max_setting_size = 8192;
+inline constexpr std::size_t max_custom_setting_count = 1000;
+
+// One session's configuration. Sessions share it as const, and copy it to change it.
+struct Settings {
+  // Canonical text by lower-case name, for the settings that were assigned. The other fields,
+  // except the roles, are derived from it.
+  std::map<std::string, std::string, std::less<>> values;
+
+  Oid session_role_oid = 0;
+  // Zero means the session role.
+  Oid role_oid = 0;
+  std::vector<std::string> search_path{"$user", "public"};
+  TimeZone time_zone;
+  int extra_float_digits = 1;
+  std::size_t statement_memory_limit = std::size_t{256} << 20U;
+  // Zero disables a timeout.
+  Duration statement_timeout{};
+  Duration idle_in_transaction_timeout{};
+  Duration idle_session_timeout{};
+  // Negative disables the slow-query log.
+  Duration slow_query_threshold{-1};
+  bool is_serializable_by_default = true;
+  bool is_read_only_by_default = false;
+  // Set only until the transaction ends.
+  std::optional<bool> is_serializable;
+  std::optional<bool> is_read_only;
+  bool is_linearizable = false;
+  bool retries_implicit_transactions = true;
+  bool allows_stale_reads = false;
+  bool sends_notices = true;
+  bool sends_warnings = true;
+
+  [[nodiscard]] Oid get_current_role_oid() const {
+    return role_oid != 0 ? role_oid : session_role_oid;
+  }
+};
+
+enum class SettingType : std::uint8_t { boolean, integer, duration, memory, enumeration, text };
+
+enum class SettingAccess : std::uint8_t {
+  user,
+  superuser,
+  // Lasts until the end of the transaction; "default_" followed by the name is its default.
+  transaction,
+  // Another value would change results in a way that is not implemented: 0A000.
+  default_only,
+  read_only,
+};
+
+struct SettingDefinition {
+  // The spelling that SHOW and ParameterStatus use.
+  std::string_view name;
+  std::string_view default_value;
+  SettingType type = SettingType::text;
+  SettingAccess access = SettingAccess::user;
+  std::string_view description;
+  // Updates the derived field from canonical text. Null if the setting has no effect.
+  void (*apply)(Settings& settings, std::string_view value) = nullptr;
+  // Sent in ParameterStatus.
+  bool is_reported = false;
+  // The values of an enumeration, separated by '|'.
+  std::string_view choices;
+  // In milliseconds for a duration, and in KiB for memory.
+  std::int64_t minimum = 0;
+  std::int64_t maximum = INT32_MAX;
+  // Returns the canonical form of a text value, or nullopt if it is invalid.
+  std::optional<std::string> (*normalize)(std::string_view value) = nullptr;
+};
+
+// Sorted by lower-case name.
+[[nodiscard]] std::span<const SettingDefinition> get_setting_definitions();
+// `name` is in lower case, here and below. Null for a custom or unknown setting.
+[[nodiscard]] const SettingDefinition* find_setting_definition(std::string_view name);
+[[nodiscard]] std::string convert_to_lower_case(std::string_view text);
+
+// Validates a client's `value` and returns its canonical text. A name with a dot, outside the
+// namespace quorate, is a custom setting. Throws 42704, 22023, 55P02 or 0A000.
+[[nodiscard]] std::string normalize_setting(std::string_view name, std::string_view value);
+// `value` is canonical.
+void assign_setting(Settings& settings, std::string_view name, std::string_view value);
+// Nullopt if there is no such setting.
+[[nodiscard]] std::optional<std::string_view> find_setting_value(const Settings& settings,
+                                                                 std::string_view name);
+// Converts the canonical text of a numeric setting to its base unit.
+[[nodiscard]] std::int64_t parse_setting_number(SettingType type, std::string_view value);
+[[noreturn]] void throw_unknown_setting(std::string_view name);
+
+}  // namespace quorate::sql

@@ -1,0 +1,155 @@
+#include "sql/session/statement_environment.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/parser/nodes.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+bool have_same_result_types(const Plan& left, const Plan& right) {
+  return std::ranges::equal(left.columns, right.columns,
+                            [](const ResultColumn& first, const ResultColumn& second) {
+                              return first.name == second.name && first.type == second.type;
+                            });
+}
+
+const Node& get_query_node(const Node& statement) {
+  return statement.node_case == PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT
+             ? *statement.declare_cursor_stmt->query
+             : statement;
+}
+
+}  // namespace
+
+StatementEnvironment::StatementEnvironment(Engine::State& engine)
+    : engine_(engine),
+      shard_(engine.get_thread_shard()),
+      context_{.functions = &engine.functions,
+               .evaluation = &evaluation_,
+               .memory_pool = &engine.memory_pool,
+               .temporary_directory = engine.options.temporary_directory},
+      schema_(engine.schema_service, context_) {
+  evaluation_.set_service(this);
+  use_settings(std::make_shared<Settings>());
+}
+
+void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings) {
+  const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
+  evaluation_.time_zone = settings_->time_zone;
+  evaluation_.extra_float_digits = settings_->extra_float_digits;
+  context_.role_oid = settings_->get_current_role_oid();
+  context_.memory_limit = settings_->statement_memory_limit;
+  if (!previous || previous->search_path != settings_->search_path ||
+      previous->get_current_role_oid() != context_.role_oid) {
+    update_search_path();
+  }
+}
+
+void StatementEnvironment::attach_transaction(Transaction& transaction) {
+  context_.transaction = &transaction;
+  schema_.refresh_catalog();
+  if (context_.catalog != catalog_.get()) [[unlikely]] {
+    catalog_ = context_.catalog->shared_from_this();
+    catalog_version_ = catalog_->get_version();
+    update_search_path();
+  }
+}
+
+std::string_view StatementEnvironment::get_role_name(Oid role_oid) const {
+  const Role* role = catalog_ ? catalog_->find_role(role_oid) : nullptr;
+  return role != nullptr ? std::string_view(role->name) : std::string_view();
+}
+
+void StatementEnvironment::update_search_path() {
+  search_path_ = settings_->search_path;
+  search_path_key_.clear();
+  for (std::string& name : search_path_) {
+    if (name == "$user") {
+      name = get_role_name(context_.role_oid);
+    }
+    search_path_key_.append(name).push_back('\0');
+  }
+  context_.search_path = search_path_;
+}
+
+StatementPointer StatementEnvironment::find_cached_statement(std::string_view text,
+                                                             std::span<const Type> type_hints) {
+  return shard_.plan_cache.find_statement({text, type_hints, search_path_key_});
+}
+
+StatementPointer StatementEnvironment::parse_single_statement(std::string_view text,
+                                                              std::span<const Type> type_hints) {
+  validate_utf8(text);
+  std::vector<ParsedStatement> statements = parse_statements(text);
+  if (statements.size() > 1) {
+    throw SqlError(SqlState::syntax_error,
+                   "cannot insert multiple commands into a prepared statement");
+  }
+  StatementPointer statement = classify_statement(
+      statements.empty() ? ParsedStatement() : std::move(statements.front()), text, type_hints);
+  cache_command(statement);
+  return statement;
+}
+
+void StatementEnvironment::cache_command(const StatementPointer& statement) {
+  // DDL is rare and may hold a password.
+  if (!statement->needs_plan() && statement->kind != StatementKind::utility) {
+    shard_.plan_cache.insert_statement({statement->text, statement->type_hints, search_path_key_},
+                                       statement);
+  }
+}
+
+void StatementEnvironment::plan_statement(StatementPointer& statement, bool allows_parameters) {
+  if (!has_current_plan(*statement) ||
+      (!allows_parameters && !statement->plan->parameter_types.empty())) {
+    statement = find_or_create_plan(*statement, statement->type_hints, allows_parameters);
+  }
+}
+
+void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement) {
+  StatementPointer replanned =
+      find_or_create_plan(*statement, statement->plan->parameter_types, true);
+  if (statement->kind == StatementKind::query &&
+      !have_same_result_types(*statement->plan, *replanned->plan)) {
+    SqlError error(SqlState::feature_not_supported, "cached plan must not change result type");
+    // asyncpg and pgJDBC recognize the error by this field, and prepare the statement again.
+    error.routine = "RevalidateCachedQuery";
+    throw SqlError(std::move(error));
+  }
+  statement = std::move(replanned);
+}
+
+StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStatement& source,
+                                                           std::span<const Type> type_hints,
+                                                           bool allows_parameters) {
+  const PlanCacheKey key(source.text, type_hints, search_path_key_);
+  if (StatementPointer cached = shard_.plan_cache.find_statement(key);
+      cached && has_current_plan(*cached) &&
+      (allows_parameters || cached->plan->parameter_types.empty())) {
+    return cached;
+  }
+  shard_.plan_cache_miss_count.fetch_add(1, std::memory_order_relaxed);
+  const ParsedStatement parsed =
+      source.parsed.node != nullptr ? source.parsed : parse_statements(source.text).at(0);
+  auto statement = std::make_shared<CompiledStatement>();
+  statement->plan = create_plan(get_query_node(*parsed.node), context_,
+                                {.parameter_type_hints = type_hints,
+                                 .allows_parameters = allows_parameters,
+                                 .source_text = parsed.source_text});
+  statement->text = source.text;
+  statement->type_hints.assign(type_hints.begin(), type_hints.end());
+  statement->kind = source.kind;
+  statement->is_writing = statement->plan->is_writing;
+  statement->catalog_version = catalog_version_;
+  statement->search_path_key = search_path_key_;
+  if (source.kind != StatementKind::query) {
+    statement->parsed = parsed;
+  }
+  shard_.plan_cache.insert_statement(key, statement);
+  return statement;
+}
+
+}  // namespace quorate::sql

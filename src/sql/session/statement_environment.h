@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/schema_session.h"
+#include "sql/session/compiled_statement.h"
+#include "sql/session/engine_state.h"
+#include "sql/session/settings.h"
+
+namespace quorate::sql {
+
+// The settings, catalog and contexts in which statements are planned and run: those of a session,
+// or their copy on the sequencer. It is a service of its EvaluationContext. Not thread-safe.
+class StatementEnvironment {
+ public:
+  explicit StatementEnvironment(Engine::State& engine);
+  StatementEnvironment(const StatementEnvironment&) = delete;
+  StatementEnvironment& operator=(const StatementEnvironment&) = delete;
+
+  void use_settings(std::shared_ptr<const Settings> settings);
+  // Makes statements run in `transaction`, and loads its catalog. Call it before each statement.
+  void attach_transaction(Transaction& transaction);
+  void detach_transaction() { context_.transaction = nullptr; }
+
+  // Returns the cached statement, whose plan may be outdated, or null.
+  [[nodiscard]] StatementPointer find_cached_statement(std::string_view text,
+                                                       std::span<const Type> type_hints);
+  // Parses `text`, which may have at most one statement, without planning it.
+  [[nodiscard]] StatementPointer parse_single_statement(std::string_view text,
+                                                        std::span<const Type> type_hints);
+  // Offers a statement that needs no plan to the cache.
+  void cache_command(const StatementPointer& statement);
+
+  // The following need an attached transaction and a statement that needs a plan.
+
+  // Gives `statement` a current plan, inferring its parameter and result types anew.
+  void plan_statement(StatementPointer& statement, bool allows_parameters = true);
+  // As plan_statement(), but the client relies on the current types: keeps those of the parameters,
+  // and throws 0A000 if those of the result would change.
+  void revalidate_statement(StatementPointer& statement) {
+    if (!has_current_plan(*statement)) [[unlikely]] {
+      replan_with_fixed_types(statement);
+    }
+  }
+
+  [[nodiscard]] const Settings& get_settings() const { return *settings_; }
+  [[nodiscard]] const std::shared_ptr<const Settings>& share_settings() const { return settings_; }
+  // The catalog of the latest attach_transaction().
+  [[nodiscard]] const Catalog& get_catalog() const { return *catalog_; }
+  [[nodiscard]] std::string_view get_role_name(Oid role_oid) const;
+  [[nodiscard]] StatementContext& get_context() { return context_; }
+  [[nodiscard]] EvaluationContext& get_evaluation() { return evaluation_; }
+  [[nodiscard]] SchemaSession& get_schema() { return schema_; }
+  [[nodiscard]] Engine::State& get_engine() { return engine_; }
+  [[nodiscard]] EngineShard& get_shard() { return shard_; }
+
+ private:
+  [[nodiscard]] bool has_current_plan(const CompiledStatement& statement) const {
+    return statement.plan && statement.catalog_version == catalog_version_ &&
+           statement.search_path_key == search_path_key_;
+  }
+  void update_search_path();
+  void replan_with_fixed_types(StatementPointer& statement);
+  StatementPointer find_or_create_plan(const CompiledStatement& source,
+                                       std::span<const Type> type_hints, bool allows_parameters);
+
+  Engine::State& engine_;
+  EngineShard& shard_;
+  std::shared_ptr<const Settings> settings_;
+  std::uint64_t catalog_version_ = 0;
+  // The names of search_path_, each followed by a zero byte.
+  std::string search_path_key_;
+  EvaluationContext evaluation_;
+  StatementContext context_;
+  SchemaSession schema_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::vector<std::string> search_path_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,140 @@
+#include "sql/session/statement_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/fiber.h"
+
+namespace quorate::sql {
+namespace {
+
+// Per thread. A failover makes thousands of requests slow at once.
+constexpr std::uint32_t max_slow_log_lines_per_second = 10;
+
+}  // namespace
+
+StatementMonitor::StatementMonitor(StatementEnvironment& environment) : environment_(environment) {
+  environment.get_evaluation().check_interrupts = [this] {
+    ++interrupt_check_count_;
+    check_time_slice();
+    throw_if_interrupted();
+  };
+}
+
+StatementMonitor::~StatementMonitor() {
+  if (is_registered_) {
+    environment_.get_engine().sessions.remove_session(*record_);
+  }
+}
+
+void StatementMonitor::register_session() {
+  environment_.get_engine().sessions.add_session(record_);
+  is_registered_ = true;
+}
+
+void StatementMonitor::begin_work() {
+  if (!std::exchange(is_in_request_, true)) {
+    // A cancellation that arrived while the session was idle has no target.
+    record_->is_cancel_requested.store(false, std::memory_order_relaxed);
+  }
+  is_working_ = true;
+  work_start_time_ = SystemClock().get_monotonic_time();
+  environment_.get_evaluation().statement_time = SystemClock().get_wall_time();
+}
+
+void StatementMonitor::record_statement(const StatementPointer& statement) {
+  ++request_statement_count_;
+  const EvaluationContext& evaluation = environment_.get_evaluation();
+  const std::lock_guard lock(record_->mutex);
+  SessionActivity& activity = record_->activity;
+  activity.is_running = true;
+  if (activity.statement != statement) {
+    activity.statement = statement;
+  }
+  activity.statement_time = evaluation.statement_time;
+  activity.transaction_time = evaluation.transaction_time;
+}
+
+void StatementMonitor::end_work() {
+  if (std::exchange(is_working_, false)) {
+    request_duration_ += SystemClock().get_monotonic_time() - work_start_time_;
+  }
+}
+
+void StatementMonitor::record_error(const SqlError& error) {
+  end_work();
+  environment_.get_shard().error_count.fetch_add(1, std::memory_order_relaxed);
+  const std::lock_guard lock(record_->mutex);
+  ++record_->activity.error_count;
+  record_->activity.conflict_count += error.sqlstate == SqlState::serialization_failure ? 1 : 0;
+}
+
+void StatementMonitor::finish_request(TransactionStatus status) {
+  end_work();
+  const Duration threshold = environment_.get_settings().slow_query_threshold;
+  StatementPointer slow_statement;
+  {
+    const std::lock_guard lock(record_->mutex);
+    SessionActivity& activity = record_->activity;
+    activity.is_running = false;
+    activity.status = status;
+    activity.statement_count += request_statement_count_;
+    activity.busy_duration += request_duration_;
+    if (threshold >= Duration::zero() && request_duration_ >= threshold &&
+        request_statement_count_ > 0) {
+      slow_statement = activity.statement;
+    }
+  }
+  if (slow_statement) {
+    log_slow_request(slow_statement);
+  }
+  environment_.get_shard().statement_count.fetch_add(request_statement_count_,
+                                                     std::memory_order_relaxed);
+  is_in_request_ = false;
+  request_statement_count_ = 0;
+  request_duration_ = {};
+}
+
+void StatementMonitor::log_slow_request(const StatementPointer& statement) {
+  EngineShard& shard = environment_.get_shard();
+  ++shard.slow_statement_count;
+  const std::int64_t second =
+      SystemClock().get_monotonic_time().time_since_epoch() / std::chrono::seconds(1);
+  if (shard.slow_log_second.exchange(second) != second) {
+    shard.slow_log_line_count = 0;
+  }
+  if (++shard.slow_log_line_count <= max_slow_log_lines_per_second) {
+    spdlog::warn(
+        "slow query: duration_ms={:.1f} pid={} user={:?} client_address={} statement_count={} "
+        "last_statement={:?}",
+        static_cast<double>(request_duration_.count()) / 1000, record_->key.process_id,
+        record_->user_name, record_->client_address, request_statement_count_,
+        statement->get_display_text());
+  }
+}
+
+void StatementMonitor::throw_if_interrupted() {
+  if (record_->is_cancel_requested.load(std::memory_order_relaxed)) {
+    record_->is_cancel_requested = false;
+    throw SqlError(SqlState::query_canceled, "canceling statement due to user request");
+  }
+  const Duration timeout = environment_.get_settings().statement_timeout;
+  if (timeout == Duration::zero() && !abandonment_timeout_) {
+    return;
+  }
+  const Duration elapsed = SystemClock().get_monotonic_time() - work_start_time_;
+  if (abandonment_timeout_ && elapsed >= *abandonment_timeout_) {
+    throw ConnectionClosedError();
+  }
+  if (timeout > Duration::zero() && elapsed >= timeout) {
+    throw SqlError(SqlState::query_canceled, "canceling statement due to statement timeout");
+  }
+}
+
+void StatementMonitor::abandon_work(Duration grace_period) {
+  abandonment_timeout_ = std::min(abandonment_timeout_.value_or(grace_period), grace_period);
+}
+
+}  // namespace quorate::sql

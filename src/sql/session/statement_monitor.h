@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "sql/session/session_registry.h"
+#include "sql/session/statement_environment.h"
+
+namespace quorate::sql {
+
+// Times a session's statements: it enforces cancellation and statement_timeout, publishes the
+// session's activity and writes the slow-query log. A request runs from the first message after a
+// ReadyForQuery to the next ReadyForQuery. Not thread-safe.
+class StatementMonitor {
+ public:
+  // Installs the interrupt check of `environment`.
+  explicit StatementMonitor(StatementEnvironment& environment);
+  ~StatementMonitor();
+  StatementMonitor(const StatementMonitor&) = delete;
+  StatementMonitor& operator=(const StatementMonitor&) = delete;
+
+  // Lists the session, whose record the caller has filled in, until destruction.
+  void register_session();
+  // Starts the timeout for a message's or a statement's work, and sets statement_time.
+  void begin_work();
+  void record_statement(const StatementPointer& statement);
+  // Adds the time since begin_work() to the request's.
+  void end_work();
+  void record_error(const SqlError& error);
+  void finish_request(TransactionStatus status);
+
+  // Throws 57014 or ConnectionClosedError if the work should stop.
+  void throw_if_interrupted();
+  void abandon_work(Duration grace_period);
+  // A measure of the rows that the session has processed.
+  [[nodiscard]] std::uint32_t get_interrupt_check_count() const { return interrupt_check_count_; }
+  [[nodiscard]] SessionRecord& get_record() const { return *record_; }
+
+ private:
+  void log_slow_request(const StatementPointer& statement);
+
+  StatementEnvironment& environment_;
+  std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
+  bool is_in_request_ = false;
+  bool is_working_ = false;
+  bool is_registered_ = false;
+  std::uint32_t interrupt_check_count_ = 0;
+  std::uint32_t request_statement_count_ = 0;
+  MonotonicTime work_start_time_;
+  Duration request_duration_{};
+  std::optional<Duration> abandonment_timeout_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,317 @@
+#include "sql/session/statement_runner.h"
+
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/ddl/utility.h"
+#include "sql/parser/nodes.h"
+#include "sql/session/cursor_commands.h"
+#include "sql/session/error_mapping.h"
+#include "sql/session/prepare_commands.h"
+#include "sql/session/setting_commands.h"
+#include "sql/session/transaction_commands.h"
+
+namespace quorate::sql {
+namespace {
+
+class SessionUtilityClient final : public UtilityClient {
+ public:
+  explicit SessionUtilityClient(SessionState& session) : session_(session) {}
+
+  void send_notice(const SqlError& notice) override { session_.send_notice(notice); }
+  void begin_copy_in(std::size_t column_count) override {
+    session_.rerun_log.disable();
+    session_.channel.begin_copy_in(column_count, ValueFormat::text);
+  }
+  std::optional<std::string_view> read_copy_data() override {
+    const std::optional<std::string_view> data = session_.channel.read_copy_data();
+    session_.monitor.throw_if_interrupted();
+    return data;
+  }
+  void begin_copy_out(std::size_t column_count) override {
+    session_.channel.begin_copy_out(column_count, ValueFormat::text);
+  }
+  void write_copy_data(std::string_view line) override { session_.channel.send_copy_data(line); }
+  void finish_copy_out() override { session_.channel.end_copy_out(); }
+
+ private:
+  SessionState& session_;
+};
+
+// Whether a newer catalog could make the statement succeed.
+bool is_schema_error(const SqlError& error) {
+  return (get_error_class(error) == "42" && error.sqlstate != SqlState::syntax_error) ||
+         error.sqlstate == SqlState::invalid_schema_name ||
+         error.sqlstate == SqlState::dependent_objects_still_exist;
+}
+
+void send_rows(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  const Plan& plan = portal.rows_plan ? *portal.rows_plan : *portal.statement->plan;
+  const RowFormat format = make_row_format(plan, portal.result_formats);
+  StatementContext& context = session.environment.get_context();
+  std::uint64_t row_count = 0;
+  for (; portal.advance(); context.check_interrupts()) {
+    session.channel.send_row(portal.get_row(), format, *context.evaluation);
+    if (++row_count == max_row_count) {
+      session.rerun_log.has_suspended_portal = true;
+      session.channel.send_portal_suspended();
+      return;
+    }
+  }
+  if (portal.statement->kind == StatementKind::show) {
+    session.send_command_complete("SHOW");
+  } else if (portal.statement->kind == StatementKind::fetch) {
+    session.send_command_complete(fmt::format("FETCH {}", row_count));
+  } else {
+    send_plan_completion(session, plan,
+                         plan.returns_rows ? row_count : portal.execution->get_row_count());
+  }
+  portal.execution.reset();
+}
+
+void log_and_run_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  RerunLog& log = session.rerun_log;
+  if (session.transaction.is_in_block() ||
+      !session.environment.get_settings().retries_implicit_transactions ||
+      (!log.entries.empty() && !can_rerun(session))) {
+    log.disable();
+  }
+  if (log.is_disabled) {
+    run_data_statement_once(session, portal, max_row_count);
+    return;
+  }
+  if (log.entries.empty()) {
+    log.initial_interrupt_check_count = session.monitor.get_interrupt_check_count();
+  }
+  if (portal.statement->plan) {
+    session.environment.revalidate_statement(portal.statement);
+  }
+  log.add_entry(portal, max_row_count, session.channel.get_output_position());
+  run_data_statement_once(session, portal, max_row_count);
+  log.entries.back().output_end = session.channel.get_output_position();
+}
+
+// A lagging snapshot can show a violation that no longer exists, so a barrier confirms it.
+void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  portal.has_failed = true;
+  try {
+    run_with_snapshot(session, portal.statement->is_writing,
+                      [&] { log_and_run_statement(session, portal, max_row_count); });
+  } catch (const SqlError& error) {
+    Transaction* snapshot = session.transaction.find_snapshot();
+    if (get_error_class(error) != "23" || snapshot == nullptr) {
+      throw;
+    }
+    try {
+      snapshot->confirm_reads();
+      throw;
+    } catch (const ConflictError&) {
+      if (!can_rerun(session) || session.rerun_log.has_suspended_portal) {
+        throw;
+      }
+    }
+    rerun_before_last_statement(session);
+    session.transaction.open_snapshot({});
+    log_and_run_statement(session, portal, max_row_count);
+  }
+  portal.has_failed = false;
+}
+
+void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  if (!portal.rows_plan && !describe_result(session, portal)) {
+    throw SqlError(SqlState::object_not_in_prerequisite_state, "portal cannot be run again");
+  }
+  session.rerun_log.disable();
+  if (portal.execution) {
+    session.transaction.open_snapshot({});
+  }
+  send_rows(session, portal, max_row_count);
+}
+
+// Runs a statement that returns no rows and changes only the session. Returns the command tag.
+std::string run_session_command(SessionState& session, const CompiledStatement& statement) {
+  const Node& node = *statement.parsed.node;
+  if (statement.kind == StatementKind::transaction_control) {
+    return run_transaction_command(session, *node.transaction_stmt);
+  }
+  if (statement.kind == StatementKind::set) {
+    return run_set_command(session, *node.variable_set_stmt);
+  }
+  session.rerun_log.disable();
+  switch (statement.kind) {
+    case StatementKind::prepare:
+      return run_prepare_command(session, statement.parsed);
+    case StatementKind::deallocate:
+      return run_deallocate_command(session, *node.deallocate_stmt);
+    case StatementKind::close_cursor:
+      return run_close_command(session, *node.close_portal_stmt);
+    case StatementKind::discard:
+      return run_discard_command(session, *node.discard_stmt);
+    default:
+      // LISTEN is refused, so there is nothing to undo.
+      return "UNLISTEN";
+  }
+}
+
+}  // namespace
+
+void run_with_catalog(SessionState& session, SnapshotRequest request,
+                      absl::FunctionRef<void()> action) {
+  StatementEnvironment& environment = session.environment;
+  if (Transaction* snapshot = session.transaction.find_snapshot()) {
+    environment.attach_transaction(*snapshot);
+    action();
+    return;
+  }
+  Transaction snapshot = session.transaction.take_snapshot(request);
+  const absl::Cleanup detach = [&environment] { environment.detach_transaction(); };
+  try {
+    environment.attach_transaction(snapshot);
+    action();
+  } catch (const SqlError& error) {
+    if (request.is_fresh || !is_schema_error(error)) {
+      throw;
+    }
+    try {
+      snapshot = session.transaction.take_snapshot({.is_fresh = true});
+    } catch (const TransactionError&) {
+      throw error;
+    }
+    environment.attach_transaction(snapshot);
+    action();
+  }
+}
+
+void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
+  SessionTransaction& transaction = session.transaction;
+  transaction.open_snapshot({.is_for_write = is_for_write});
+  const bool can_replace = !transaction.has_used_snapshot && !transaction.is_snapshot_fresh();
+  const std::uint64_t output_position = session.channel.get_output_position();
+  try {
+    action();
+  } catch (const SqlError& error) {
+    if (!can_replace || !is_schema_error(error) ||
+        output_position < session.channel.get_flushed_position()) {
+      throw;
+    }
+    transaction.discard_snapshot();
+    try {
+      transaction.open_snapshot({.is_for_write = is_for_write, .is_fresh = true});
+    } catch (const TransactionError&) {
+      throw error;
+    }
+    session.channel.retract_output(output_position);
+    session.rerun_log.entries.clear();
+    action();
+  }
+}
+
+void check_block_state(const SessionState& session, const CompiledStatement& statement) {
+  if (session.transaction.get_status() == TransactionStatus::failed &&
+      !statement.can_run_after_failure()) {
+    throw SqlError(
+        SqlState::in_failed_sql_transaction,
+        "current transaction is aborted, commands ignored until end of transaction block");
+  }
+}
+
+std::shared_ptr<const Plan> describe_result(SessionState& session,
+                                            const CompiledStatement& statement) {
+  switch (statement.kind) {
+    case StatementKind::query:
+      return statement.plan->returns_rows ? statement.plan : nullptr;
+    case StatementKind::show:
+      return describe_show_command(*statement.parsed.node->variable_show_stmt);
+    case StatementKind::execute: {
+      const PreparedStatement* target =
+          session.prepared_statements.find_statement(statement.parsed.node->execute_stmt->name);
+      return target != nullptr && target->statement->kind == StatementKind::query
+                 ? describe_result(session, *target->statement)
+                 : nullptr;
+    }
+    case StatementKind::fetch: {
+      const PgQuery__FetchStmt& fetch = *statement.parsed.node->fetch_stmt;
+      const Portal* cursor = session.portals.find_portal(fetch.portalname);
+      return cursor != nullptr && fetch.ismove == 0 ? find_cursor_plan(*cursor) : nullptr;
+    }
+    default:
+      return nullptr;
+  }
+}
+
+std::shared_ptr<const Plan> describe_result(SessionState& session, const Portal& portal) {
+  return portal.is_cursor ? portal.statement->plan : describe_result(session, *portal.statement);
+}
+
+RowFormat make_row_format(const Plan& plan, std::span<const ValueFormat> formats) {
+  if (formats.size() > 1 && formats.size() != plan.columns.size() && plan.returns_rows) {
+    throw_sql_error(SqlState::protocol_violation,
+                    "bind message has {} result formats but query has {} columns", formats.size(),
+                    plan.columns.size());
+  }
+  return {plan.columns, formats};
+}
+
+void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  session.completion_begin.reset();
+  session.monitor.record_statement(portal.statement);
+  check_block_state(session, *portal.statement);
+  session.monitor.throw_if_interrupted();
+  if (portal.statement->kind == StatementKind::empty) {
+    session.channel.send_empty_query_response();
+    return;
+  }
+  if (std::exchange(portal.is_started, true)) {
+    continue_portal(session, portal, max_row_count);
+    return;
+  }
+  switch (portal.statement->kind) {
+    case StatementKind::execute:
+      bind_execute_command(session, portal);
+      [[fallthrough]];
+    case StatementKind::query:
+    case StatementKind::utility:
+      run_data_statement(session, portal, max_row_count);
+      break;
+    case StatementKind::show:
+      run_show_command(session, portal);
+      send_rows(session, portal, max_row_count);
+      break;
+    case StatementKind::fetch:
+      if (run_fetch_command(session, portal, max_row_count != 0)) {
+        send_rows(session, portal, max_row_count);
+      }
+      break;
+    case StatementKind::declare_cursor:
+      run_declare_command(session, portal);
+      break;
+    default:
+      // The command may close its own portal.
+      const StatementPointer statement = portal.statement;
+      session.send_command_complete(run_session_command(session, *statement));
+  }
+}
+
+void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  StatementEnvironment& environment = session.environment;
+  const bool is_first = !std::exchange(session.transaction.has_used_snapshot, true);
+  if (portal.statement->kind == StatementKind::utility) {
+    SessionUtilityClient client(session);
+    session.send_command_complete(execute_utility_statement(
+        portal.statement->parsed, environment.get_context(), client,
+        {.is_only_statement = is_first && !session.is_in_statement_group()}));
+    return;
+  }
+  environment.revalidate_statement(portal.statement);
+  portal.execution.emplace(portal.statement->plan, portal.parameters, environment.get_context());
+  send_rows(session, portal, max_row_count);
+}
+
+void send_plan_completion(SessionState& session, const Plan& plan, std::uint64_t row_count) {
+  std::string tag;
+  append_command_tag(tag, plan.command, row_count);
+  session.send_command_complete(tag);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/session/session_state.h"
+
+namespace quorate::sql {
+
+// Calls `action` with the catalog of the transaction's snapshot or, so as not to start one early,
+// of a temporary snapshot. Here and below, a schema error on a snapshot that may lag behind a
+// change made through another node leads to one more call, on a linearizable snapshot.
+void run_with_catalog(SessionState& session, SnapshotRequest request,
+                      absl::FunctionRef<void()> action);
+// Calls `action` on the transaction's snapshot, taking it if necessary.
+void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action);
+
+// Throws 25P02 if the block has failed and `statement` does not end it.
+void check_block_state(const SessionState& session, const CompiledStatement& statement);
+
+// Returns a plan whose columns describe the statement's rows, or null if it returns none.
+[[nodiscard]] std::shared_ptr<const Plan> describe_result(SessionState& session,
+                                                          const CompiledStatement& statement);
+[[nodiscard]] std::shared_ptr<const Plan> describe_result(SessionState& session,
+                                                          const Portal& portal);
+// Throws 08P01 unless `formats` fits the columns.
+[[nodiscard]] RowFormat make_row_format(const Plan& plan, std::span<const ValueFormat> formats);
+
+// Runs or continues `portal`, which the statement may close. Zero means no row limit.
+void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count);
+// Runs a query or utility statement on the open snapshot, with no logging and no second attempt.
+void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count);
+void send_plan_completion(SessionState& session, const Plan& plan, std::uint64_t row_count);
+
+}  // namespace quorate::sql

@@ -1,0 +1,105 @@
+#include "sql/session/transaction_commands.h"
+
+#include "sql/parser/nodes.h"
+#include "sql/session/setting_commands.h"
+
+namespace quorate::sql {
+namespace {
+
+void finish_transaction(SessionState& session, bool is_committed) {
+  session.portals.finish_transaction(is_committed);
+  session.transaction.finish_transaction(is_committed);
+  session.rerun_log.reset();
+}
+
+std::string run_begin_command(SessionState& session, const PgQuery__TransactionStmt& command) {
+  if (session.transaction.is_in_block()) {
+    session.send_notice(
+        {SqlState::active_sql_transaction, "there is already a transaction in progress"});
+  }
+  apply_transaction_modes(session, QUORATE_NODES(command, options), "");
+  session.transaction.begin_block();
+  return command.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START ? "START TRANSACTION"
+                                                                           : "BEGIN";
+}
+
+std::string run_end_command(SessionState& session, bool is_commit, bool is_chained) {
+  SessionTransaction& transaction = session.transaction;
+  if (is_chained) {
+    require_block(session, is_commit ? "COMMIT AND CHAIN" : "ROLLBACK AND CHAIN");
+  } else if (!transaction.is_in_block()) {
+    session.send_notice(
+        {SqlState::no_active_sql_transaction, "there is no transaction in progress"});
+  }
+  const std::shared_ptr<const Settings> settings = session.environment.share_settings();
+  const bool commits = is_commit && transaction.get_status() != TransactionStatus::failed;
+  if (commits) {
+    commit_transaction(session);
+  } else {
+    roll_back_transaction(session);
+  }
+  if (is_chained) {
+    transaction.ensure_active(session.environment.get_evaluation().statement_time);
+    transaction.begin_block();
+    copy_transaction_modes(session, *settings);
+  }
+  return commits ? "COMMIT" : "ROLLBACK";
+}
+
+}  // namespace
+
+void commit_transaction(SessionState& session) {
+  try {
+    commit_with_reruns(session);
+  } catch (...) {
+    roll_back_transaction(session);
+    throw;
+  }
+  finish_transaction(session, true);
+  session.environment.get_schema().finish_commit();
+}
+
+void roll_back_transaction(SessionState& session) {
+  finish_transaction(session, false);
+}
+
+void require_block(const SessionState& session, std::string_view command_name) {
+  if (!session.transaction.is_in_block()) {
+    throw_sql_error(SqlState::no_active_sql_transaction,
+                    "{} can only be used in transaction blocks", command_name);
+  }
+}
+
+std::string run_transaction_command(SessionState& session,
+                                    const PgQuery__TransactionStmt& command) {
+  switch (command.kind) {
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
+      return run_begin_command(session, command);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+      return run_end_command(session, true, command.chain != 0);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+      return run_end_command(session, false, command.chain != 0);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+      require_block(session, "SAVEPOINT");
+      session.transaction.create_savepoint(command.savepoint_name,
+                                           session.portals.get_created_count());
+      return "SAVEPOINT";
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+      require_block(session, "RELEASE SAVEPOINT");
+      session.transaction.release_savepoint(command.savepoint_name);
+      return "RELEASE";
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO: {
+      require_block(session, "ROLLBACK TO SAVEPOINT");
+      const std::uint64_t portal_count =
+          session.transaction.roll_back_to_savepoint(command.savepoint_name);
+      session.portals.close_portals_if(
+          [portal_count](const Portal& portal) { return portal.creation_index >= portal_count; });
+      return "ROLLBACK";
+    }
+    default:
+      throw_unsupported("two-phase commit");
+  }
+}
+
+}  // namespace quorate::sql
