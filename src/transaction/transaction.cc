@@ -245,11 +245,12 @@ SequenceNumber Transaction::commit() {
   if (state.writes.is_empty() && !state.requires_certification) {
     return {};
   }
+  const MonotonicTime submission_time = SystemClock().get_monotonic_time();
   wait_for_reserved_keys(state);
   try {
     const SequenceNumber sequence_number = submit_until_decided(state);
     end_reservation(state);
-    state.manager.commit_count.fetch_add(1, std::memory_order_relaxed);
+    state.manager.count_commit(submission_time);
     return sequence_number;
   } catch (const ConflictError& conflict) {
     ++state.manager.conflict_count;

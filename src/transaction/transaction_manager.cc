@@ -1,5 +1,6 @@
 #include "transaction/transaction_manager.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "transaction/rerun_worker.h"
@@ -17,6 +18,14 @@ namespace {
 }
 
 }  // namespace
+
+void TransactionManager::State::count_commit(MonotonicTime submission_time) {
+  const Duration wait = SystemClock().get_monotonic_time() - submission_time;
+  const auto bound = std::ranges::lower_bound(
+      commit_wait_bucket_milliseconds, std::chrono::ceil<std::chrono::milliseconds>(wait).count());
+  ++commit_wait_counts[bound - commit_wait_bucket_milliseconds.begin()];
+  commit_wait_microseconds += wait.count();
+}
 
 TransactionManager::TransactionManager(std::unique_ptr<CommitChannel> channel, Storage& storage)
     : state_(new State{.channel = std::move(channel), .storage = storage}) {
@@ -66,6 +75,7 @@ std::optional<std::string> TransactionManager::forward_to_sequencer(std::string 
     return std::nullopt;
   }
   ++state_->forwarded_count;
+  const MonotonicTime submission_time = SystemClock().get_monotonic_time();
   Outcome outcome = wait_for_outcome([&](OutcomeCallback callback) {
     state_->channel->submit_forwarded_request(std::move(request), std::move(callback));
   });
@@ -74,7 +84,7 @@ std::optional<std::string> TransactionManager::forward_to_sequencer(std::string 
     state_->contention.record_decline(state_->storage.get_snapshot()->get_timestamp());
     return std::nullopt;
   }
-  state_->commit_count.fetch_add(1, std::memory_order_relaxed);
+  state_->count_commit(submission_time);
   return std::move(outcome.result);
 }
 
@@ -87,12 +97,17 @@ bool TransactionManager::handle_marker(std::string_view payload) {
 }
 
 TransactionStatistics TransactionManager::get_statistics() const {
-  return {.commit_count = state_->commit_count,
-          .conflict_count = state_->conflict_count,
-          .revalidation_count = state_->revalidation_count,
-          .forwarded_count = state_->forwarded_count,
-          .rerun_count = state_->rerun_count,
-          .reservation_count = state_->reservation_count};
+  TransactionStatistics statistics{.conflict_count = state_->conflict_count,
+                                   .revalidation_count = state_->revalidation_count,
+                                   .forwarded_count = state_->forwarded_count,
+                                   .rerun_count = state_->rerun_count,
+                                   .reservation_count = state_->reservation_count,
+                                   .commit_wait_sum = Duration(state_->commit_wait_microseconds)};
+  for (std::size_t index = 0; index < commit_wait_bucket_count; ++index) {
+    statistics.commit_wait_counts[index] = state_->commit_wait_counts[index];
+    statistics.commit_count += statistics.commit_wait_counts[index];
+  }
+  return statistics;
 }
 
 std::vector<KeyConflictCount> TransactionManager::get_most_conflicting_keys() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -51,6 +52,11 @@ class ForwardedRequestExecutor {
                                              std::string_view request) = 0;
 };
 
+// Inclusive. One more bucket holds the longer waits.
+inline constexpr std::array commit_wait_bucket_milliseconds = {
+    1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 75, 100, 250, 500, 1000, 2500};
+inline constexpr std::size_t commit_wait_bucket_count = commit_wait_bucket_milliseconds.size() + 1;
+
 struct TransactionStatistics {
   std::uint64_t commit_count = 0;
   std::uint64_t conflict_count = 0;
@@ -59,6 +65,9 @@ struct TransactionStatistics {
   // Forwarded requests that this node executed as the sequencer.
   std::uint64_t rerun_count = 0;
   std::uint64_t reservation_count = 0;
+  // From submission to outcome, for committed transactions. Not cumulative.
+  std::array<std::uint64_t, commit_wait_bucket_count> commit_wait_counts{};
+  Duration commit_wait_sum{0};
 };
 
 struct KeyConflictCount {

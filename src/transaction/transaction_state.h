@@ -24,6 +24,8 @@ namespace quorate {
 class RerunWorker;
 
 struct TransactionManager::State {
+  void count_commit(MonotonicTime submission_time);
+
   std::unique_ptr<CommitChannel> channel;
   Storage& storage;
   // Shared with the channel's handler, which may outlive the manager.
@@ -31,7 +33,8 @@ struct TransactionManager::State {
   ContentionTracker contention;
   ReservationTable reservations;
 
-  std::atomic<std::uint64_t> commit_count = 0;
+  alignas(64) std::atomic<Duration::rep> commit_wait_microseconds = 0;
+  std::array<std::atomic<std::uint64_t>, commit_wait_bucket_count> commit_wait_counts{};
   std::atomic<std::uint64_t> conflict_count = 0;
   std::atomic<std::uint64_t> revalidation_count = 0;
   std::atomic<std::uint64_t> forwarded_count = 0;
