@@ -255,12 +255,13 @@ void print_waits(const std::vector<std::unique_ptr<Node>>& nodes) {
     const auto format_quantile = [&](double quantile) {
       const Duration wait =
           waits.at(static_cast<std::size_t>(quantile * static_cast<double>(waits.size())));
-      return wait == Duration::max() ? "inf" : fmt::format("{:.1f}", wait / 1.0ms);
+      return wait == Duration::max() ? "inf"
+                                     : fmt::format("{:.1f}", static_cast<double>(wait / 1.0ms));
     };
     fmt::print("{}_ms={}/{}/{} ", site, format_quantile(0.5), format_quantile(0.99),
                format_quantile(0.999));
   }
-  fmt::print("longest_gap_ms={:.0f} ", longest_gap / 1.0ms);
+  fmt::print("longest_gap_ms={} ", longest_gap / 1ms);
 }
 
 void run_benchmark(const Options& options) {
