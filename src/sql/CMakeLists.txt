@@ -9,6 +9,7 @@ pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
 
 quorate_add_module(
   quorate_common
+  quorate_runtime
   $<TARGET_NAME_IF_EXISTS:quorate_transaction>
   quorate_runtime
   ${PG_QUERY_LIBRARY}

@@ -14,8 +14,7 @@
 #include <pg_query/pg_query.pb-c.h>
 
 // The elements of a repeated Node field: for (const Node* column : QUORATE_NODES(insert, cols)).
-#define QUORATE_NODES(message, field) \
-  ::quorate::sql::NodeList((message).field, (message).n_##field)
+#define QUORATE_NODES(message, field) ::quorate::sql::NodeList((message).field, (message).n_##field)
 
 namespace quorate::sql {
 

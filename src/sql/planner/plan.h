@@ -24,7 +24,7 @@ struct ResultColumn {
   friend bool operator==(const ResultColumn&, const ResultColumn&) = default;
 };
 
-enum class CommandKind : std::uint8_t { select, insert, update, remove, explain };
+enum class CommandKind : std::uint8_t { select, insert, update, remove, merge, explain };
 
 struct PlanBody;
 

@@ -67,6 +67,11 @@ class IndexCursor {
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
   // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
   [[nodiscard]] bool next(std::span<Value> row);
+  // Releases the transaction's resources, and keeps the buffers.
+  void close() {
+    cursor_.reset();
+    state_ = State::exhausted;
+  }
 
  private:
   enum class State : std::uint8_t { exhausted, point_read, range_scan };

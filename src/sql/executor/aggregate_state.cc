@@ -1,0 +1,88 @@
+#include "sql/executor/aggregate_state.h"
+
+#include "sql/executor/plan_instance.h"
+#include "sql/executor/row_hash_table.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t recent_key_count = 4096;
+// Longer keys would allocate in the cache.
+constexpr std::size_t max_recent_key_size = 15;
+
+}  // namespace
+
+void accumulate_row(Accumulator& accumulator, const ResolvedFunction& function,
+                    std::span<const Value> arguments, EvaluationContext& context,
+                    MemoryCharge& charge) {
+  if (function.definition->options.is_strict && contains_null(arguments)) {
+    return;
+  }
+  const std::size_t previous_size = accumulator.get_heap_size();
+  accumulator.add_row({arguments, function, context});
+  if (const std::size_t size = accumulator.get_heap_size(); size > previous_size) {
+    charge.add_bytes(size - previous_size);
+  }
+}
+
+AggregateState::AggregateState(const AggregateCall& call, PlanInstance& instance)
+    : accumulator_(call.function.definition->make_accumulator(call.function)) {
+  if (call.is_distinct || !call.order_keys.empty()) {
+    ordered_input_ = std::make_unique<OrderedInput>(instance);
+  }
+}
+
+void AggregateState::add_row(const AggregateCall& call, std::span<const Value> inputs,
+                             PlanInstance& instance, MemoryCharge& charge) {
+  const std::span<const Value> arguments = inputs.first(call.arguments.size());
+  if (ordered_input_ == nullptr) {
+    accumulate_row(*accumulator_, call.function, arguments, *instance.frame.evaluation, charge);
+    return;
+  }
+  OrderedInput& input = *ordered_input_;
+  input.key.clear();
+  for (std::size_t index = 0; index < call.order_keys.size(); ++index) {
+    append_key(input.key, inputs[arguments.size() + index], call.order_keys[index].order);
+  }
+  if (++input.row_count == 1) {
+    charge.add_bytes(sizeof(OrderedInput));
+  }
+  if (call.is_distinct) {
+    for (const Value& argument : arguments) {
+      append_key(input.key, argument);
+    }
+    if (input.row_count == recent_key_count) {
+      charge.add_bytes(recent_key_count * sizeof(std::string));
+      input.recent_keys.resize(recent_key_count);
+    }
+    if (!input.recent_keys.empty() && input.key.size() <= max_recent_key_size) {
+      std::string& recent_key = input.recent_keys[absl::HashOf(input.key) % recent_key_count];
+      if (recent_key == input.key) {
+        return;
+      }
+      recent_key = input.key;
+    }
+  }
+  input.sorter.add_row(input.key, arguments);
+}
+
+Value AggregateState::finish(const AggregateCall& call, PlanInstance& instance,
+                             MemoryCharge& charge) {
+  if (ordered_input_ != nullptr) {
+    Sorter& sorter = ordered_input_->sorter;
+    std::string& previous_key = ordered_input_->key;
+    previous_key.clear();
+    std::vector<Value> arguments(call.arguments.size());
+    for (sorter.sort(); sorter.next();) {
+      if (!call.is_distinct || sorter.get_key() != previous_key) {
+        previous_key = sorter.get_key();
+        sorter.read_row(arguments);
+        accumulate_row(*accumulator_, call.function, arguments, *instance.frame.evaluation, charge);
+      }
+    }
+    ordered_input_.reset();
+  }
+  return std::exchange(accumulator_, nullptr)->get_result();
+}
+
+}  // namespace quorate::sql

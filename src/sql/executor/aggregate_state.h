@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "sql/executor/sorter.h"
+#include "sql/planner/plan_node.h"
+
+namespace quorate::sql {
+
+// Adds a row to `accumulator`, unless the function is strict and an argument is NULL.
+void accumulate_row(Accumulator& accumulator, const ResolvedFunction& function,
+                    std::span<const Value> arguments, EvaluationContext& context,
+                    MemoryCharge& charge);
+
+// One aggregate call over one group, with its DISTINCT and ORDER BY.
+class AggregateState {
+ public:
+  // About the bytes of a state and its accumulator.
+  static constexpr std::size_t estimated_size = 80;
+
+  AggregateState(const AggregateCall& call, PlanInstance& instance);
+
+  // `inputs` are the call's arguments, followed by its order keys.
+  void add_row(const AggregateCall& call, std::span<const Value> inputs, PlanInstance& instance,
+               MemoryCharge& charge);
+  // Call it once, after the last row.
+  [[nodiscard]] Value finish(const AggregateCall& call, PlanInstance& instance,
+                             MemoryCharge& charge);
+
+ private:
+  struct OrderedInput {
+    explicit OrderedInput(PlanInstance& instance) : sorter(instance) {}
+
+    Sorter sorter;
+    std::string key;
+    // With DISTINCT, a bounded cache of recent keys, which keeps most duplicates out of the sort.
+    std::vector<std::string> recent_keys;
+    std::size_t row_count = 0;
+  };
+
+  std::unique_ptr<Accumulator> accumulator_;
+  std::unique_ptr<OrderedInput> ordered_input_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,87 @@
+#include "sql/executor/execution.h"
+
+#include <array>
+
+#include "common/assert.h"
+#include "sql/catalog/privileges.h"
+#include "sql/executor/plan_instance.h"
+
+namespace quorate::sql {
+namespace {
+
+std::string_view get_command_name(CommandKind command) {
+  constexpr std::array<std::string_view, 6> names = {"SELECT", "INSERT", "UPDATE",
+                                                     "DELETE", "MERGE",  "EXPLAIN"};
+  return names.at(static_cast<std::size_t>(command));
+}
+
+}  // namespace
+
+Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> parameters,
+                     StatementContext& context)
+    : plan_(std::move(plan)) {
+  QUORATE_ASSERT(parameters.size() == plan_->parameter_types.size(),
+                 "the plan takes {} parameters, not {}", plan_->parameter_types.size(),
+                 parameters.size());
+  const PlanBody& body = *plan_->body;
+  if (plan_->is_writing && context.is_read_only) {
+    throw_sql_error(SqlState::read_only_sql_transaction,
+                    "cannot execute {} in a read-only transaction",
+                    body.command == CommandKind::select && body.common_tables.empty()
+                        ? "SELECT FOR UPDATE"
+                        : get_command_name(body.command));
+  }
+  // The privileges are those of the plan's catalog, so a role that passed once passes again.
+  if (body.authorized_role_oid.load(std::memory_order_relaxed) != context.role_oid) {
+    for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
+      require_privilege(*body.catalog, owner_oid != 0 ? owner_oid : context.role_oid, *relation,
+                        privilege);
+    }
+    body.authorized_role_oid.store(context.role_oid, std::memory_order_relaxed);
+  }
+  if (plan_->is_writing) {
+    context.transaction->require_certification();
+  }
+  instance_ = body.instance_pool.take_instance();
+  if (instance_ == nullptr) {
+    instance_ = std::make_unique<PlanInstance>(*plan_);
+  }
+  instance_->start(parameters, context);
+}
+
+Execution::Execution(Execution&&) noexcept = default;
+
+Execution& Execution::operator=(Execution&& other) noexcept {
+  std::swap(plan_, other.plan_);
+  std::swap(instance_, other.instance_);
+  return *this;
+}
+
+Execution::~Execution() {
+  if (instance_ != nullptr) {
+    instance_->reset();
+    plan_->body->instance_pool.put_instance(std::move(instance_));
+  }
+}
+
+bool Execution::next() {
+  return instance_->next();
+}
+
+std::span<const Value> Execution::get_row() const {
+  return instance_->get_row();
+}
+
+std::uint64_t Execution::get_row_count() const {
+  return instance_->get_row_count();
+}
+
+void append_command_tag(std::string& output, CommandKind command, std::uint64_t row_count) {
+  output.append(get_command_name(command));
+  if (command != CommandKind::explain) {
+    output.append(command == CommandKind::insert ? " 0 " : " ");
+    output.append(fmt::format_int(row_count).c_str());
+  }
+}
+
+}  // namespace quorate::sql

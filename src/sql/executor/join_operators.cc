@@ -1,0 +1,277 @@
+#include "sql/executor/plan_instance.h"
+#include "sql/executor/row_hash_table.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::uint32_t no_row = RowHashTable::no_row;
+
+class NestedLoopOperator final : public Operator {
+ public:
+  NestedLoopOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : Operator(plan_instance),
+        join_(std::get<JoinNode>(node.details)),
+        left_(plan_instance.create_operator(*node.children[0])),
+        right_(plan_instance.create_operator(*node.children[1])) {}
+
+  void open() override {
+    left_.open();
+    has_right_rows_ = false;
+  }
+
+  bool next() override {
+    if (has_right_rows_ && right_.next()) {
+      return true;
+    }
+    while (left_.next()) {
+      right_.open();
+      has_right_rows_ = right_.next();
+      if (has_right_rows_) {
+        return true;
+      }
+      if (join_.kind == JoinKind::left) {
+        assign_nulls(join_.right_slots);
+        return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  const JoinNode& join_;
+  Operator& left_;
+  Operator& right_;
+  bool has_right_rows_ = false;
+};
+
+// A hash table of an input's keys and saved slots, and a position among the matches of one probe.
+class HashingOperator : public Operator {
+ protected:
+  HashingOperator(PlanInstance& plan_instance, const ExpressionList& build_keys,
+                  const std::vector<Slot>& saved_slots)
+      : Operator(plan_instance),
+        table(plan_instance, build_keys.size(), build_keys.size() + saved_slots.size()),
+        build_keys_(build_keys),
+        saved_slots_(saved_slots),
+        row_(build_keys.size() + saved_slots.size()) {}
+
+  void reset() override {
+    table.clear();
+    std::ranges::fill(row_, Value());
+  }
+
+  void insert_current_row(bool keeps_null_keys) {
+    evaluate_expressions(build_keys_, frame, row_.data());
+    if (keeps_null_keys || !contains_null(get_key())) {
+      save_slots(saved_slots_, row_.data() + build_keys_.size());
+      table.insert_row(row_);
+    }
+  }
+  void start_probe(const ExpressionList& probe_keys) {
+    next_match_ = no_row;
+    if (table.get_row_count() > 0) {
+      evaluate_expressions(probe_keys, frame, row_.data());
+      next_match_ = contains_null(get_key()) ? no_row : table.find_row(row_);
+    }
+  }
+  // Restores the next match that satisfies `conditions` and returns its index, or returns no_row.
+  std::uint32_t find_next_match(const ExpressionList& conditions) {
+    while (next_match_ != no_row) {
+      instance.get_context().check_interrupts();
+      const std::uint32_t index = std::exchange(next_match_, table.get_next_row(next_match_));
+      restore_row(index);
+      if (test_conditions(conditions, frame)) {
+        return index;
+      }
+    }
+    return no_row;
+  }
+  void restore_row(std::size_t index) {
+    restore_slots(saved_slots_, table.get_row(index).data() + build_keys_.size());
+  }
+
+  RowHashTable table;
+
+ private:
+  [[nodiscard]] std::span<const Value> get_key() const {
+    return std::span(row_).first(build_keys_.size());
+  }
+
+  const ExpressionList& build_keys_;
+  const std::vector<Slot>& saved_slots_;
+  std::vector<Value> row_;
+  std::uint32_t next_match_ = no_row;
+};
+
+class LookupOperator final : public HashingOperator {
+ public:
+  LookupOperator(const PlanNode& node, const LookupNode& lookup, PlanInstance& plan_instance)
+      : HashingOperator(plan_instance, lookup.build_keys, lookup.saved_slots),
+        lookup_(lookup),
+        input_(plan_instance.create_operator(*node.children[0])),
+        direct_(node.children.size() > 1 ? &plan_instance.create_operator(*node.children[1])
+                                         : nullptr),
+        correlation_key_(node.children[0]->free_slots) {}
+
+  void open() override {
+    if (!correlation_key_.refresh(frame)) {
+      table.clear();
+      state_ = BuildState::not_started;
+      direct_work_ = build_work_ = 0;
+    }
+    if (state_ != BuildState::complete && should_build()) {
+      continue_build();
+    }
+    if (state_ == BuildState::complete) {
+      start_probe(lookup_.probe_keys);
+      return;
+    }
+    const std::uint64_t initial_work = instance.storage_work;
+    direct_->open();
+    direct_work_ += instance.storage_work - initial_work;
+  }
+
+  bool next() override {
+    if (state_ == BuildState::complete) {
+      return find_next_match(lookup_.probe_conditions) != no_row;
+    }
+    const std::uint64_t initial_work = instance.storage_work;
+    const bool has_row = direct_->next();
+    direct_work_ += instance.storage_work - initial_work;
+    return has_row;
+  }
+
+  void reset() override {
+    HashingOperator::reset();
+    correlation_key_.reset();
+  }
+
+ private:
+  enum class BuildState : std::uint8_t { not_started, paused, complete, abandoned };
+
+  // The build reads rows that no probe asks for, which enlarges the read-set. Index probes are
+  // therefore replaced only after thousands of them, and never in a statement that writes.
+  static constexpr std::uint64_t min_selective_work = 50'000;
+
+  [[nodiscard]] bool should_build() const {
+    if (direct_ == nullptr) {
+      return true;
+    }
+    return state_ != BuildState::abandoned && direct_work_ > 2 * build_work_ &&
+           (!lookup_.is_direct_selective ||
+            (direct_work_ >= min_selective_work && !instance.is_writing()));
+  }
+
+  void continue_build() {
+    const std::uint64_t initial_work = instance.storage_work - build_work_;
+    if (std::exchange(state_, BuildState::paused) == BuildState::not_started) {
+      input_.open();
+    }
+    while (input_.next()) {
+      if (test_conditions(lookup_.build_conditions, frame)) {
+        insert_current_row(/*keeps_null_keys=*/false);
+      }
+      build_work_ = instance.storage_work - initial_work;
+      if (lookup_.is_direct_selective && instance.memory.is_scarce()) {
+        table.clear();
+        state_ = BuildState::abandoned;
+        return;
+      }
+      if (direct_ != nullptr && build_work_ > direct_work_) {
+        return;
+      }
+    }
+    state_ = BuildState::complete;
+  }
+
+  const LookupNode& lookup_;
+  Operator& input_;
+  Operator* direct_;
+  CorrelationKey correlation_key_;
+  BuildState state_ = BuildState::not_started;
+  std::uint64_t direct_work_ = 0;
+  std::uint64_t build_work_ = 0;
+};
+
+class FullJoinOperator final : public HashingOperator {
+ public:
+  FullJoinOperator(const PlanNode& node, const JoinNode& join, PlanInstance& plan_instance)
+      : HashingOperator(plan_instance, join.right_keys, join.right_slots),
+        join_(join),
+        left_(plan_instance.create_operator(*node.children[0])),
+        right_(plan_instance.create_operator(*node.children[1])) {}
+
+  void open() override {
+    table.clear();
+    for (right_.open(); right_.next();) {
+      insert_current_row(/*keeps_null_keys=*/true);
+    }
+    is_matched_.assign(table.get_row_count(), false);
+    left_.open();
+    has_left_row_ = false;
+    is_left_exhausted_ = false;
+    next_unmatched_index_ = 0;
+  }
+
+  bool next() override {
+    if (has_left_row_ && mark_next_match()) {
+      return true;
+    }
+    has_left_row_ = !is_left_exhausted_ && left_.next();
+    if (has_left_row_) {
+      start_probe(join_.left_keys);
+      if (!mark_next_match()) {
+        assign_nulls(join_.right_slots);
+      }
+      return true;
+    }
+    is_left_exhausted_ = true;
+    while (next_unmatched_index_ < is_matched_.size()) {
+      instance.get_context().check_interrupts();
+      if (!is_matched_[next_unmatched_index_++]) {
+        assign_nulls(join_.left_slots);
+        restore_row(next_unmatched_index_ - 1);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void reset() override {
+    HashingOperator::reset();
+    is_matched_ = std::vector<bool>();
+  }
+
+ private:
+  bool mark_next_match() {
+    const std::uint32_t index = find_next_match(join_.conditions);
+    if (index != no_row) {
+      is_matched_[index] = true;
+    }
+    return index != no_row;
+  }
+
+  const JoinNode& join_;
+  Operator& left_;
+  Operator& right_;
+  std::vector<bool> is_matched_;
+  bool has_left_row_ = false;
+  bool is_left_exhausted_ = false;
+  std::size_t next_unmatched_index_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr make_join_operator(const PlanNode& node, PlanInstance& instance) {
+  const auto& join = std::get<JoinNode>(node.details);
+  if (join.kind == JoinKind::full) {
+    return std::make_unique<FullJoinOperator>(node, join, instance);
+  }
+  return std::make_unique<NestedLoopOperator>(node, instance);
+}
+
+OperatorPtr make_lookup_operator(const PlanNode& node, PlanInstance& instance) {
+  return std::make_unique<LookupOperator>(node, std::get<LookupNode>(node.details), instance);
+}
+
+}  // namespace quorate::sql

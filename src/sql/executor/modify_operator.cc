@@ -1,0 +1,151 @@
+#include "sql/executor/plan_instance.h"
+#include "sql/table/index_cursor.h"
+#include "sql/table/row_writer.h"
+
+namespace quorate::sql {
+namespace {
+
+// True for a scan of the target table alone.
+bool yields_each_row_once(const PlanNode& node) {
+  return node.find_details<ScanNode>() != nullptr ||
+         (node.find_details<FilterNode>() != nullptr && yields_each_row_once(*node.children[0]));
+}
+
+class ModifyOperator final : public Operator {
+ public:
+  ModifyOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : Operator(plan_instance),
+        modify_(std::get<ModifyNode>(node.details)),
+        input_(plan_instance.create_operator(*node.children[0])),
+        old_row_(frame.slots + modify_.old_row_slot, modify_.table->columns.size()),
+        new_row_(frame.slots + modify_.new_row_slot, old_row_.size()),
+        is_top_level_(&node == plan_instance.get_body().root.get()),
+        may_repeat_rows_(!yields_each_row_once(*node.children[0]) ||
+                         std::ranges::any_of(plan_instance.get_body().common_tables,
+                                             &CommonTable::is_writing)) {}
+
+  void open() override {
+    instance.add_row_writer(writer_.emplace(*modify_.write_plan, instance.get_context()));
+    input_.open();
+  }
+
+  bool next() override {
+    while (input_.next()) {
+      const auto action = std::ranges::find_if(
+          modify_.actions, [&](const ModifyAction& candidate) { return is_applicable(candidate); });
+      if (action != modify_.actions.end() && apply_action(*action)) {
+        instance.modified_row_count += is_top_level_ ? 1 : 0;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void reset() override {
+    writer_.reset();
+    updated_values_.clear();
+  }
+
+ private:
+  bool is_applicable(const ModifyAction& action) {
+    return action.condition == nullptr || test_condition(*action.condition, frame);
+  }
+
+  // Returns whether a row changed.
+  bool apply_action(const ModifyAction& action) {
+    if (action.command == CommandKind::select) {
+      return false;
+    }
+    if (action.command == CommandKind::insert) {
+      compute_row(action, new_row_, {});
+      compute_generated_columns();
+      return insert_row();
+    }
+    if (may_repeat_rows_ && writer_->is_modified_by_statement(old_row_)) {
+      if (modify_.command == CommandKind::merge) {
+        throw SqlError(SqlState::cardinality_violation,
+                       "MERGE command cannot affect row a second time")
+            .with_hint("Ensure that not more than one source row matches any one target row.");
+      }
+      return false;
+    }
+    if (action.command == CommandKind::remove) {
+      writer_->delete_row(old_row_);
+      return true;
+    }
+    compute_row(action, new_row_, old_row_);
+    compute_generated_columns();
+    writer_->update_row(old_row_, new_row_);
+    return true;
+  }
+
+  bool insert_row() {
+    if (!modify_.conflict_action) {
+      writer_->insert_row(new_row_);
+      return true;
+    }
+    const ModifyAction& action = *modify_.conflict_action;
+    const bool updates = action.command == CommandKind::update;
+    if (writer_->try_insert_row(new_row_, modify_.conflict_arbiters,
+                                updates ? old_row_ : std::span<Value>())) {
+      return true;
+    }
+    if (!updates) {
+      return false;
+    }
+    if (writer_->is_modified_by_statement(old_row_)) {
+      throw SqlError(SqlState::cardinality_violation,
+                     "ON CONFLICT DO UPDATE command cannot affect row a second time")
+          .with_hint(
+              "Ensure that no rows proposed for insertion within the same command have duplicate "
+              "constrained values.");
+    }
+    if (!is_applicable(action)) {
+      lock_row(*instance.get_context().transaction, *modify_.table, old_row_);
+      return false;
+    }
+    // The assignments read the new row as EXCLUDED, so it is replaced only after all of them.
+    updated_values_.resize(new_row_.size());
+    compute_row(action, updated_values_, old_row_);
+    std::ranges::move(updated_values_, new_row_.begin());
+    compute_generated_columns();
+    writer_->update_row(old_row_, new_row_);
+    return true;
+  }
+
+  // Columns without a value come from `base_row`, or are NULL if it is empty.
+  void compute_row(const ModifyAction& action, std::span<Value> row,
+                   std::span<const Value> base_row) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      if (action.values[column] != nullptr) {
+        row[column] = evaluate_expression(*action.values[column], frame);
+      } else {
+        row[column] = base_row.empty() ? Value() : base_row[column];
+      }
+    }
+  }
+
+  void compute_generated_columns() {
+    for (const Assignment& column : modify_.generated_columns) {
+      frame.slots[column.slot] = evaluate_expression(*column.expression, frame);
+    }
+  }
+
+  const ModifyNode& modify_;
+  Operator& input_;
+  std::span<Value> old_row_;
+  std::span<Value> new_row_;
+  bool is_top_level_;
+  // The statement may reach a row that it has already changed.
+  bool may_repeat_rows_;
+  std::optional<RowWriter> writer_;
+  std::vector<Value> updated_values_;
+};
+
+}  // namespace
+
+OperatorPtr make_modify_operator(const PlanNode& node, PlanInstance& instance) {
+  return std::make_unique<ModifyOperator>(node, instance);
+}
+
+}  // namespace quorate::sql

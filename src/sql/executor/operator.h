@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "sql/executor/evaluator.h"
+#include "sql/planner/plan_node.h"
+
+namespace quorate::sql {
+
+class PlanInstance;
+
+// The run-time state of one plan node. It writes each row to the node's slots.
+//
+// An operator may rely on its slots and its children's keeping their values between calls, so a
+// parent that overwrites them restores them before it calls next() again.
+class Operator {
+ public:
+  explicit Operator(PlanInstance& plan_instance);
+  Operator(const Operator&) = delete;
+  Operator& operator=(const Operator&) = delete;
+  virtual ~Operator() = default;
+
+  // Starts, or restarts with the current values of the node's free slots.
+  virtual void open() = 0;
+  // Moves to the next row. Not called again after it returns false, until open().
+  [[nodiscard]] virtual bool next() = 0;
+  // Drops what belongs to the finished execution. The instance calls it on every operator.
+  virtual void reset() {}
+
+ protected:
+  void save_slots(std::span<const Slot> slots, Value* output) const {
+    for (const Slot slot : slots) {
+      *output++ = frame.slots[slot];
+    }
+  }
+  void restore_slots(std::span<const Slot> slots, const Value* values) {
+    for (const Slot slot : slots) {
+      frame.slots[slot] = *values++;
+    }
+  }
+  void assign_nulls(std::span<const Slot> slots) {
+    for (const Slot slot : slots) {
+      frame.slots[slot] = Value();
+    }
+  }
+  void assign_slots(std::span<const Slot> slots, const ExpressionList& expressions) {
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      frame.slots[slots[index]] = evaluate_expression(*expressions[index], frame);
+    }
+  }
+
+  PlanInstance& instance;
+  Frame& frame;
+};
+
+// The values of the outer slots that a stored result was computed from.
+class CorrelationKey {
+ public:
+  explicit CorrelationKey(const SlotSet& slots) : slots_(slots), values_(slots.size()) {}
+
+  // Records the current values. Returns true if they are those of the previous call.
+  bool refresh(const Frame& frame);
+  void reset();
+
+ private:
+  SlotSet slots_;
+  std::vector<Value> values_;
+  bool is_set_ = false;
+};
+
+// `node` outlives the operator. Children come from PlanInstance::create_operator().
+using OperatorPtr = std::unique_ptr<Operator>;
+OperatorPtr make_scan_operator(const PlanNode& node, PlanInstance& instance);
+OperatorPtr make_join_operator(const PlanNode& node, PlanInstance& instance);
+OperatorPtr make_lookup_operator(const PlanNode& node, PlanInstance& instance);
+OperatorPtr make_aggregate_operator(const PlanNode& node, PlanInstance& instance);
+OperatorPtr make_window_operator(const PlanNode& node, PlanInstance& instance);
+OperatorPtr make_modify_operator(const PlanNode& node, PlanInstance& instance);
+// SetOperationNode, WorkTableScanNode and CommonTableScanNode.
+OperatorPtr make_set_operator(const PlanNode& node, PlanInstance& instance);
+// Every other node.
+OperatorPtr make_row_operator(const PlanNode& node, PlanInstance& instance);
+
+}  // namespace quorate::sql

@@ -1,0 +1,210 @@
+#include "sql/executor/plan_instance.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/executor/explain.h"
+#include "sql/executor/subquery_runner.h"
+#include "sql/table/row_writer.h"
+
+namespace quorate::sql {
+namespace {
+
+class MeasuringOperator final : public Operator {
+ public:
+  MeasuringOperator(PlanInstance& plan_instance, Operator& measured, NodeStatistics& statistics)
+      : Operator(plan_instance),
+        measured_(measured),
+        statistics_(statistics),
+        is_timed_(plan_instance.get_body().explain->shows_timing) {}
+
+  void open() override {
+    ++statistics_.start_count;
+    const auto start_time = read_clock();
+    measured_.open();
+    statistics_.elapsed_time += read_clock() - start_time;
+  }
+  bool next() override {
+    const auto start_time = read_clock();
+    const bool has_row = measured_.next();
+    statistics_.elapsed_time += read_clock() - start_time;
+    statistics_.row_count += has_row ? 1 : 0;
+    return has_row;
+  }
+  void reset() override { statistics_ = {}; }
+
+ private:
+  [[nodiscard]] std::chrono::steady_clock::time_point read_clock() const {
+    return is_timed_ ? std::chrono::steady_clock::now() : std::chrono::steady_clock::time_point();
+  }
+
+  Operator& measured_;
+  NodeStatistics& statistics_;
+  bool is_timed_;
+};
+
+OperatorPtr make_operator(const PlanNode& node, PlanInstance& instance) {
+  using Factory = OperatorPtr (*)(const PlanNode&, PlanInstance&);
+  const Factory factory =
+      std::visit(Overloaded{
+                     [](const ScanNode&) { return make_scan_operator; },
+                     [](const JoinNode&) { return make_join_operator; },
+                     [](const LookupNode&) { return make_lookup_operator; },
+                     [](const AggregateNode&) { return make_aggregate_operator; },
+                     [](const WindowNode&) { return make_window_operator; },
+                     [](const ModifyNode&) { return make_modify_operator; },
+                     [](const SetOperationNode&) { return make_set_operator; },
+                     [](const WorkTableScanNode&) { return make_set_operator; },
+                     [](const CommonTableScanNode&) { return make_set_operator; },
+                     [](const auto&) { return make_row_operator; },
+                 },
+                 node.details);
+  return factory(node, instance);
+}
+
+}  // namespace
+
+PlanInstance::PlanInstance(const Plan& plan)
+    : work_tables(plan.body->work_table_count),
+      body_(*plan.body),
+      is_writing_(plan.is_writing),
+      slots_(body_.slot_names.size()),
+      parameters_(plan.parameter_types.size()),
+      cached_values_(body_.cache_count),
+      buffered_rows_(*this, plan.columns.size()),
+      output_values_(body_.outputs.size()) {
+  frame = {.slots = slots_.data(), .parameters = parameters_.data(), .instance = this};
+  for (const auto& subquery : body_.subqueries) {
+    subquery_runners_.push_back(
+        subquery->root != nullptr ? std::make_unique<SubqueryRunner>(*subquery, *this) : nullptr);
+  }
+  for (const auto& table : body_.common_tables) {
+    common_table_stores_.push_back(
+        table->root != nullptr ? std::make_unique<CommonTableStore>(*table, *this) : nullptr);
+  }
+  root_ = &create_operator(*body_.root);
+}
+
+PlanInstance::~PlanInstance() = default;
+
+Operator& PlanInstance::create_operator(const PlanNode& node) {
+  check_stack_space();
+  OperatorPtr created = make_operator(node, *this);
+  Operator& result = *operators_.emplace_back(std::move(created));
+  if (!body_.explain || !body_.explain->is_analyzing) {
+    return result;
+  }
+  return *operators_.emplace_back(
+      std::make_unique<MeasuringOperator>(*this, result, statistics_[&node]));
+}
+
+void PlanInstance::start(std::span<const Value> parameters, StatementContext& context) {
+  context_ = &context;
+  frame.evaluation = context.evaluation;
+  frame.let_value = nullptr;
+  memory.open(context);
+  std::ranges::copy(parameters, parameters_.begin());
+  statement_start_ = context.transaction->begin_statement();
+  state_ = State::not_started;
+  modified_row_count = returned_row_count_ = 0;
+}
+
+bool PlanInstance::next() {
+  if (state_ == State::not_started || state_ == State::streaming) {
+    context_->transaction->resume_statement(statement_start_);
+  }
+  if (state_ == State::not_started) {
+    if (body_.explain) {
+      buffer_explanation();
+    } else if (is_writing_) {
+      run_to_completion();
+    } else {
+      root_->open();
+    }
+    state_ = body_.explain || is_writing_ ? State::buffered : State::streaming;
+  }
+  if (state_ == State::streaming && root_->next()) {
+    evaluate_expressions(body_.outputs, frame, output_values_.data());
+    row_ = output_values_;
+  } else if (state_ == State::buffered && returned_row_count_ < buffered_rows_.get_row_count()) {
+    row_ = buffered_rows_.get_row(returned_row_count_);
+  } else {
+    state_ = State::finished;
+    return false;
+  }
+  ++returned_row_count_;
+  context_->check_interrupts();
+  return true;
+}
+
+std::uint64_t PlanInstance::get_row_count() const {
+  return body_.command == CommandKind::select || body_.explain ? returned_row_count_
+                                                               : modified_row_count;
+}
+
+void PlanInstance::run_to_completion() {
+  const bool keeps_rows =
+      !body_.explain && (body_.command == CommandKind::select || !output_values_.empty());
+  for (root_->open(); root_->next();) {
+    evaluate_expressions(body_.outputs, frame, output_values_.data());
+    if (keeps_rows) {
+      buffered_rows_.append_row(output_values_);
+    }
+  }
+  // PostgreSQL finishes data-modifying WITH queries last to first.
+  for (const auto& table : std::views::reverse(body_.common_tables)) {
+    if (table->is_writing) {
+      get_common_table_store(*table).finish_writes();
+    }
+  }
+  for (RowWriter* writer : row_writers_) {
+    writer->finish_statement();
+  }
+}
+
+void PlanInstance::buffer_explanation() {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (body_.explain->is_analyzing) {
+    run_to_completion();
+  }
+  const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
+  for (const std::string& line :
+       explain_plan(body_, statistics_, elapsed_time, *frame.evaluation)) {
+    buffered_rows_.append_row(std::array{Value::from_string(line)});
+  }
+}
+
+const ValueSet& PlanInstance::get_element_set(std::uint32_t cache_index,
+                                              std::span<const Value> elements) {
+  return element_sets_.try_emplace(cache_index, elements.begin(), elements.end()).first->second;
+}
+
+void PlanInstance::reset() {
+  row_writers_.clear();
+  for (const OperatorPtr& plan_operator : operators_) {
+    plan_operator->reset();
+  }
+  for (const auto& runner : subquery_runners_) {
+    if (runner != nullptr) {
+      runner->reset();
+    }
+  }
+  for (const auto& store : common_table_stores_) {
+    if (store != nullptr) {
+      store->reset();
+    }
+  }
+  for (std::vector<Value>* values : {&slots_, &parameters_, &output_values_}) {
+    for (Value& value : *values) {
+      value = Value();
+    }
+  }
+  std::ranges::fill(cached_values_, std::nullopt);
+  if (!element_sets_.empty()) {
+    element_sets_.clear();
+  }
+  buffered_rows_.clear();
+  memory.close();
+}
+
+}  // namespace quorate::sql

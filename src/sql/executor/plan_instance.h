@@ -1,0 +1,107 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include "sql/executor/operator.h"
+#include "sql/executor/row_buffer.h"
+#include "sql/planner/plan_body.h"
+#include "sql/types/comparison.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+class CommonTableStore;
+class RowWriter;
+class SubqueryRunner;
+
+using ValueSet = absl::flat_hash_set<Value, ValueHash, ValueEqual>;
+
+// For EXPLAIN ANALYZE.
+struct NodeStatistics {
+  std::uint64_t start_count = 0;
+  std::uint64_t row_count = 0;
+  std::chrono::nanoseconds elapsed_time{};
+};
+using PlanStatistics = absl::node_hash_map<const PlanNode*, NodeStatistics>;
+
+// The operators and slots that run one plan, one execution at a time. Not thread-safe.
+class PlanInstance {
+ public:
+  // `plan` must outlive the instance.
+  explicit PlanInstance(const Plan& plan);
+  PlanInstance(const PlanInstance&) = delete;
+  PlanInstance& operator=(const PlanInstance&) = delete;
+  ~PlanInstance();
+
+  // These implement Execution.
+  void start(std::span<const Value> parameters, StatementContext& context);
+  [[nodiscard]] bool next();
+  [[nodiscard]] std::span<const Value> get_row() const { return row_; }
+  [[nodiscard]] std::uint64_t get_row_count() const;
+  // Releases everything that the execution holds. Uses neither its context nor its transaction.
+  void reset();
+
+  // The rest is for operators. The instance owns the result.
+  Operator& create_operator(const PlanNode& node);
+  [[nodiscard]] const PlanBody& get_body() const { return body_; }
+  [[nodiscard]] bool is_writing() const { return is_writing_; }
+  [[nodiscard]] StatementContext& get_context() const { return *context_; }
+  [[nodiscard]] SubqueryRunner& get_subquery_runner(const Subquery& subquery) {
+    return *subquery_runners_[subquery.index];
+  }
+  [[nodiscard]] CommonTableStore& get_common_table_store(const CommonTable& table) {
+    return *common_table_stores_[table.index];
+  }
+  [[nodiscard]] std::optional<Value>& get_cached_value(std::uint32_t cache_index) {
+    return cached_values_[cache_index];
+  }
+  [[nodiscard]] const ValueSet& get_element_set(std::uint32_t cache_index,
+                                                std::span<const Value> elements);
+  // Its foreign keys are checked when all of the statement's writes are done.
+  void add_row_writer(RowWriter& writer) { row_writers_.push_back(&writer); }
+
+  Frame frame;
+  MemoryAccount memory;
+  // Rows read from storage, with seeks weighted by their cost.
+  std::uint64_t storage_work = 0;
+  // Rows that the top-level statement has changed.
+  std::uint64_t modified_row_count = 0;
+  // By SetOperationNode::work_table_index.
+  std::vector<RowBuffer*> work_tables;
+
+ private:
+  enum class State : std::uint8_t { not_started, streaming, buffered, finished };
+
+  // Runs the plan to its end, and buffers the result unless it is being explained.
+  void run_to_completion();
+  void buffer_explanation();
+
+  const PlanBody& body_;
+  bool is_writing_;
+  StatementContext* context_ = nullptr;
+  WritePosition statement_start_;
+  State state_ = State::not_started;
+  std::vector<Value> slots_;
+  std::vector<Value> parameters_;
+  std::vector<std::optional<Value>> cached_values_;
+  absl::node_hash_map<std::uint32_t, ValueSet> element_sets_;
+  PlanStatistics statistics_;
+  std::vector<OperatorPtr> operators_;
+  std::vector<std::unique_ptr<SubqueryRunner>> subquery_runners_;
+  std::vector<std::unique_ptr<CommonTableStore>> common_table_stores_;
+  std::vector<RowWriter*> row_writers_;
+  Operator* root_ = nullptr;
+  RowBuffer buffered_rows_;
+  std::vector<Value> output_values_;
+  std::span<const Value> row_;
+  std::uint64_t returned_row_count_ = 0;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,204 @@
+#include "sql/executor/plan_instance.h"
+#include "sql/executor/sorter.h"
+#include "sql/executor/subquery_runner.h"
+#include "sql/planner/optimizer.h"
+#include "sql/table/index_cursor.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr auto seek_work = static_cast<std::uint64_t>(seek_cost);
+
+class IndexScanOperator final : public Operator {
+ public:
+  IndexScanOperator(const ScanNode& scan, PlanInstance& plan_instance)
+      : Operator(plan_instance),
+        scan_(scan),
+        row_(frame.slots + scan.table->first_slot, scan.table->relation->columns.size()),
+        row_work_(scan.layout->is_covering() ? 1 : 1 + seek_work),
+        cursor_(*scan.layout),
+        key_values_(scan.key_prefix.size()),
+        key_sorter_(plan_instance) {}
+
+  void open() override {
+    has_range_ = false;
+    has_more_keys_ = false;
+    if (!evaluate_range()) {
+      return;
+    }
+    if (scan_.key_set == nullptr) {
+      seek();
+      return;
+    }
+    sort_key_set();
+    has_more_keys_ = true;
+  }
+
+  bool next() override {
+    instance.get_context().check_interrupts();
+    while (!has_range_ || !cursor_.next(row_)) {
+      if (!seek_next_key()) {
+        return false;
+      }
+    }
+    instance.storage_work += row_work_;
+    return true;
+  }
+
+  void reset() override {
+    cursor_.close();
+    std::ranges::fill(key_values_, Value());
+    lower_bound_ = upper_bound_ = Value();
+    if (scan_.key_set != nullptr) {
+      key_sorter_.clear();
+    }
+  }
+
+ private:
+  // Returns false if a NULL makes the range empty.
+  bool evaluate_range() {
+    for (std::size_t position = 0; position < key_values_.size(); ++position) {
+      const KeyValue& key = scan_.key_prefix[position];
+      if (key.expression != nullptr) {
+        key_values_[position] = evaluate_expression(*key.expression, frame);
+        if (key_values_[position].is_null() && !key.matches_null) {
+          return false;
+        }
+      }
+    }
+    const auto evaluate_bound = [&](const KeyBound& bound, Value& value) {
+      if (bound.expression == nullptr) {
+        return true;
+      }
+      value = evaluate_expression(*bound.expression, frame);
+      return !value.is_null();
+    };
+    return evaluate_bound(scan_.lower_bound, lower_bound_) &&
+           evaluate_bound(scan_.upper_bound, upper_bound_);
+  }
+
+  void sort_key_set() {
+    key_sorter_.clear();
+    const auto add_key = [&](std::span<const Value> set_row) {
+      encoded_key_.clear();
+      for (std::size_t position = 0; position < key_values_.size(); ++position) {
+        if (scan_.key_prefix[position].expression == nullptr) {
+          const Value& value = set_row[scan_.key_prefix[position].set_column];
+          if (value.is_null()) {
+            return;
+          }
+          const bool is_descending = scan_.index->index->keys[position].order.is_descending;
+          append_key(encoded_key_, value, {.is_descending = is_descending != scan_.is_backward});
+          key_values_[position] = value;
+        }
+      }
+      key_sorter_.add_row(encoded_key_, key_values_);
+    };
+    if (scan_.key_set->subquery != nullptr && scan_.key_set->subquery->kind == SubqueryKind::any) {
+      instance.get_subquery_runner(*scan_.key_set->subquery).visit_rows(add_key);
+    } else if (const Value array = evaluate_expression(*scan_.key_set, frame); !array.is_null()) {
+      for (const Value& element : array.get_elements()) {
+        instance.get_context().check_interrupts();
+        add_key({&element, 1});
+      }
+    }
+    key_sorter_.sort();
+    encoded_key_.clear();
+  }
+
+  bool seek_next_key() {
+    while (has_more_keys_ && key_sorter_.next()) {
+      if (key_sorter_.get_key() != encoded_key_) {
+        encoded_key_ = key_sorter_.get_key();
+        key_sorter_.read_row(key_values_);
+        seek();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void seek() {
+    const auto make_bound = [](const KeyBound& bound, const Value& value) {
+      return RangeBound{bound.expression != nullptr ? &value : nullptr, bound.is_inclusive};
+    };
+    cursor_.seek(*instance.get_context().transaction,
+                 {.equal_prefix = key_values_,
+                  .lower = make_bound(scan_.lower_bound, lower_bound_),
+                  .upper = make_bound(scan_.upper_bound, upper_bound_),
+                  .excludes_nulls = scan_.excludes_nulls},
+                 scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward);
+    instance.storage_work += seek_work;
+    has_range_ = true;
+  }
+
+  const ScanNode& scan_;
+  std::span<Value> row_;
+  std::uint64_t row_work_;
+  IndexCursor cursor_;
+  std::vector<Value> key_values_;
+  Value lower_bound_;
+  Value upper_bound_;
+  bool has_range_ = false;
+  bool has_more_keys_ = false;
+  Sorter key_sorter_;
+  // While the set is read, the last key that was sought.
+  std::string encoded_key_;
+};
+
+// Produces the table's rows once per execution.
+class VirtualScanOperator final : public Operator {
+ public:
+  VirtualScanOperator(const ScanNode& scan, PlanInstance& plan_instance)
+      : Operator(plan_instance), scan_(scan), rows_(plan_instance, scan.needed_columns.size()) {
+    for (const ColumnIndex column : scan.needed_columns) {
+      slots_.push_back(scan.table->first_slot + column);
+    }
+  }
+
+  void open() override {
+    next_row_index_ = 0;
+    if (std::exchange(is_loaded_, true)) {
+      return;
+    }
+    std::vector<Value> values(slots_.size());
+    scan_.table->relation->row_producer(instance.get_context(), [&](std::span<const Value> row) {
+      std::ranges::transform(scan_.needed_columns, values.begin(),
+                             [&](ColumnIndex column) { return row[column]; });
+      rows_.append_row(values);
+    });
+  }
+
+  bool next() override {
+    instance.get_context().check_interrupts();
+    if (next_row_index_ == rows_.get_row_count()) {
+      return false;
+    }
+    restore_slots(slots_, rows_.get_row(next_row_index_++).data());
+    return true;
+  }
+
+  void reset() override {
+    rows_.clear();
+    is_loaded_ = false;
+  }
+
+ private:
+  const ScanNode& scan_;
+  std::vector<Slot> slots_;
+  RowBuffer rows_;
+  bool is_loaded_ = false;
+  std::size_t next_row_index_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr make_scan_operator(const PlanNode& node, PlanInstance& instance) {
+  const auto& scan = std::get<ScanNode>(node.details);
+  if (scan.index == nullptr) {
+    return std::make_unique<VirtualScanOperator>(scan, instance);
+  }
+  return std::make_unique<IndexScanOperator>(scan, instance);
+}
+
+}  // namespace quorate::sql

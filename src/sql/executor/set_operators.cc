@@ -1,0 +1,228 @@
+// Set operations and scans of WITH queries.
+
+#include "sql/executor/plan_instance.h"
+#include "sql/executor/subquery_runner.h"
+
+namespace quorate::sql {
+namespace {
+
+class SetOperator : public Operator {
+ public:
+  SetOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : Operator(plan_instance), operation(std::get<SetOperationNode>(node.details)) {
+    for (const PlanNodePtr& child : node.children) {
+      inputs.push_back(&plan_instance.create_operator(*child));
+    }
+  }
+
+ protected:
+  // Reads the next row of an input into `row`.
+  bool read_row(std::size_t input_index, std::vector<Value>& row) {
+    if (!inputs[input_index]->next()) {
+      return false;
+    }
+    evaluate_expressions(operation.inputs[input_index], frame, row.data());
+    return true;
+  }
+
+  const SetOperationNode& operation;
+  std::vector<Operator*> inputs;
+};
+
+class AppendOperator final : public SetOperator {
+ public:
+  using SetOperator::SetOperator;
+
+  void open() override {
+    input_index_ = 0;
+    inputs[0]->open();
+  }
+  bool next() override {
+    while (!inputs[input_index_]->next()) {
+      if (++input_index_ == inputs.size()) {
+        return false;
+      }
+      inputs[input_index_]->open();
+    }
+    assign_slots(operation.slots, operation.inputs[input_index_]);
+    return true;
+  }
+
+ private:
+  std::size_t input_index_ = 0;
+};
+
+// INTERSECT and EXCEPT count the rows of the right input, then stream the left.
+class CountingSetOperator final : public SetOperator {
+ public:
+  using SetOperator::SetOperator;
+
+  void open() override {
+    reset();
+    for (inputs[1]->open(); read_row(1, row_);) {
+      ++get_counter();
+    }
+    inputs[0]->open();
+  }
+
+  bool next() override {
+    while (read_row(0, row_)) {
+      if (accept_row()) {
+        restore_slots(operation.slots, row_.data());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void reset() override {
+    rows_.clear();
+    counters_ = decltype(counters_)();
+    charge_.clear();
+    std::ranges::fill(row_, Value());
+  }
+
+ private:
+  std::uint64_t& get_counter() {
+    const auto [index, is_new] = rows_.insert_unique_row(row_);
+    if (is_new) {
+      counters_.push_back(0);
+      charge_.add_bytes(sizeof(std::uint64_t));
+    }
+    return counters_[index];
+  }
+
+  bool accept_row() {
+    const bool is_intersection = operation.kind == SetOperationKind::intersect;
+    if (!is_intersection && !operation.keeps_duplicates) {
+      return get_counter()++ == 0;
+    }
+    const std::uint32_t index = rows_.find_row(row_);
+    const bool is_matched = index != RowHashTable::no_row && counters_[index] > 0;
+    if (is_matched) {
+      counters_[index] = operation.keeps_duplicates ? counters_[index] - 1 : 0;
+    }
+    return is_matched == is_intersection;
+  }
+
+  std::vector<Value> row_ = std::vector<Value>(operation.slots.size());
+  RowHashTable rows_{instance, row_.size(), row_.size()};
+  std::vector<std::uint64_t> counters_;
+  MemoryCharge charge_{instance.memory};
+};
+
+class RecursiveUnionOperator final : public SetOperator {
+ public:
+  using SetOperator::SetOperator;
+
+  void open() override {
+    reset();
+    input_index_ = 0;
+    inputs[0]->open();
+  }
+
+  bool next() override {
+    while (true) {
+      instance.get_context().check_interrupts();
+      if (!read_row(input_index_, row_)) {
+        if (next_rows_->get_row_count() == 0) {
+          return false;
+        }
+        start_iteration();
+      } else if (operation.keeps_duplicates || seen_rows_.insert_unique_row(row_).second) {
+        next_rows_->append_row(row_);
+        restore_slots(operation.slots, row_.data());
+        return true;
+      }
+    }
+  }
+
+  void reset() override {
+    working_rows_->clear();
+    next_rows_->clear();
+    seen_rows_.clear();
+    std::ranges::fill(row_, Value());
+  }
+
+ private:
+  void start_iteration() {
+    std::swap(working_rows_, next_rows_);
+    next_rows_->clear();
+    instance.work_tables[operation.work_table_index] = working_rows_.get();
+    frame.slots[operation.iteration_slot] = Value::from_integer(++iteration_count_);
+    input_index_ = 1;
+    inputs[1]->open();
+  }
+
+  std::vector<Value> row_ = std::vector<Value>(operation.slots.size());
+  std::unique_ptr<RowBuffer> working_rows_ = std::make_unique<RowBuffer>(instance, row_.size());
+  std::unique_ptr<RowBuffer> next_rows_ = std::make_unique<RowBuffer>(instance, row_.size());
+  RowHashTable seen_rows_{instance, row_.size(), row_.size()};
+  std::size_t input_index_ = 0;
+  std::int64_t iteration_count_ = 0;
+};
+
+class WorkTableScanOperator final : public Operator {
+ public:
+  WorkTableScanOperator(const WorkTableScanNode& scan, PlanInstance& plan_instance)
+      : Operator(plan_instance), scan_(scan) {}
+
+  void open() override { next_row_index_ = 0; }
+  bool next() override {
+    instance.get_context().check_interrupts();
+    RowBuffer& rows = *instance.work_tables[scan_.work_table_index];
+    if (next_row_index_ == rows.get_row_count()) {
+      return false;
+    }
+    restore_slots(scan_.slots, rows.get_row(next_row_index_++).data());
+    return true;
+  }
+
+ private:
+  const WorkTableScanNode& scan_;
+  std::size_t next_row_index_ = 0;
+};
+
+class CommonTableScanOperator final : public Operator {
+ public:
+  CommonTableScanOperator(const CommonTableScanNode& scan, PlanInstance& plan_instance)
+      : Operator(plan_instance), scan_(scan) {}
+
+  void open() override {
+    instance.get_common_table_store(*scan_.table).open();
+    next_row_index_ = 0;
+  }
+  bool next() override {
+    instance.get_context().check_interrupts();
+    const auto row = instance.get_common_table_store(*scan_.table).read_row(next_row_index_++);
+    if (row) {
+      restore_slots(scan_.slots, row->data());
+    }
+    return row.has_value();
+  }
+
+ private:
+  const CommonTableScanNode& scan_;
+  std::size_t next_row_index_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr make_set_operator(const PlanNode& node, PlanInstance& instance) {
+  if (const auto* scan = node.find_details<WorkTableScanNode>()) {
+    return std::make_unique<WorkTableScanOperator>(*scan, instance);
+  }
+  if (const auto* scan = node.find_details<CommonTableScanNode>()) {
+    return std::make_unique<CommonTableScanOperator>(*scan, instance);
+  }
+  switch (std::get<SetOperationNode>(node.details).kind) {
+    case SetOperationKind::append:
+      return std::make_unique<AppendOperator>(node, instance);
+    case SetOperationKind::recursive_union:
+      return std::make_unique<RecursiveUnionOperator>(node, instance);
+    default:
+      return std::make_unique<CountingSetOperator>(node, instance);
+  }
+}
+
+}  // namespace quorate::sql

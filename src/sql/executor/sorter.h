@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/memory_account.h"
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+class PlanInstance;
+
+// A stable sort of rows by keys from append_key(). Rows are held encoded, and merged from sorted
+// runs in a temporary file if they do not fit in memory.
+class Sorter {
+ public:
+  explicit Sorter(PlanInstance& instance);
+  ~Sorter();
+
+  // Only the first `row_count` rows will be read, so later ones may be dropped. Until clear().
+  void set_bound(std::uint64_t row_count) { bound_ = row_count; }
+  // False if a row with `key` cannot be within the bound.
+  [[nodiscard]] bool accepts_key(std::string_view key) const {
+    return !has_cutoff_ || key < cutoff_key_;
+  }
+  void add_row(std::string_view key, std::span<const Value> row);
+  // Ends the input.
+  void sort();
+
+  // Moves to the first row, then to each following one. Returns false at the end.
+  [[nodiscard]] bool next();
+  // Valid until the next call of next().
+  [[nodiscard]] std::string_view get_key() const { return key_; }
+  void read_row(std::span<Value> row) const;
+
+  void clear();
+
+ private:
+  struct Entry {
+    // The key's first bytes as a big-endian number, which decides most comparisons.
+    std::uint64_t key_prefix;
+    std::uint64_t offset;
+    std::uint32_t key_size;
+    std::uint32_t row_size;
+  };
+  struct Merger;
+
+  [[nodiscard]] std::string_view get_entry_key(const Entry& entry) const {
+    return {bytes_.data() + entry.offset, entry.key_size};
+  }
+  void sort_entries();
+  void drop_rows_past_bound();
+  void write_run();
+
+  PlanInstance& instance_;
+  MemoryCharge charge_;
+  std::string bytes_;
+  std::vector<Entry> entries_;
+  std::uint64_t bound_ = UINT64_MAX;
+  bool has_cutoff_ = false;
+  std::string cutoff_key_;
+  std::unique_ptr<Merger> merger_;
+  std::size_t next_entry_index_ = 0;
+  std::string_view key_;
+  std::string_view row_;
+};
+
+}  // namespace quorate::sql

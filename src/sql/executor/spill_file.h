@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "sql/executor/statement_context.h"
+
+namespace quorate::sql {
+
+// A larger temporary file is error 53400.
+inline constexpr std::uint64_t max_spill_file_size = std::uint64_t{16} << 30U;
+
+// An append-only temporary file without a name, so it cannot outlive the process. Every method
+// throws SqlError on failure.
+class SpillFile {
+ public:
+  explicit SpillFile(const StatementContext& context);
+  SpillFile(const SpillFile&) = delete;
+  SpillFile& operator=(const SpillFile&) = delete;
+  ~SpillFile();
+
+  void append(std::string_view bytes);
+  // Appends the file's bytes at [offset, offset + size) to `output`.
+  void read(std::uint64_t offset, std::size_t size, std::string& output);
+  [[nodiscard]] std::uint64_t get_size() const { return flushed_size_ + write_buffer_.size(); }
+
+ private:
+  void flush();
+
+  int descriptor_;
+  std::uint64_t flushed_size_ = 0;
+  std::string write_buffer_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,150 @@
+#include "sql/parser/nesting_depth.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <absl/cleanup/cleanup.h>
+#include <pg_query.h>
+
+#include "sql/parser/nodes.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/tree_arena.h"
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+namespace {
+
+// An upper bound on the depth of the tokens between one pair of brackets. Separators split them
+// into terms that become siblings; within a term, any operator or keyword may add a level.
+struct Group {
+  bool is_case = false;
+  // The next AND belongs to a BETWEEN, and does not separate terms.
+  std::size_t open_between_count = 0;
+  // Joins and set operations nest across separators.
+  std::size_t chain_length = 0;
+  std::size_t term_operator_count = 0;
+  std::size_t term_child_depth = 0;
+  std::size_t deepest_term_depth = 0;
+
+  void end_term() {
+    deepest_term_depth = std::max(deepest_term_depth, term_operator_count + term_child_depth);
+    term_operator_count = 0;
+    term_child_depth = 0;
+  }
+  [[nodiscard]] std::size_t get_depth() const {
+    return chain_length + std::max(deepest_term_depth, term_operator_count + term_child_depth);
+  }
+};
+
+class DepthEstimator {
+ public:
+  void add_token(PgQuery__Token token) {
+    if (token == PG_QUERY__TOKEN__SQL_COMMENT || token == PG_QUERY__TOKEN__C_COMMENT) {
+      return;
+    }
+    // Any keyword may follow a dot as a column name.
+    const bool is_qualified_name = std::exchange(follows_dot_, token == PG_QUERY__TOKEN__ASCII_46);
+    if (!is_qualified_name) {
+      classify_token(token);
+    }
+    if (groups_.size() + groups_.back().get_depth() > max_nesting_depth) {
+      throw SqlError(SqlState::statement_too_complex, "statement is nested too deeply")
+          .with_detail(fmt::format("The limit is {} levels.", max_nesting_depth));
+    }
+  }
+
+ private:
+  void classify_token(PgQuery__Token token) {
+    Group& group = groups_.back();
+    switch (token) {
+      case PG_QUERY__TOKEN__IDENT:
+      case PG_QUERY__TOKEN__ICONST:
+      case PG_QUERY__TOKEN__FCONST:
+      case PG_QUERY__TOKEN__SCONST:
+      case PG_QUERY__TOKEN__PARAM:
+      case PG_QUERY__TOKEN__ASCII_46:  // .
+        break;
+      case PG_QUERY__TOKEN__ASCII_40:  // (
+      case PG_QUERY__TOKEN__ASCII_91:  // [
+      case PG_QUERY__TOKEN__CASE:
+        groups_.push_back({.is_case = token == PG_QUERY__TOKEN__CASE});
+        break;
+      case PG_QUERY__TOKEN__END_P:
+        if (group.is_case) {
+          close_group();
+        }
+        break;
+      case PG_QUERY__TOKEN__ASCII_41:  // )
+      case PG_QUERY__TOKEN__ASCII_93:  // ]
+        while (groups_.back().is_case) {
+          close_group();
+        }
+        if (groups_.size() > 1) {
+          close_group();
+        }
+        break;
+      case PG_QUERY__TOKEN__ASCII_59:  // ;
+        if (groups_.size() == 1) {
+          group = {};
+        }
+        break;
+      case PG_QUERY__TOKEN__BETWEEN:
+        ++group.open_between_count;
+        ++group.term_operator_count;
+        break;
+      case PG_QUERY__TOKEN__AND:
+        if (group.open_between_count > 0) {
+          --group.open_between_count;
+        } else {
+          group.end_term();
+        }
+        break;
+      case PG_QUERY__TOKEN__ASCII_44:  // ,
+      case PG_QUERY__TOKEN__OR:
+      case PG_QUERY__TOKEN__WHEN:
+        group.end_term();
+        break;
+      case PG_QUERY__TOKEN__JOIN:
+      case PG_QUERY__TOKEN__UNION:
+      case PG_QUERY__TOKEN__INTERSECT:
+      case PG_QUERY__TOKEN__EXCEPT:
+        ++group.chain_length;
+        group.end_term();
+        break;
+      default:
+        ++group.term_operator_count;
+    }
+  }
+
+  void close_group() {
+    const std::size_t depth = groups_.back().get_depth() + 1;
+    groups_.pop_back();
+    groups_.back().term_child_depth = std::max(groups_.back().term_child_depth, depth);
+  }
+
+  std::vector<Group> groups_{1};
+  bool follows_dot_ = false;
+};
+
+}  // namespace
+
+void check_nesting_depth(const std::string& text) {
+  // Every level takes at least one byte.
+  if (text.size() <= max_nesting_depth) {
+    return;
+  }
+  const PgQueryScanResult result = pg_query_scan(text.c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
+  if (result.error != nullptr) {
+    return;
+  }
+  TreeArena arena;
+  const auto& tokens = arena.unpack_message<PgQuery__ScanResult>(
+      pg_query__scan_result__descriptor, {result.pbuf.data, result.pbuf.len});
+  DepthEstimator estimator;
+  for (const PgQuery__ScanToken* token : std::span(tokens.tokens, tokens.n_tokens)) {
+    estimator.add_token(token->token);
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,136 @@
+#include "sql/parser/parser.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pg_query.h>
+
+#include "sql/parser/nesting_depth.h"
+#include "sql/parser/nodes.h"
+#include "sql/parser/tree_arena.h"
+#include "sql/types/sql_error.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+
+class ParseTree {
+ public:
+  std::string text;
+  TreeArena arena;
+};
+
+namespace {
+
+constexpr std::string_view select_prefix = "SELECT ";
+
+// libpg_query does not report SQLSTATEs. The grammar's other errors have these texts.
+SqlState classify_parse_error(std::string_view message) {
+  if (message.find("not implemented") != std::string_view::npos ||
+      message.find("not yet implemented") != std::string_view::npos ||
+      message.find("supported") != std::string_view::npos) {
+    return message.starts_with("syntax error") || message.starts_with("LIMIT #,#")
+               ? SqlState::syntax_error
+               : SqlState::feature_not_supported;
+  }
+  if (message.starts_with("frame ")) {
+    return SqlState::windowing_error;
+  }
+  if (message.starts_with("precision for type float")) {
+    return SqlState::invalid_parameter_value;
+  }
+  if (message.starts_with("invalid byte sequence")) {
+    return SqlState::character_not_in_repertoire;
+  }
+  return SqlState::syntax_error;
+}
+
+}  // namespace
+
+std::vector<ParsedStatement> parse_statements(std::string_view text) {
+  if (text.size() > max_query_text_size) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "query text of {} bytes exceeds the limit of {} bytes", text.size(),
+                    max_query_text_size);
+  }
+  validate_utf8(text);
+  auto tree = std::make_shared<ParseTree>();
+  tree->text = text;
+  check_nesting_depth(tree->text);
+
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(tree->text.c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
+  if (result.error != nullptr) {
+    throw SqlError(classify_parse_error(result.error->message), result.error->message)
+        .with_position(result.error->cursorpos);
+  }
+  const auto& root = tree->arena.unpack_message<PgQuery__ParseResult>(
+      pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len});
+
+  const std::string_view source_text = tree->text;
+  std::vector<ParsedStatement> statements;
+  statements.reserve(root.n_stmts);
+  for (const PgQuery__RawStmt* statement : std::span(root.stmts, root.n_stmts)) {
+    const std::size_t size = statement->stmt_len > 0 ? statement->stmt_len : std::string::npos;
+    statements.push_back(
+        {tree, statement->stmt, source_text, source_text.substr(statement->stmt_location, size)});
+  }
+  return statements;
+}
+
+ParsedStatement parse_expression(std::string_view text) {
+  std::vector<ParsedStatement> statements =
+      parse_statements(fmt::format("{}({}\n)", select_prefix, text));
+  const Node* node = statements.size() == 1 ? statements[0].node : nullptr;
+  if (node == nullptr || node->node_case != PG_QUERY__NODE__NODE_SELECT_STMT ||
+      node->select_stmt->n_target_list != 1 || node->select_stmt->n_from_clause != 0) {
+    throw_sql_error(SqlState::syntax_error, "\"{}\" is not a single expression", text);
+  }
+  statements[0].node = node->select_stmt->target_list[0]->res_target->val;
+  statements[0].text = statements[0].source_text.substr(select_prefix.size() + 1, text.size());
+  return std::move(statements[0]);
+}
+
+std::string deparse_statement(const Node& statement) {
+  PgQuery__RawStmt raw_statement = PG_QUERY__RAW_STMT__INIT;
+  raw_statement.stmt = const_cast<Node*>(&statement);
+  PgQuery__RawStmt* statements[] = {&raw_statement};
+  PgQuery__ParseResult root = PG_QUERY__PARSE_RESULT__INIT;
+  root.version = PG_VERSION_NUM;
+  root.n_stmts = 1;
+  root.stmts = statements;
+
+  std::string packed(pg_query__parse_result__get_packed_size(&root), '\0');
+  pg_query__parse_result__pack(&root, reinterpret_cast<std::uint8_t*>(packed.data()));
+  const PgQueryDeparseResult result = pg_query_deparse_protobuf({packed.size(), packed.data()});
+  const absl::Cleanup free_result = [&] { pg_query_free_deparse_result(result); };
+  if (result.error != nullptr) {
+    throw SqlError(SqlState::feature_not_supported, result.error->message);
+  }
+  return result.query;
+}
+
+std::string deparse_expression(const Node& expression) {
+  PgQuery__ResTarget target = PG_QUERY__RES_TARGET__INIT;
+  target.val = const_cast<Node*>(&expression);
+  Node target_node = PG_QUERY__NODE__INIT;
+  target_node.node_case = PG_QUERY__NODE__NODE_RES_TARGET;
+  target_node.res_target = &target;
+  Node* targets[] = {&target_node};
+
+  PgQuery__SelectStmt select = PG_QUERY__SELECT_STMT__INIT;
+  select.n_target_list = 1;
+  select.target_list = targets;
+  select.op = PG_QUERY__SET_OPERATION__SETOP_NONE;
+  select.limit_option = PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_DEFAULT;
+  Node select_node = PG_QUERY__NODE__INIT;
+  select_node.node_case = PG_QUERY__NODE__NODE_SELECT_STMT;
+  select_node.select_stmt = &select;
+  return deparse_statement(select_node).substr(select_prefix.size());
+}
+
+int get_error_position(std::string_view source_text, int location) {
+  if (location < 0 || source_text.empty()) {
+    return 0;
+  }
+  return static_cast<int>(count_characters(source_text.substr(0, location))) + 1;
+}
+
+}  // namespace quorate::sql

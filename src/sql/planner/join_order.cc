@@ -1,0 +1,273 @@
+// The order of joins. Inner joins are flattened and ordered greedily; an outer join keeps its
+// sides.
+
+#include <algorithm>
+#include <map>
+
+#include "sql/planner/optimizer.h"
+#include "sql/planner/predicates.h"
+
+namespace quorate::sql {
+namespace {
+
+// With more inputs, only the cheapest one is tried as the first.
+constexpr std::size_t max_exhaustive_start_count = 10;
+
+bool rejects_nulls_of(const ExpressionList& conditions, const PlanNode& side) {
+  return std::ranges::any_of(conditions, [&](const ExpressionPtr& condition) {
+    return is_null_rejecting(*condition, side.produced_slots);
+  });
+}
+
+// An outer join whose rows of NULLs the conditions above it reject is a simpler join.
+PlanNodePtr simplify_outer_join(const PlanNodePtr& node, const ExpressionList& conditions) {
+  JoinNode join = std::get<JoinNode>(node->details);
+  const bool keeps_left_rows =
+      join.kind != JoinKind::inner && !rejects_nulls_of(conditions, *node->children[1]);
+  const bool keeps_right_rows =
+      join.kind == JoinKind::full && !rejects_nulls_of(conditions, *node->children[0]);
+  const JoinKind kind = keeps_left_rows && keeps_right_rows   ? JoinKind::full
+                        : keeps_left_rows || keeps_right_rows ? JoinKind::left
+                                                              : JoinKind::inner;
+  if (kind == std::exchange(join.kind, kind)) {
+    return node;
+  }
+  return keeps_right_rows ? make_node(std::move(join), {node->children[1], node->children[0]})
+                          : make_node(std::move(join), node->children);
+}
+
+Estimate estimate_nested_loop(const Estimate& left, const Estimate& right) {
+  const double row_count = scale_row_count(left.row_count, right.row_count);
+  return {row_count, left.cost + left.row_count * right.cost, left.setup_cost + right.setup_cost};
+}
+
+}  // namespace
+
+class JoinPlanner {
+ public:
+  JoinPlanner(Optimizer& optimizer, const Request& request)
+      : optimizer_(optimizer), request_(request) {
+    request_.bound_slot.reset();
+  }
+
+  PlannedNode plan(const PlanNodePtr& original_node, ExpressionList conditions) {
+    const PlanNodePtr node = simplify_outer_join(original_node, conditions);
+    const JoinKind kind = std::get<JoinNode>(node->details).kind;
+    if (kind != JoinKind::inner) {
+      return kind == JoinKind::left ? plan_left_join(*node, std::move(conditions))
+                                    : plan_full_join(*node, std::move(conditions));
+    }
+    conditions_ = std::move(conditions);
+    region_slots_ = node->produced_slots;
+    collect_inputs(node);
+    ExpressionList volatile_conditions = extract_conditions(conditions_, &Expression::is_volatile);
+    PlannedNode result = plan_inner_joins();
+    result.node = optimizer_.add_filter(result.node, std::move(volatile_conditions));
+    return result;
+  }
+
+ private:
+  struct PartialJoin {
+    PlannedNode planned;
+    SlotSet slots;
+    std::vector<bool> has_input;
+  };
+
+  // The request for the first input: its order is the join's, if the keys read nothing else.
+  [[nodiscard]] Request make_first_request(const PlanNode& input, const SlotSet& join_slots) const {
+    const SlotSet key_slots = collect_slots(get_key_expressions(request_.ordering));
+    Request request = request_.keep_starts_only();
+    if (key_slots.get_intersection(join_slots).is_subset_of(input.produced_slots)) {
+      request.ordering = request_.ordering;
+      request.row_limit = request_.row_limit;
+    }
+    return request;
+  }
+
+  [[nodiscard]] Request make_next_request(const Estimate& left, const SlotSet& left_slots) const {
+    Request request = request_.keep_starts_only();
+    if (left.row_count > 1) {
+      request.start_count *= left.row_count;
+      request.varying_slots = left_slots;
+      request.is_start_count_unknown = false;
+    } else {
+      request.varying_slots.insert_all(left_slots);
+    }
+    return request;
+  }
+
+  static PlannedNode join_nodes(JoinKind kind, const PlannedNode& left, const PlanNodePtr& right) {
+    return {make_node(JoinNode{.kind = kind}, {left.node, right},
+                      estimate_nested_loop(left.node->estimate, right->estimate)),
+            left.is_ordered};
+  }
+
+  PlannedNode plan_left_join(const PlanNode& node, ExpressionList conditions) {
+    const PlanNodePtr& left = node.children[0];
+    const PlanNodePtr& right = node.children[1];
+    ExpressionList left_conditions =
+        extract_conditions(conditions, [&](const Expression& condition) {
+          return !condition.slots.intersects(right->produced_slots);
+        });
+    const PlannedNode planned_left = optimizer_.optimize(
+        left, std::move(left_conditions), make_first_request(*left, node.produced_slots));
+    const PlannedNode planned_right = optimizer_.optimize(
+        make_node(FilterNode{std::get<JoinNode>(node.details).conditions}, {right}), {},
+        make_next_request(planned_left.node->estimate, left->produced_slots));
+    PlannedNode result = join_nodes(JoinKind::left, planned_left, planned_right.node);
+    result.node = optimizer_.add_filter(result.node, std::move(conditions));
+    return result;
+  }
+
+  PlannedNode plan_full_join(const PlanNode& node, ExpressionList conditions) {
+    JoinNode join = std::get<JoinNode>(node.details);
+    std::erase_if(join.conditions, [&](const ExpressionPtr& condition) {
+      const auto key = match_hash_key(*condition, node.children[1]->produced_slots);
+      if (key) {
+        join.left_keys.push_back(key->outer);
+        join.right_keys.push_back(key->inner);
+      }
+      return key.has_value();
+    });
+    const PlanNodePtr left =
+        optimizer_.optimize(node.children[0], {}, request_.keep_starts_only()).node;
+    const PlanNodePtr right =
+        optimizer_.optimize(node.children[1], {}, request_.keep_starts_only()).node;
+    const double row_count = left->estimate.row_count + right->estimate.row_count;
+    const Estimate estimate{row_count,
+                            left->estimate.cost + right->estimate.cost + row_count * hash_row_cost,
+                            left->estimate.setup_cost + right->estimate.setup_cost};
+    return {optimizer_.add_filter(make_node(std::move(join), {left, right}, estimate),
+                                  std::move(conditions))};
+  }
+
+  void collect_inputs(const PlanNodePtr& original_node) {
+    check_stack_space();
+    const PlanNodePtr node = original_node->find_details<JoinNode>() != nullptr
+                                 ? simplify_outer_join(original_node, conditions_)
+                                 : original_node;
+    const auto* join = node->find_details<JoinNode>();
+    const auto* filter = node->find_details<FilterNode>();
+    const ExpressionList* conditions = nullptr;
+    if (join != nullptr && join->kind == JoinKind::inner) {
+      conditions = &join->conditions;
+    } else if (filter != nullptr && !node->is_volatile) {
+      conditions = &filter->conditions;
+    } else {
+      inputs_.push_back(node);
+      return;
+    }
+    conditions_.insert(conditions_.end(), conditions->begin(), conditions->end());
+    for (const PlanNodePtr& child : node->children) {
+      collect_inputs(child);
+    }
+  }
+
+  // A LATERAL input must follow the inputs that it reads.
+  [[nodiscard]] bool can_follow(std::size_t input_index, const SlotSet& left_slots) const {
+    return inputs_[input_index]
+        ->free_slots.get_intersection(region_slots_)
+        .is_subset_of(left_slots);
+  }
+
+  // Plans an input with the conditions that first become applicable at it.
+  const PlannedNode& plan_input(std::size_t input_index, const PartialJoin* left) {
+    const PlanNodePtr& input = inputs_[input_index];
+    ExpressionList conditions;
+    for (const ExpressionPtr& condition : conditions_) {
+      if ((left == nullptr || condition->slots.intersects(input->produced_slots)) &&
+          std::ranges::all_of(condition->slots, [&](Slot slot) {
+            return input->produced_slots.contains(slot) || !region_slots_.contains(slot) ||
+                   (left != nullptr && left->slots.contains(slot));
+          })) {
+        conditions.push_back(condition);
+      }
+    }
+    const int position_kind = left == nullptr                              ? 0
+                              : left->planned.node->estimate.row_count > 1 ? 2
+                                                                           : 1;
+    PlannedNode& planned = planned_inputs_[{input_index, position_kind, conditions}];
+    if (planned.node == nullptr) {
+      planned = optimizer_.optimize(
+          input, std::move(conditions),
+          left == nullptr ? make_first_request(*input, region_slots_)
+                          : make_next_request(left->planned.node->estimate, left->slots));
+    }
+    return planned;
+  }
+
+  PlannedNode complete_join(std::size_t first_index) {
+    PartialJoin join{plan_input(first_index, nullptr), inputs_[first_index]->produced_slots,
+                     std::vector<bool>(inputs_.size())};
+    join.has_input[first_index] = true;
+    for (std::size_t joined_count = 1; joined_count < inputs_.size(); ++joined_count) {
+      optimizer_.context_.check_interrupts();
+      std::optional<std::size_t> best_index;
+      PlanNodePtr best_node;
+      double best_cost = 0;
+      for (std::size_t index = 0; index < inputs_.size(); ++index) {
+        if (join.has_input[index] || !can_follow(index, join.slots)) {
+          continue;
+        }
+        const PlanNodePtr& node = plan_input(index, &join).node;
+        const Estimate estimate = estimate_nested_loop(join.planned.node->estimate, node->estimate);
+        // Each row costs at least a seek in the joins that follow.
+        const double cost = estimate.get_total_cost(request_.start_count) +
+                            estimate.row_count * seek_cost * request_.start_count;
+        if (!best_index || cost < best_cost) {
+          std::tie(best_index, best_node, best_cost) = std::tuple(index, node, cost);
+        }
+        if (!optimizer_.has_search_budget()) {
+          break;
+        }
+        ++optimizer_.step_count_;
+      }
+      join.planned = join_nodes(JoinKind::inner, join.planned, best_node);
+      join.slots.insert_all(inputs_[*best_index]->produced_slots);
+      join.has_input[*best_index] = true;
+    }
+    return join.planned;
+  }
+
+  PlannedNode plan_inner_joins() {
+    std::vector<std::size_t> first_indexes;
+    for (std::size_t index = 0; index < inputs_.size(); ++index) {
+      if (can_follow(index, {}) && (first_indexes.empty() || optimizer_.has_search_budget())) {
+        first_indexes.push_back(index);
+      }
+    }
+    if (inputs_.size() > max_exhaustive_start_count) {
+      first_indexes = {*std::ranges::min_element(first_indexes, {}, [&](std::size_t index) {
+        return plan_input(index, nullptr).node->estimate.row_count;
+      })};
+    }
+    PlannedNode best;
+    for (const std::size_t index : first_indexes) {
+      if (best.node != nullptr && !optimizer_.has_search_budget()) {
+        break;
+      }
+      const PlannedNode candidate = complete_join(index);
+      if (best.node == nullptr ||
+          request_.get_cost(candidate.node->estimate, candidate.is_ordered) <
+              request_.get_cost(best.node->estimate, best.is_ordered)) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
+
+  Optimizer& optimizer_;
+  Request request_;
+  std::vector<PlanNodePtr> inputs_;
+  ExpressionList conditions_;
+  SlotSet region_slots_;
+  // By input, by whether it is first, follows one row or follows many, and by its conditions.
+  std::map<std::tuple<std::size_t, int, ExpressionList>, PlannedNode> planned_inputs_;
+};
+
+PlannedNode Optimizer::optimize_join(const PlanNodePtr& node, ExpressionList conditions,
+                                     const Request& request) {
+  return JoinPlanner(*this, request).plan(node, std::move(conditions));
+}
+
+}  // namespace quorate::sql

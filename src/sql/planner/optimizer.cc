@@ -1,0 +1,533 @@
+#include "sql/planner/optimizer.h"
+
+#include <algorithm>
+
+#include "sql/planner/predicates.h"
+
+namespace quorate::sql {
+namespace {
+
+// After this many nodes, the optimizer stops comparing alternatives, which bounds planning time.
+constexpr std::size_t max_search_step_count = 20'000;
+constexpr std::uint32_t max_substituted_size = 200;
+constexpr double assumed_row_limit = 100;
+constexpr double assumed_function_row_count = 20;
+// A plan that costs this many times less than reading its whole input uses an index.
+constexpr double selective_cost_ratio = 10;
+
+// Rewrites `expression` in terms of the inputs of `assignments`; null if that is not possible.
+ExpressionPtr substitute_slots(const ExpressionPtr& expression,
+                               const std::vector<Assignment>& assignments) {
+  SlotSet replaced_slots;
+  for (const Assignment& assignment : assignments) {
+    const Expression& value = *assignment.expression;
+    if (!expression->slots.contains(assignment.slot) ||
+        (value.is_slot() && value.index == assignment.slot)) {
+      continue;
+    }
+    if (value.is_volatile() || value.size > max_substituted_size || contains_subquery(value) ||
+        expression->size > max_substituted_size * max_substituted_size) {
+      return nullptr;
+    }
+    replaced_slots.insert(assignment.slot);
+  }
+  if (replaced_slots.empty()) {
+    return expression;
+  }
+  ExpressionPtr result = rewrite_expression(expression, [&](const ExpressionPtr& part) {
+    return part->is_slot() && replaced_slots.contains(part->index)
+               ? std::ranges::find(assignments, part->index, &Assignment::slot)->expression
+               : nullptr;
+  });
+  // A subquery still reads the original slot.
+  return result->slots.intersects(replaced_slots) ? nullptr : result;
+}
+
+// Removes from `conditions`, and returns substituted, those that read only `input` afterwards.
+ExpressionList push_conditions(ExpressionList& conditions,
+                               const std::vector<Assignment>& assignments,
+                               const SlotSet& blocking_slots) {
+  ExpressionList pushed;
+  std::erase_if(conditions, [&](const ExpressionPtr& condition) {
+    const ExpressionPtr substituted = condition->slots.intersects(blocking_slots)
+                                          ? nullptr
+                                          : substitute_slots(condition, assignments);
+    if (substituted != nullptr) {
+      append_conjuncts(pushed, substituted);
+    }
+    return substituted != nullptr;
+  });
+  return pushed;
+}
+
+std::vector<SortKey> substitute_ordering(std::vector<SortKey> ordering,
+                                         const std::vector<Assignment>& assignments) {
+  for (SortKey& key : ordering) {
+    key.expression = substitute_slots(key.expression, assignments);
+    if (key.expression == nullptr) {
+      return {};
+    }
+  }
+  return ordering;
+}
+
+bool is_ordering_prefix(const std::vector<SortKey>& prefix, const std::vector<SortKey>& ordering) {
+  return !prefix.empty() && prefix.size() <= ordering.size() &&
+         std::equal(prefix.begin(), prefix.end(), ordering.begin(),
+                    [](const SortKey& left, const SortKey& right) {
+                      return left.order == right.order &&
+                             are_expressions_equal(*left.expression, *right.expression);
+                    });
+}
+
+SlotSet collect_plain_slots(const ExpressionList& expressions) {
+  SlotSet slots;
+  for (const ExpressionPtr& expression : expressions) {
+    if (expression->is_slot()) {
+      slots.insert(expression->index);
+    }
+  }
+  return slots;
+}
+
+std::optional<double> estimate_limit_value(const ExpressionPtr& expression) {
+  if (expression == nullptr || (expression->is_constant() && expression->value.is_null())) {
+    return std::nullopt;
+  }
+  return expression->is_constant()
+             ? std::max(0.0, static_cast<double>(expression->value.get_integer()))
+             : assumed_row_limit;
+}
+
+}  // namespace
+
+double scale_row_count(double row_count, double factor) {
+  constexpr double max_row_count = 1e18;
+  return row_count <= 1 && factor <= 1 ? row_count
+                                       : std::clamp(row_count * factor, 2.0, max_row_count);
+}
+
+double Request::get_cost(const Estimate& estimate, bool is_ordered) const {
+  double cost = estimate.cost;
+  if (!ordering.empty() && !is_ordered) {
+    cost += estimate.row_count * sort_row_cost;
+  } else if (!ordering.empty() && row_limit && *row_limit < estimate.row_count) {
+    cost = seek_cost + cost * *row_limit / estimate.row_count;
+  }
+  return estimate.setup_cost + cost * start_count;
+}
+
+PlannedNode Optimizer::optimize(const PlanNodePtr& node, ExpressionList conditions,
+                                const Request& request) {
+  check_stack_space();
+  context_.check_interrupts();
+  ++step_count_;
+  if (const auto* filter = node->find_details<FilterNode>()) {
+    conditions.insert(conditions.begin(), filter->conditions.begin(), filter->conditions.end());
+    ExpressionList volatile_conditions = extract_conditions(conditions, &Expression::is_volatile);
+    Request child_request = request;
+    child_request.bound_slot.reset();
+    PlannedNode result = optimize(node->children[0], std::move(conditions), child_request);
+    result.node = add_filter(result.node, std::move(volatile_conditions));
+    return result;
+  }
+  ExpressionList one_time_conditions =
+      extract_conditions(conditions, [&](const Expression& condition) {
+        return !condition.slots.intersects(node->produced_slots);
+      });
+  PlannedNode result = request.start_count > 1
+                           ? optimize_repeated_node(node, std::move(conditions), request)
+                           : optimize_node(node, std::move(conditions), request);
+  if (!one_time_conditions.empty()) {
+    result.node = make_node(FilterNode{std::move(one_time_conditions), /*is_one_time=*/true},
+                            {result.node}, result.node->estimate);
+  }
+  return result;
+}
+
+PlannedNode Optimizer::optimize_node(const PlanNodePtr& node, ExpressionList conditions,
+                                     const Request& request) {
+  const auto optimize_source = [&](double row_count) {
+    return PlannedNode{
+        add_filter(make_node(node->details, {}, {row_count, row_count}), std::move(conditions))};
+  };
+  return std::visit(
+      Overloaded{
+          [&](const SingleRowNode&) { return optimize_source(1); },
+          [&](const ValuesNode& values) {
+            return optimize_source(static_cast<double>(values.rows.size()));
+          },
+          [&](const WorkTableScanNode&) { return optimize_source(assumed_function_row_count); },
+          [&](const ScanNode& scan) { return optimize_scan(scan, std::move(conditions), request); },
+          [&](const ProjectNode& projection) {
+            return optimize_projection(projection, node->children[0], std::move(conditions),
+                                       request);
+          },
+          [&](const JoinNode&) { return optimize_join(node, std::move(conditions), request); },
+          [&](const AggregateNode&) {
+            return optimize_aggregate(*node, std::move(conditions), request);
+          },
+          [&](const SortNode&) { return optimize_sort(*node, std::move(conditions), request); },
+          [&](const LimitNode&) { return optimize_limit(*node, std::move(conditions), request); },
+          [&](const SetOperationNode&) {
+            return optimize_set_operation(*node, std::move(conditions), request);
+          },
+          [&](const CommonTableScanNode&) {
+            return optimize_common_table_scan(node, std::move(conditions), request);
+          },
+          [&](const auto&) { return optimize_row_stream(*node, std::move(conditions), request); },
+      },
+      node->details);
+}
+
+PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, ExpressionList conditions,
+                                              const Request& request) {
+  if (node->free_slots.intersects(request.varying_slots) ||
+      node->find_details<SingleRowNode>() != nullptr) {
+    return optimize_node(node, std::move(conditions), request);
+  }
+  ExpressionList local_conditions = conditions;
+  ExpressionList residual_conditions =
+      extract_conditions(local_conditions, [&](const Expression& condition) {
+        return !condition.slots.is_subset_of(node->produced_slots);
+      });
+  const bool is_correlated = !residual_conditions.empty();
+  LookupNode lookup;
+  std::erase_if(residual_conditions, [&](const ExpressionPtr& condition) {
+    const std::optional<HashKey> key = match_hash_key(*condition, node->produced_slots);
+    if (key) {
+      lookup.build_keys.push_back(key->inner);
+      lookup.probe_keys.push_back(key->outer);
+    }
+    return key.has_value();
+  });
+
+  const auto* scan = node->find_details<ScanNode>();
+  const bool is_table = scan != nullptr && scan->table->relation->kind == RelationKind::table;
+  PlanNodePtr build = optimize_node(node, std::move(local_conditions), {}).node;
+  const Estimate build_estimate = build->estimate;
+  PlannedNode direct;
+  bool is_direct_selective = false;
+  if (is_table || (is_correlated && !node->is_volatile && has_search_budget())) {
+    direct = optimize_node(node, std::move(conditions), request);
+    is_direct_selective =
+        request.get_cost(direct.node->estimate, direct.is_ordered) <
+        request.start_count * std::max(build_estimate.cost / selective_cost_ratio, 3 * seek_cost);
+    if (is_direct_selective && (!is_table || direct.is_ordered || lookup.build_keys.empty())) {
+      return direct;
+    }
+  }
+
+  // Each distinct key is assumed to match few rows, as a foreign key does.
+  constexpr double key_selectivity = 1e-4;
+  const double row_count =
+      scale_row_count(build_estimate.row_count, lookup.build_keys.empty() ? 1 : key_selectivity);
+  Estimate estimate{row_count, row_count + 1,
+                    build_estimate.get_total_cost() + build_estimate.row_count * hash_row_cost};
+  std::vector<PlanNodePtr> children = {build};
+  if (is_table && (is_direct_selective || request.is_start_count_unknown)) {
+    // The operator applies the filter itself, so that it can pause the build after any row.
+    if (const auto* filter = build->find_details<FilterNode>();
+        filter != nullptr && !filter->is_one_time) {
+      lookup.build_conditions = filter->conditions;
+      children[0] = build->children[0];
+    }
+    children.push_back(direct.node);
+    lookup.is_direct_selective = is_direct_selective;
+    estimate = is_direct_selective ? direct.node->estimate : estimate;
+  }
+  lookup.probe_conditions = std::move(residual_conditions);
+  if (!is_direct_selective) {
+    estimate.row_count =
+        scale_row_count(estimate.row_count, estimate_selectivity(lookup.probe_conditions));
+  }
+  return {make_node(std::move(lookup), std::move(children), estimate)};
+}
+
+PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const PlanNodePtr& child,
+                                           ExpressionList conditions, Request request) {
+  ExpressionList pushed = push_conditions(conditions, projection.assignments, {});
+  if (!request.ordering.empty()) {
+    request.ordering = substitute_ordering(std::move(request.ordering), projection.assignments);
+    request.row_limit = request.ordering.empty() ? std::nullopt : request.row_limit;
+  }
+  PlannedNode result = optimize(child, std::move(pushed), request);
+  result.node = add_filter(make_node(projection, {result.node}, result.node->estimate),
+                           std::move(conditions));
+  return result;
+}
+
+PlannedNode Optimizer::optimize_aggregate(const PlanNode& node, ExpressionList conditions,
+                                          const Request& request) {
+  AggregateNode aggregate = std::get<AggregateNode>(node.details);
+  SlotSet result_slots;
+  for (const AggregateCall& call : aggregate.calls) {
+    result_slots.insert(call.slot);
+  }
+  for (const GroupingCall& call : aggregate.grouping_calls) {
+    result_slots.insert(call.slot);
+  }
+  Request child_request = request.keep_starts_only();
+  ExpressionList pushed;
+  bool follows_requested_order = false;
+  if (!aggregate.keys.empty() && aggregate.grouping_sets.empty()) {
+    pushed = push_conditions(conditions, aggregate.keys, result_slots);
+    // Any order of the keys groups the input, so the parent's order is tried first.
+    std::vector<SortKey> ordering = substitute_ordering(request.ordering, aggregate.keys);
+    ExpressionList keys;
+    std::ranges::transform(aggregate.keys, std::back_inserter(keys), &Assignment::expression);
+    follows_requested_order =
+        !ordering.empty() && std::ranges::all_of(ordering, [&](const SortKey& key) {
+          return find_expression(keys, *key.expression).has_value();
+        });
+    if (!follows_requested_order) {
+      ordering.clear();
+    }
+    const ExpressionList ordered_keys = get_key_expressions(ordering);
+    for (const ExpressionPtr& key : keys) {
+      if (!find_expression(ordered_keys, *key)) {
+        ordering.push_back({key});
+      }
+    }
+    child_request.ordering = std::move(ordering);
+    if (request.row_limit && (follows_requested_order || request.ordering.empty())) {
+      child_request.row_limit = *request.row_limit * selective_cost_ratio;
+    }
+  }
+
+  PlannedNode input{plan_extreme_values(aggregate, node.children[0], request)};
+  if (input.node == nullptr) {
+    input = optimize(node.children[0], std::move(pushed), child_request);
+  }
+  aggregate.is_input_grouped =
+      aggregate.grouping_sets.empty() && (aggregate.keys.empty() || input.is_ordered);
+  Estimate estimate = input.node->estimate;
+  estimate.cost += estimate.row_count * (aggregate.is_input_grouped ? 1 : hash_row_cost);
+  estimate.row_count =
+      !aggregate.grouping_sets.empty()
+          ? scale_row_count(estimate.row_count, static_cast<double>(aggregate.grouping_sets.size()))
+      : aggregate.keys.empty() ? 1
+                               : scale_row_count(estimate.row_count, 0.1);
+  return {
+      add_filter(make_node(std::move(aggregate), {input.node}, estimate), std::move(conditions)),
+      follows_requested_order && input.is_ordered};
+}
+
+// min() and max() of indexed values need only the first row of each index direction, and the
+// aggregate gives the same results over those rows as over all.
+PlanNodePtr Optimizer::plan_extreme_values(const AggregateNode& aggregate, const PlanNodePtr& child,
+                                           const Request& request) {
+  const PlanNode& source =
+      child->find_details<FilterNode>() != nullptr ? *child->children[0] : *child;
+  if (!aggregate.keys.empty() || !aggregate.grouping_sets.empty() || aggregate.calls.empty() ||
+      child->is_volatile || source.find_details<ScanNode>() == nullptr) {
+    return nullptr;
+  }
+  std::vector<PlanNodePtr> branches;
+  Estimate estimate{.row_count = 2};
+  for (const AggregateCall& call : aggregate.calls) {
+    const std::string& name = call.function.definition->name;
+    if ((name != "min" && name != "max") || call.filter != nullptr ||
+        call.arguments[0]->is_volatile()) {
+      return nullptr;
+    }
+    Request branch_request = request.keep_starts_only();
+    branch_request.ordering = {{call.arguments[0], {.is_descending = name == "max"}}};
+    branch_request.row_limit = 1;
+    const PlannedNode branch = optimize(
+        child, {make_expression(ExpressionKind::is_not_null, types::boolean, call.arguments)},
+        branch_request);
+    if (!branch.is_ordered) {
+      return nullptr;
+    }
+    branches.push_back(make_limit_of_one(branch.node));
+    estimate.cost += branch_request.get_cost(branch.node->estimate, true) / request.start_count;
+  }
+  if (branches.size() == 1) {
+    return make_node(branches[0]->details, branches[0]->children, estimate);
+  }
+  SetOperationNode append{.inputs = std::vector<ExpressionList>(branches.size())};
+  return make_node(std::move(append), std::move(branches), estimate);
+}
+
+PlannedNode Optimizer::optimize_sort(const PlanNode& node, ExpressionList conditions,
+                                     const Request& request) {
+  SortNode sort = std::get<SortNode>(node.details);
+  const bool is_ordered = is_ordering_prefix(request.ordering, sort.keys);
+  Request child_request = request.keep_starts_only();
+  child_request.ordering = sort.keys;
+  if (is_ordered || request.ordering.empty()) {
+    child_request.row_limit = request.row_limit;
+  }
+  const PlannedNode input = optimize(node.children[0], std::move(conditions), child_request);
+  Estimate estimate = input.node->estimate;
+  if (input.is_ordered || estimate.row_count <= 1) {
+    return {input.node, is_ordered};
+  }
+  estimate.cost += estimate.row_count * sort_row_cost;
+  sort.bound_slot = request.bound_slot;
+  return {make_node(std::move(sort), {input.node}, estimate), is_ordered};
+}
+
+PlannedNode Optimizer::optimize_limit(const PlanNode& node, ExpressionList conditions,
+                                      const Request& request) {
+  const auto& limit = std::get<LimitNode>(node.details);
+  const std::optional<double> count = estimate_limit_value(limit.count);
+  Request child_request = request.keep_starts_only();
+  if (count) {
+    child_request.row_limit = *count + estimate_limit_value(limit.offset).value_or(0);
+    if (limit.tie_keys.empty()) {
+      child_request.bound_slot = limit.bound_slot;
+    }
+  }
+  const PlanNodePtr input = optimize(node.children[0], {}, child_request).node;
+  Estimate estimate = input->estimate;
+  if (count && *child_request.row_limit < estimate.row_count) {
+    if (input->find_details<SortNode>() == nullptr &&
+        input->find_details<AggregateNode>() == nullptr) {
+      estimate.cost = seek_cost + estimate.cost * *child_request.row_limit / estimate.row_count;
+    }
+    estimate.row_count = std::max(*count, limit.tie_keys.empty() ? 1.0 : 2.0);
+  }
+  return {add_filter(make_node(limit, {input}, estimate), std::move(conditions))};
+}
+
+PlannedNode Optimizer::optimize_set_operation(const PlanNode& node, ExpressionList conditions,
+                                              const Request& request) {
+  const auto& operation = std::get<SetOperationNode>(node.details);
+  const bool is_recursive = operation.kind == SetOperationKind::recursive_union;
+  std::vector<ExpressionList> pushed(node.children.size());
+  std::vector<std::vector<Assignment>> assignments(node.children.size());
+  for (std::size_t child = 0; child < node.children.size() && !conditions.empty(); ++child) {
+    for (std::size_t column = 0; column < operation.slots.size(); ++column) {
+      assignments[child].push_back({operation.slots[column], operation.inputs[child][column]});
+    }
+  }
+  std::erase_if(conditions, [&](const ExpressionPtr& condition) {
+    ExpressionList versions;
+    for (std::size_t child = 0; child < node.children.size(); ++child) {
+      versions.push_back(is_recursive ? nullptr : substitute_slots(condition, assignments[child]));
+      if (versions.back() == nullptr) {
+        return false;
+      }
+    }
+    for (std::size_t child = 0; child < node.children.size(); ++child) {
+      append_conjuncts(pushed[child], versions[child]);
+    }
+    return true;
+  });
+
+  std::vector<PlanNodePtr> children;
+  Estimate estimate{.row_count = 0};
+  for (std::size_t child = 0; child < node.children.size(); ++child) {
+    Request child_request = request.keep_starts_only();
+    if (is_recursive && child == 1) {
+      child_request.start_count *= selective_cost_ratio;
+      child_request.varying_slots.insert(operation.iteration_slot);
+    }
+    children.push_back(
+        optimize(node.children[child], std::move(pushed[child]), child_request).node);
+    estimate.row_count += std::max(children.back()->estimate.row_count, 1.0);
+    estimate.cost += children.back()->estimate.cost;
+    estimate.setup_cost += children.back()->estimate.setup_cost;
+  }
+  return {add_filter(make_node(operation, std::move(children), estimate), std::move(conditions))};
+}
+
+PlannedNode Optimizer::optimize_common_table_scan(const PlanNodePtr& node,
+                                                  ExpressionList conditions,
+                                                  const Request& request) {
+  const auto& scan = std::get<CommonTableScanNode>(node->details);
+  const CommonTable& table = *scan.table;
+  if (table.is_inlinable && table.reference_count == 1) {
+    ProjectNode projection;
+    for (std::size_t index = 0; index < scan.slots.size(); ++index) {
+      projection.assignments.push_back({scan.slots[index], table.outputs[index]});
+    }
+    return optimize_projection(projection, table.root, std::move(conditions), request);
+  }
+  const Estimate& source = plan_common_table(table)->estimate;
+  return {
+      add_filter(make_node(scan, {}, {source.row_count, source.row_count, source.get_total_cost()}),
+                 std::move(conditions))};
+}
+
+// Nodes with one child that keep its order.
+PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList conditions,
+                                           const Request& request) {
+  const PlanNodePtr& child = node.children[0];
+  // The slots that a condition may read and still be applied first.
+  SlotSet passing_slots;
+  Request child_request = request;
+  child_request.bound_slot.reset();
+  double row_count_factor = 1;
+  std::visit(
+      Overloaded{
+          [&](const UniqueNode& unique) { passing_slots = collect_plain_slots(unique.keys); },
+          [&](const WindowNode& window) {
+            passing_slots = collect_plain_slots(window.partition_keys);
+            child_request.row_limit.reset();
+          },
+          [&](const SetFunctionNode& functions) {
+            passing_slots = child->produced_slots;
+            const bool has_set = std::ranges::any_of(functions.calls, [](const auto& call) {
+              return call.function.definition != nullptr;
+            });
+            row_count_factor = has_set ? assumed_function_row_count : 1;
+          },
+          [&](const LockNode&) {
+            passing_slots = child->produced_slots;
+            child_request.bound_slot = request.bound_slot;
+          },
+          [&](const auto&) { child_request = {}; },
+      },
+      node.details);
+  const SlotSet own_slots = node.produced_slots.get_difference(child->produced_slots);
+  if (collect_slots(get_key_expressions(child_request.ordering)).intersects(own_slots)) {
+    child_request = request.keep_starts_only();
+  }
+  ExpressionList pushed = extract_conditions(conditions, [&](const Expression& condition) {
+    return condition.slots.get_intersection(node.produced_slots).is_subset_of(passing_slots);
+  });
+  const PlannedNode input = optimize(child, std::move(pushed), child_request);
+  Estimate estimate = input.node->estimate;
+  estimate.row_count = scale_row_count(estimate.row_count, row_count_factor);
+  estimate.cost += estimate.row_count;
+  return {add_filter(make_node(node.details, {input.node}, estimate), std::move(conditions)),
+          input.is_ordered};
+}
+
+PlanNodePtr Optimizer::add_filter(PlanNodePtr input, ExpressionList conditions) {
+  if (conditions.empty()) {
+    return input;
+  }
+  Estimate estimate = input->estimate;
+  for (ExpressionPtr& condition : conditions) {
+    // Probing an index per row beats reading a large IN subquery in full.
+    if (const ExpressionPtr probe = convert_any_to_exists(condition)) {
+      const double full_cost = plan_subquery(*condition->subquery)->estimate.get_total_cost();
+      const Estimate& probe_estimate = plan_subquery(*probe->subquery)->estimate;
+      if (probe_estimate.get_total_cost(selective_cost_ratio) < full_cost &&
+          probe_estimate.get_total_cost(estimate.row_count) < full_cost * hash_row_cost) {
+        condition = probe;
+      }
+    }
+  }
+  const ExpressionList costly_conditions = extract_conditions(conditions, contains_subquery);
+  conditions.insert(conditions.end(), costly_conditions.begin(), costly_conditions.end());
+  estimate.row_count = scale_row_count(estimate.row_count, estimate_selectivity(conditions));
+  return make_node(FilterNode{std::move(conditions)}, {std::move(input)}, estimate);
+}
+
+PlanNodePtr Optimizer::make_limit_of_one(PlanNodePtr input) {
+  body_.slot_names.emplace_back();
+  return make_node(LimitNode{.count = make_constant(Value::from_integer(1), types::int8),
+                             .bound_slot = static_cast<Slot>(body_.slot_names.size() - 1)},
+                   {std::move(input)}, {1, seek_cost});
+}
+
+bool Optimizer::has_search_budget() const {
+  return step_count_ < max_search_step_count;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/executor/instance_pool.h"
+#include "sql/planner/plan_node.h"
+
+namespace quorate::sql {
+
+struct RequiredPrivilege {
+  const Relation* relation = nullptr;
+  Privilege privilege = Privilege::select;
+  // The owner of the view that names the relation; zero for the current role.
+  Oid role_oid = 0;
+
+  friend bool operator==(const RequiredPrivilege&, const RequiredPrivilege&) = default;
+};
+
+struct ExplainOptions {
+  bool is_analyzing = false;
+  bool shows_costs = true;
+  bool shows_timing = true;
+  bool shows_summary = false;
+  bool is_verbose = false;
+  bool is_json = false;
+};
+
+// The part of a Plan that only the planner and the executor see.
+struct PlanBody {
+  // Owns every Relation and Index that the nodes point to.
+  std::shared_ptr<const Catalog> catalog;
+  PlanNodePtr root;
+  // The result columns, over the slots of `root`.
+  ExpressionList outputs;
+  // An element's root is null if the final plan does not use it.
+  std::vector<std::shared_ptr<Subquery>> subqueries;
+  std::vector<std::shared_ptr<CommonTable>> common_tables;
+  // One per slot, for EXPLAIN and error messages. Empty for a computed value.
+  std::vector<std::string> slot_names;
+  std::uint32_t cache_count = 0;
+  std::uint32_t work_table_count = 0;
+  // The statement's own command, also under EXPLAIN.
+  CommandKind command = CommandKind::select;
+  std::vector<RequiredPrivilege> required_privileges;
+  std::vector<RelationDependency> dependencies;
+  std::optional<ExplainOptions> explain;
+
+  // The last role that had all required_privileges.
+  mutable std::atomic<Oid> authorized_role_oid = UINT32_MAX;
+  // Last, so that the instances are destroyed before the nodes that they refer to.
+  mutable InstancePool instance_pool;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,96 @@
+#include "sql/planner/scope.h"
+
+#include <algorithm>
+
+namespace quorate::sql {
+namespace {
+
+[[noreturn]] void throw_ambiguous_column(std::string_view name) {
+  throw_sql_error(SqlState::ambiguous_column, "column reference \"{}\" is ambiguous", name);
+}
+
+}  // namespace
+
+ExpressionList BoundQuery::get_expressions() const {
+  ExpressionList expressions;
+  expressions.reserve(columns.size());
+  for (const ScopeColumn& column : columns) {
+    expressions.push_back(column.expression);
+  }
+  return expressions;
+}
+
+bool Scope::is_locked(std::string_view alias) const {
+  return inherits_lock || std::ranges::any_of(locking_clauses, [&](const Node* node) {
+           const NodeList relations = QUORATE_NODES(*node->locking_clause, locked_rels);
+           return relations.empty() || std::ranges::any_of(relations, [&](const Node* relation) {
+                    return alias == relation->range_var->relname;
+                  });
+         });
+}
+
+SlotSet Scope::collect_aggregate_slots() const {
+  SlotSet slots;
+  for (const AggregateCall& call : aggregates) {
+    slots.insert(call.slot);
+  }
+  for (const auto& [slot, arguments] : grouping_calls) {
+    slots.insert(slot);
+  }
+  return slots;
+}
+
+SlotSet Scope::collect_window_slots() const {
+  SlotSet slots;
+  for (const WindowNode& window : windows) {
+    for (const WindowCall& call : window.calls) {
+      slots.insert(call.slot);
+    }
+  }
+  return slots;
+}
+
+const RangeEntry* Scope::find_entry(std::string_view alias) const {
+  const RangeEntry* result = nullptr;
+  for (const RangeEntry& entry : entries) {
+    if (!hides_entries && entry.alias == alias) {
+      if (result != nullptr) {
+        throw_sql_error(SqlState::ambiguous_alias, "table reference \"{}\" is ambiguous", alias);
+      }
+      result = &entry;
+    }
+  }
+  return result;
+}
+
+const ScopeColumn* Scope::find_column(std::string_view name) const {
+  const ScopeColumn* result = nullptr;
+  for (const RangeEntry& entry : entries) {
+    if (hides_entries || !entry.exposes_columns) {
+      continue;
+    }
+    if (const ScopeColumn* column = find_named_column(entry.columns, name)) {
+      if (result != nullptr) {
+        throw_ambiguous_column(name);
+      }
+      result = column;
+    }
+  }
+  return result;
+}
+
+const ScopeColumn* find_named_column(const std::vector<ScopeColumn>& columns,
+                                     std::string_view name) {
+  const ScopeColumn* result = nullptr;
+  for (const ScopeColumn& column : columns) {
+    if (column.name == name) {
+      if (result != nullptr) {
+        throw_ambiguous_column(name);
+      }
+      result = &column;
+    }
+  }
+  return result;
+}
+
+}  // namespace quorate::sql
