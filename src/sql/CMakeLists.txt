@@ -5,6 +5,7 @@ find_package(Boost 1.81 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
+pkg_check_modules(IDN REQUIRED IMPORTED_TARGET libidn)
 pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
 
 quorate_add_module(
@@ -26,6 +27,7 @@ quorate_add_module(
   Boost::headers
   nlohmann_json::nlohmann_json
   OpenSSL::Crypto
+  PkgConfig::IDN
   PkgConfig::RE2
   spdlog::spdlog)
 set_source_files_properties(session/setting_definitions.cc PROPERTIES COMPILE_DEFINITIONS

@@ -58,6 +58,8 @@ class Catalog : public std::enable_shared_from_this<Catalog> {
   [[nodiscard]] const Schema* find_schema(Oid oid) const;
   [[nodiscard]] const Schema* find_schema(std::string_view name) const;
   [[nodiscard]] const Schema& resolve_schema(std::string_view name) const;
+  // Precondition: the schema exists.
+  [[nodiscard]] const Schema& get_schema(Oid oid) const;
 
   [[nodiscard]] const Relation* find_relation(Oid oid) const;
   [[nodiscard]] const Relation* find_relation(QualifiedName name, SearchPath search_path) const;

@@ -98,6 +98,10 @@ struct Column {
 
   // Whether names and `*` resolve to this column.
   [[nodiscard]] bool is_visible() const { return !is_dropped && !is_row_id; }
+  [[nodiscard]] bool is_identity() const {
+    return generation == ColumnGeneration::identity_always ||
+           generation == ColumnGeneration::identity_by_default;
+  }
   void serialize(auto& archive) {
     archive(name, type, is_not_null, is_dropped, is_row_id, generation, default_expression,
             missing_value, comment);
@@ -157,6 +161,9 @@ struct Constraint {
   bool is_validated = true;
   std::string comment;
 
+  [[nodiscard]] bool has_own_index() const {
+    return kind == ConstraintKind::primary_key || kind == ConstraintKind::unique;
+  }
   void serialize(auto& archive) {
     archive(oid, name, kind, columns, index_oid, check_expression, referenced_table_oid,
             referenced_columns, update_action, delete_action, is_match_full, is_deferrable,
@@ -166,6 +173,7 @@ struct Constraint {
 
 // A row expires `duration` after the value of `column` or, without one, after its last write.
 struct RowExpiry {
+  // Duration::max() once the option has been reset: earlier rows keep their deadlines.
   Duration duration{};
   std::optional<ColumnIndex> column;
 
@@ -236,14 +244,19 @@ struct Relation {
   std::vector<ViewDependency> view_dependencies;
 
   std::optional<SequenceOptions> sequence;
-  // Virtual tables only. Not stored.
+  // Virtual tables and sequences only. Not stored.
   VirtualRowProducer row_producer;
 
   // Finds visible columns only.
   [[nodiscard]] std::optional<ColumnIndex> find_column(std::string_view column_name) const;
   [[nodiscard]] const Index* find_index(Oid index_oid) const;
   [[nodiscard]] const Constraint* find_constraint(std::string_view constraint_name) const;
+  [[nodiscard]] const Constraint* find_constraint(Oid constraint_oid) const;
   [[nodiscard]] const Constraint* find_primary_key() const;
+  // The primary or unique constraint that the index enforces.
+  [[nodiscard]] const Constraint* find_constraint_of_index(Oid index_oid) const;
+  // "table", "view" or "sequence", for messages.
+  [[nodiscard]] std::string_view get_kind_name() const;
   [[nodiscard]] const Index& get_clustered_index() const { return indexes.front(); }
 
   void serialize(auto& archive) {

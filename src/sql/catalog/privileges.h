@@ -4,7 +4,35 @@
 
 namespace quorate::sql {
 
+struct PrivilegeName {
+  Privilege privilege;
+  std::string_view keyword;
+  char acl_letter;
+};
+
+inline constexpr PrivilegeName privilege_names[] = {
+    {Privilege::insert, "insert", 'a'},     {Privilege::select, "select", 'r'},
+    {Privilege::update, "update", 'w'},     {Privilege::delete_rows, "delete", 'd'},
+    {Privilege::truncate, "truncate", 'D'}, {Privilege::references, "references", 'x'},
+    {Privilege::trigger, "trigger", 't'},   {Privilege::usage, "usage", 'U'},
+    {Privilege::create, "create", 'C'},
+};
+
+constexpr std::uint16_t combine_privileges(auto... privileges) {
+  return static_cast<std::uint16_t>((static_cast<unsigned>(privileges) | ...));
+}
+
+inline constexpr std::uint16_t all_table_privileges = combine_privileges(
+    Privilege::insert, Privilege::select, Privilege::update, Privilege::delete_rows,
+    Privilege::truncate, Privilege::references, Privilege::trigger);
+inline constexpr std::uint16_t all_sequence_privileges =
+    combine_privileges(Privilege::select, Privilege::update, Privilege::usage);
+inline constexpr std::uint16_t all_schema_privileges =
+    combine_privileges(Privilege::usage, Privilege::create);
+
 [[nodiscard]] bool is_superuser(const Catalog& catalog, Oid role_oid);
+// Whether `member_oid` is `role_oid`, or has been granted it directly or indirectly.
+[[nodiscard]] bool is_granted_role(const Catalog& catalog, Oid member_oid, Oid role_oid);
 // Whether `member_oid` may SET ROLE to `role_oid`. True for superusers and for the role itself.
 [[nodiscard]] bool is_member_of_role(const Catalog& catalog, Oid member_oid, Oid role_oid);
 // Like is_member_of_role(), but only through roles that inherit privileges.

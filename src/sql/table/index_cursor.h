@@ -31,7 +31,8 @@ class ScanLayout {
   const Index* index_;
   RowDecoder decoder_;
   bool is_clustered_;
-  bool is_covering_;
+  bool is_covering_ = true;
+  std::string descriptor_key_;
   // Per index key, the needed column that a covering scan decodes from it.
   std::vector<std::optional<ColumnIndex>> key_destinations_;
 };
@@ -76,6 +77,7 @@ class IndexCursor {
  private:
   enum class State : std::uint8_t { exhausted, point_read, range_scan };
 
+  void open_range(const IndexRange& range, ScanDirection direction);
   void decode_entry(std::string_view key, std::string_view value, std::span<Value> row);
 
   const ScanLayout* layout_;
@@ -85,9 +87,7 @@ class IndexCursor {
   std::optional<Cursor> cursor_;
   std::string begin_key_;
   std::string end_key_;
-  std::string entry_value_;
   std::string row_key_;
-  std::string row_value_;
 };
 
 // FOR UPDATE and FOR SHARE: certifies the row at every isolation level. `row` needs the columns of

@@ -19,15 +19,14 @@ void append_storage_prefix(std::string& key, StorageId storage_id);
 [[nodiscard]] std::string make_storage_prefix(StorageId storage_id);
 // Consumes the prefix. Returns zero, consuming nothing, if `key` belongs to no index.
 StorageId read_storage_prefix(std::string_view& key);
+[[nodiscard]] std::string_view strip_storage_prefix(std::string_view key);
 
-// Appends the clustered key of `row`, without the storage prefix.
-void append_clustered_key(std::string& key, const Relation& table, std::span<const Value> row);
 // Assigns the complete key of `row`.
 void encode_row_key(std::string& key, const Relation& table, std::span<const Value> row);
 
 [[nodiscard]] std::vector<ColumnIndex> list_all_columns(const Relation& table);
 
-// Immutable and thread-safe. `table` must outlive it.
+// Immutable and thread-safe.
 class RowEncoder {
  public:
   explicit RowEncoder(const Relation& table);
@@ -36,8 +35,8 @@ class RowEncoder {
   void encode_value(std::string& value, std::span<const Value> row) const;
 
  private:
-  // Per column: whether the value holds NULL instead, because the key has it or it is dropped.
-  std::vector<bool> is_omitted_;
+  // All columns but those that the key restores.
+  std::vector<ColumnIndex> value_columns_;
 };
 
 // Immutable and thread-safe. `table` must outlive it. Throws DecodeError on malformed input.
@@ -48,6 +47,8 @@ class RowDecoder {
   // `clustered_key` has no storage prefix.
   void decode_key(std::string_view clustered_key, std::span<Value> row) const;
   void decode_value(std::string_view value, std::span<Value> row) const;
+  // Both of the above, for an entry of the clustered index.
+  void decode_row(std::string_view row_key, std::string_view value, std::span<Value> row) const;
 
   [[nodiscard]] const Relation& get_table() const { return *table_; }
   // The needed columns that decode_key() does not assign, ascending.
@@ -56,6 +57,8 @@ class RowDecoder {
  private:
   struct ValueField {
     ColumnIndex column;
+    // The stored values between the previous field and this one.
+    std::uint16_t skipped_count;
     // For rows written before the column existed.
     Value missing_value;
   };
@@ -64,6 +67,10 @@ class RowDecoder {
   // Per leading clustered key, up to the last needed one.
   std::vector<std::optional<ColumnIndex>> key_destinations_;
   std::vector<ValueField> value_fields_;
+  std::vector<ColumnIndex> dropped_columns_;
 };
+
+// This thread's buffer for one stored value. Its contents do not survive a fiber suspension.
+[[nodiscard]] std::string& get_value_buffer();
 
 }  // namespace quorate::sql

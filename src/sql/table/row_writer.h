@@ -12,7 +12,8 @@
 namespace quorate::sql {
 
 struct WritePlan;
-class ForeignKeyEnforcer;
+struct ForeignKeyEvent;
+class IndexEntryEncoder;
 
 // Binds the table's checks and index expressions. Call it at plan time: the result is immutable
 // and thread-safe, and keeps context.catalog, to which `table` belongs, alive.
@@ -28,6 +29,7 @@ class RowWriter {
   // Both must outlive the writer's use. Allocates nothing.
   RowWriter(const WritePlan& plan, StatementContext& context);
   RowWriter(RowWriter&&) noexcept;
+  RowWriter& operator=(RowWriter&&) noexcept;
   ~RowWriter();
 
   // Assigns the row identifier, if the table has one.
@@ -47,10 +49,27 @@ class RowWriter {
   // `row`. UPDATE and DELETE skip such a row; ON CONFLICT DO UPDATE raises 21000.
   [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row);
 
+  // For cascading actions, which process these themselves instead of calling finish_statement().
+  [[nodiscard]] std::vector<ForeignKeyEvent> take_foreign_key_events();
+
  private:
+  void check_row(std::span<const Value> row);
+  void prepare_insert(std::span<Value> row);
+  void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
+                     bool are_all_indexes_checked);
+  void require_unused_row_key(std::span<const Value> row);
+  void put_row(std::span<const Value> row, WallTime expiry);
+  void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
+  void put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row, WallTime expiry,
+                       bool is_known_unique);
+  [[nodiscard]] WallTime compute_expiry(std::span<const Value> row) const;
+
   const WritePlan* plan_;
   StatementContext* context_;
-  std::unique_ptr<ForeignKeyEnforcer> foreign_keys_;
+  std::string row_key_;
+  std::string old_row_key_;
+  std::string entry_key_;
+  std::vector<ForeignKeyEvent> foreign_key_events_;
 };
 
 }  // namespace quorate::sql

@@ -1,0 +1,29 @@
+#include "sql/catalog/bootstrap.h"
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/catalog/privileges.h"
+#include "sql/catalog/scram_verifier.h"
+
+namespace quorate::sql {
+
+bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password) {
+  if (read_catalog_header(transaction)) {
+    return false;
+  }
+  write_catalog_header(transaction, CatalogHeader{.version = generate_random_id()});
+  write_descriptor(
+      transaction,
+      Schema{.oid = public_schema_oid,
+             .name = "public",
+             .access = {.grants = {{public_role_oid, combine_privileges(Privilege::usage)}}},
+             .comment = "standard public schema"});
+  write_descriptor(transaction, Role{.oid = administrator_role_oid,
+                                     .name = std::string(administrator_role_name),
+                                     .is_superuser = true,
+                                     .can_login = true,
+                                     .can_create_roles = true,
+                                     .scram_verifier = make_scram_verifier(admin_password)});
+  return true;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "sql/catalog/catalog.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+// A node's recently used catalogs, by CatalogHeader::version. That version is random, so an entry
+// from a transaction that later aborts is never returned to another. Thread-safe.
+class CatalogCache {
+ public:
+  // `system_catalog` has the objects that are not stored.
+  explicit CatalogCache(std::shared_ptr<const Catalog> system_catalog);
+
+  [[nodiscard]] std::shared_ptr<const Catalog> get_catalog(Transaction& transaction);
+  void insert_catalog(std::shared_ptr<const Catalog> catalog);
+
+ private:
+  static constexpr std::size_t capacity = 16;
+
+  std::shared_ptr<const Catalog> find_or_load_catalog(Transaction& transaction);
+
+  // Distinguishes the caches of one process in thread-local state.
+  const std::uint64_t cache_id_;
+  const std::shared_ptr<const Catalog> system_catalog_;
+  std::mutex mutex_;
+  // Most recently used first.
+  std::deque<std::shared_ptr<const Catalog>> catalogs_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,101 @@
+#include "sql/catalog/catalog_editor.h"
+
+#include <algorithm>
+
+#include "sql/catalog/catalog_cache.h"
+#include "sql/catalog/schema_session.h"
+#include "sql/table/row_codec.h"
+#include "sql/table/sequences.h"
+
+namespace quorate::sql {
+namespace {
+
+void discard_prefix(Transaction& transaction, const std::string& prefix) {
+  transaction.discard_range({prefix, get_prefix_end(prefix)});
+}
+
+void discard_unreferenced_storage(Transaction& transaction, const Relation& relation,
+                                  const Relation* replacement) {
+  for (const Index& index : relation.indexes) {
+    if (replacement == nullptr ||
+        std::ranges::count(replacement->indexes, index.storage_id, &Index::storage_id) == 0) {
+      discard_prefix(transaction, make_storage_prefix(index.storage_id));
+    }
+  }
+  if (relation.sequence && (replacement == nullptr ||
+                            replacement->sequence->counter_id != relation.sequence->counter_id)) {
+    discard_prefix(transaction, make_sequence_counter_key(*relation.sequence));
+  }
+}
+
+}  // namespace
+
+CatalogEditor::CatalogEditor(StatementContext& context)
+    : context_(context),
+      catalog_(std::make_shared<Catalog>(*context.catalog)),
+      header_(catalog_->get_header()) {
+  context.transaction->require_certification();
+  // A statement that changes nothing, such as DROP ... IF EXISTS, also depends on the catalog.
+  context.transaction->certify_key(make_descriptor_key(0));
+  header_.version = generate_random_id();
+  SchemaSession::from_context(context).replace_catalog(catalog_);
+}
+
+Oid CatalogEditor::allocate_oid() {
+  if (header_.next_oid > UINT32_MAX - 2) {
+    throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
+  }
+  return std::exchange(header_.next_oid, header_.next_oid + 2);
+}
+
+StorageId CatalogEditor::allocate_storage_id() {
+  return std::exchange(header_.next_storage_id, header_.next_storage_id + 1);
+}
+
+void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
+  retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
+                    std::get_if<Relation>(&descriptor));
+  write_descriptor(*context_.transaction, descriptor);
+  add_descriptor(*catalog_, std::move(descriptor));
+}
+
+void CatalogEditor::remove_descriptor(Oid oid) {
+  retire_descriptor(oid, nullptr);
+  context_.transaction->remove(make_descriptor_key(oid));
+  catalog_->remove_descriptor(oid);
+}
+
+const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit) {
+  Relation relation = catalog_->get_relation(oid);
+  edit(relation);
+  put_descriptor(std::move(relation));
+  return catalog_->get_relation(oid);
+}
+
+void CatalogEditor::finish() {
+  if (!has_changes_) {
+    return;
+  }
+  catalog_->set_header(header_);
+  write_catalog_header(*context_.transaction, header_);
+  SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(catalog_);
+}
+
+void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
+  has_changes_ = true;
+  catalog_->set_header(header_);
+  const auto retire_from = [&](const auto& descriptors) {
+    if (const auto found = descriptors.find(oid); found != descriptors.end()) {
+      retired_descriptors_.push_back(found->second);
+    }
+  };
+  retire_from(catalog_->get_schemas());
+  retire_from(catalog_->get_relations());
+  retire_from(catalog_->get_enums());
+  retire_from(catalog_->get_roles());
+  if (const Relation* relation = catalog_->find_relation(oid)) {
+    discard_unreferenced_storage(*context_.transaction, *relation, replacement);
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/executor/statement_context.h"
+
+namespace quorate::sql {
+
+// Changes the catalog within context.transaction. Each change is visible in context.catalog at
+// once. A replaced or removed descriptor stays valid as long as the editor.
+class CatalogEditor {
+ public:
+  // Requires certification of the transaction. `context` has a SchemaSession.
+  explicit CatalogEditor(StatementContext& context);
+
+  [[nodiscard]] const Catalog& get_catalog() const { return *catalog_; }
+
+  // Returns an even OID and reserves the next one too, as enums require.
+  [[nodiscard]] Oid allocate_oid();
+  [[nodiscard]] StorageId allocate_storage_id();
+
+  // Both reclaim, at commit, the indexes and sequence counters that are no longer referenced.
+  void put_descriptor(StoredDescriptor descriptor);
+  void remove_descriptor(Oid oid);
+
+  // Applies `edit` to a copy of the relation, stores the copy and returns it.
+  const Relation& edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit);
+
+  // Publishes the changes to the transaction's later statements. Call it last.
+  void finish();
+
+ private:
+  void retire_descriptor(Oid oid, const Relation* replacement);
+
+  StatementContext& context_;
+  std::shared_ptr<Catalog> catalog_;
+  CatalogHeader header_;
+  std::vector<std::shared_ptr<const void>> retired_descriptors_;
+  bool has_changes_ = false;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,32 @@
+#pragma once
+
+// The catalog's rows in the key space. See docs/formats/rows.md.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "sql/catalog/catalog.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
+
+// The key of a descriptor. A transaction that uses a relation certifies the relation's key.
+[[nodiscard]] std::string make_descriptor_key(Oid oid);
+// A nonzero value for CatalogHeader::version and SequenceOptions::counter_id.
+[[nodiscard]] std::uint64_t generate_random_id();
+
+// Nullopt before the bootstrap. Throws if the format version is unknown.
+[[nodiscard]] std::optional<CatalogHeader> read_catalog_header(Transaction& transaction);
+void write_catalog_header(Transaction& transaction, const CatalogHeader& header);
+void write_descriptor(Transaction& transaction, const StoredDescriptor& descriptor);
+
+void add_descriptor(Catalog& catalog, StoredDescriptor descriptor);
+// Adds every stored descriptor to `catalog`, without certifying the reads.
+void load_descriptors(Transaction& transaction, Catalog& catalog);
+
+}  // namespace quorate::sql

@@ -1,0 +1,62 @@
+#include "sql/catalog/descriptors.h"
+
+#include <algorithm>
+
+namespace quorate::sql {
+namespace {
+
+template <typename Element>
+const Element* find_element(const std::vector<Element>& elements, auto predicate) {
+  const auto found = std::ranges::find_if(elements, predicate);
+  return found != elements.end() ? &*found : nullptr;
+}
+
+}  // namespace
+
+std::optional<ColumnIndex> Relation::find_column(std::string_view column_name) const {
+  const Column* column = find_element(columns, [&](const Column& candidate) {
+    return candidate.is_visible() && candidate.name == column_name;
+  });
+  return column != nullptr ? std::optional(static_cast<ColumnIndex>(column - columns.data()))
+                           : std::nullopt;
+}
+
+const Index* Relation::find_index(Oid index_oid) const {
+  return find_element(indexes, [&](const Index& index) { return index.oid == index_oid; });
+}
+
+const Constraint* Relation::find_constraint(std::string_view constraint_name) const {
+  return find_element(constraints, [&](const Constraint& constraint) {
+    return constraint.name == constraint_name;
+  });
+}
+
+const Constraint* Relation::find_constraint(Oid constraint_oid) const {
+  return find_element(
+      constraints, [&](const Constraint& constraint) { return constraint.oid == constraint_oid; });
+}
+
+const Constraint* Relation::find_primary_key() const {
+  return find_element(constraints, [](const Constraint& constraint) {
+    return constraint.kind == ConstraintKind::primary_key;
+  });
+}
+
+const Constraint* Relation::find_constraint_of_index(Oid index_oid) const {
+  return find_element(constraints, [&](const Constraint& constraint) {
+    return constraint.has_own_index() && constraint.index_oid == index_oid;
+  });
+}
+
+std::string_view Relation::get_kind_name() const {
+  switch (kind) {
+    case RelationKind::view:
+      return "view";
+    case RelationKind::sequence:
+      return "sequence";
+    default:
+      return "table";
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,93 @@
+#include "sql/catalog/privileges.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+namespace {
+
+bool reaches_role(const Catalog& catalog, Oid member_oid, Oid role_oid, bool requires_inheritance) {
+  if (member_oid == role_oid) {
+    return true;
+  }
+  const Role* member = catalog.find_role(member_oid);
+  if (member == nullptr || member->parent_role_oids.empty()) {
+    return false;
+  }
+  std::vector<Oid> reached_oids = {member_oid};
+  for (std::size_t index = 0; index < reached_oids.size(); ++index) {
+    const Role* role = catalog.find_role(reached_oids[index]);
+    if (role == nullptr || (requires_inheritance && !role->inherits_privileges)) {
+      continue;
+    }
+    for (const Oid parent_oid : role->parent_role_oids) {
+      if (parent_oid == role_oid) {
+        return true;
+      }
+      if (std::ranges::find(reached_oids, parent_oid) == reached_oids.end()) {
+        reached_oids.push_back(parent_oid);
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+bool is_superuser(const Catalog& catalog, Oid role_oid) {
+  const Role* role = catalog.find_role(role_oid);
+  return role != nullptr && role->is_superuser;
+}
+
+bool is_granted_role(const Catalog& catalog, Oid member_oid, Oid role_oid) {
+  return reaches_role(catalog, member_oid, role_oid, false);
+}
+
+bool is_member_of_role(const Catalog& catalog, Oid member_oid, Oid role_oid) {
+  return is_superuser(catalog, member_oid) || is_granted_role(catalog, member_oid, role_oid);
+}
+
+bool has_privileges_of_role(const Catalog& catalog, Oid member_oid, Oid role_oid) {
+  return is_superuser(catalog, member_oid) || reaches_role(catalog, member_oid, role_oid, true);
+}
+
+bool has_privilege(const Catalog& catalog, Oid role_oid, const AccessControl& access,
+                   Privilege privilege) {
+  return role_oid == access.owner ||
+         std::ranges::any_of(access.grants,
+                             [&](const Grant& grant) {
+                               return (grant.privileges & static_cast<unsigned>(privilege)) != 0 &&
+                                      (grant.grantee == public_role_oid ||
+                                       reaches_role(catalog, role_oid, grant.grantee, true));
+                             }) ||
+         has_privileges_of_role(catalog, role_oid, access.owner);
+}
+
+void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& relation,
+                       Privilege privilege) {
+  require_privilege(catalog, role_oid, catalog.get_schema(relation.schema_oid), Privilege::usage);
+  if (!has_privilege(catalog, role_oid, relation.access, privilege)) {
+    throw_sql_error(SqlState::insufficient_privilege, "permission denied for {} {}",
+                    relation.get_kind_name(), relation.name);
+  }
+}
+
+void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
+                       Privilege privilege) {
+  if (!has_privilege(catalog, role_oid, schema.access, privilege)) {
+    throw_sql_error(SqlState::insufficient_privilege, "permission denied for schema {}",
+                    schema.name);
+  }
+}
+
+void require_ownership(const Catalog& catalog, Oid role_oid, const AccessControl& access,
+                       std::string_view object_kind, std::string_view object_name) {
+  if (!has_privileges_of_role(catalog, role_oid, access.owner)) {
+    throw_sql_error(SqlState::insufficient_privilege, "must be owner of {} {}", object_kind,
+                    object_name);
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,129 @@
+#include "sql/catalog/schema_session.h"
+
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+
+SchemaSession::SchemaSession(SchemaService& service, StatementContext& context)
+    : service_(service), context_(context) {
+  context.evaluation->catalog = this;
+  context.evaluation->set_service(this);
+}
+
+SchemaSession::~SchemaSession() = default;
+
+void SchemaSession::refresh_catalog() {
+  catalog_ = service_.get_catalog(*context_.transaction);
+  context_.catalog = catalog_.get();
+  replaced_catalogs_.clear();
+}
+
+void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog) {
+  replaced_catalogs_.push_back(std::exchange(catalog_, std::move(catalog)));
+  context_.catalog = catalog_.get();
+}
+
+void SchemaSession::defer_check(std::function<void(StatementContext&)> check) {
+  deferred_checks_.push_back(std::move(check));
+}
+
+void SchemaSession::add_post_commit_task(std::function<void(StatementContext&)> task) {
+  post_commit_tasks_.push_back(std::move(task));
+}
+
+// The checks are kept: a rollback to a savepoint can undo the writes that satisfied them.
+void SchemaSession::run_deferred_checks() {
+  if (deferred_checks_.empty()) {
+    return;
+  }
+  replace_catalog(service_.get_catalog(*context_.transaction));
+  for (const auto& check : deferred_checks_) {
+    check(context_);
+  }
+}
+
+void SchemaSession::finish_commit() {
+  const TaskList tasks = std::move(post_commit_tasks_);
+  finish_rollback();
+  for (const auto& task : tasks) {
+    task(context_);
+  }
+}
+
+void SchemaSession::finish_rollback() {
+  deferred_checks_ = TaskList();
+  post_commit_tasks_ = TaskList();
+  defers_all_constraints.reset();
+}
+
+void SchemaSession::discard_sequence_state() {
+  current_sequence_values.clear();
+  last_sequence_oid = 0;
+}
+
+std::span<const EnumLabel> SchemaSession::get_enum_labels(Oid enum_oid) const {
+  const EnumDescriptor* enumeration =
+      context_.catalog != nullptr ? context_.catalog->find_enum(enum_oid) : nullptr;
+  return enumeration != nullptr ? std::span(enumeration->labels) : std::span<const EnumLabel>();
+}
+
+std::optional<std::string> SchemaSession::find_object_name(Type reference_type, Oid oid) const {
+  if (context_.catalog == nullptr) {
+    return std::nullopt;
+  }
+  const Catalog& catalog = *context_.catalog;
+  const auto format_name = [&](Oid schema_oid, std::string_view name) {
+    return find_object_oid(reference_type, {}, name) == oid
+               ? quote_identifier(name)
+               : quote_identifier(catalog.get_schema(schema_oid).name) + "." +
+                     quote_identifier(name);
+  };
+  if (reference_type.is(types::regclass)) {
+    if (const Relation* relation = catalog.find_relation(oid)) {
+      return format_name(relation->schema_oid, relation->name);
+    }
+    if (const Relation* table = catalog.find_table_of_index(oid)) {
+      return format_name(table->schema_oid, table->find_index(oid)->name);
+    }
+  } else if (reference_type.is(types::regtype)) {
+    if (const EnumDescriptor* enumeration = catalog.find_enum(oid)) {
+      return format_name(enumeration->schema_oid, enumeration->name);
+    }
+  } else if (reference_type.is(types::regnamespace)) {
+    if (const Schema* schema = catalog.find_schema(oid)) {
+      return quote_identifier(schema->name);
+    }
+  } else if (reference_type.is(types::regrole)) {
+    if (const Role* role = catalog.find_role(oid)) {
+      return quote_identifier(role->name);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::string_view schema_name,
+                                                  std::string_view name) const {
+  if (context_.catalog == nullptr) {
+    return std::nullopt;
+  }
+  const Catalog& catalog = *context_.catalog;
+  const auto get_oid = [](const auto* descriptor) {
+    return descriptor != nullptr ? std::optional(descriptor->oid) : std::nullopt;
+  };
+  switch (reference_type.oid) {
+    case types::regclass.oid: {
+      const Oid oid = catalog.find_class_oid({schema_name, name}, context_.search_path);
+      return oid != 0 ? std::optional(oid) : std::nullopt;
+    }
+    case types::regtype.oid:
+      return get_oid(catalog.find_enum({schema_name, name}, context_.search_path));
+    case types::regnamespace.oid:
+      return get_oid(catalog.find_schema(name));
+    case types::regrole.oid:
+      return get_oid(catalog.find_role(name));
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,389 @@
+#include "sql/table/foreign_keys.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/catalog/schema_session.h"
+#include "sql/table/column_defaults.h"
+#include "sql/table/index_cursor.h"
+#include "sql/table/index_entry.h"
+#include "sql/table/row_writer.h"
+#include "sql/table/violations.h"
+#include "sql/types/comparison.h"
+
+namespace quorate::sql {
+namespace {
+
+using EventKind = ForeignKeyEvent::Kind;
+
+Row project_columns(std::span<const Value> row, std::span<const ColumnIndex> columns) {
+  Row values;
+  values.reserve(columns.size());
+  for (const ColumnIndex column : columns) {
+    values.push_back(row[column]);
+  }
+  return values;
+}
+
+bool are_columns_equal(std::span<const Value> left, std::span<const Value> right,
+                       std::span<const ColumnIndex> columns) {
+  return std::ranges::all_of(
+      columns, [&](ColumnIndex column) { return are_values_equal(left[column], right[column]); });
+}
+
+// `get_value` maps an index into the constraint's columns to a value that is not NULL.
+bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction& transaction,
+                     ReadIntent intent) {
+  const Index& index = *foreign_key.parent_index;
+  std::string key = make_storage_prefix(index.storage_id);
+  for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
+    append_key(key, get_value(foreign_key.parent_key_order[key_index]),
+               index.keys[key_index].order);
+  }
+  if (intent != ReadIntent::uncertified) {
+    transaction.certify_key(foreign_key.parent_descriptor_key);
+  }
+  return key.size() <= max_key_size && transaction.contains(key, {intent, Visibility::latest});
+}
+
+// Finds the rows that reference a key, through the index with the longest usable prefix.
+class ChildFinder {
+ public:
+  explicit ChildFinder(const ForeignKey& foreign_key)
+      : foreign_key_(foreign_key), layout_(*foreign_key.child, choose_index()) {}
+
+  // Stops when `visit` returns false. `visit` may change or delete the row that it receives.
+  void visit_children(const Row& key, StatementContext& context,
+                      absl::FunctionRef<bool(const Row&)> visit) const {
+    Row prefix;
+    for (const std::size_t key_index : prefix_order_) {
+      prefix.push_back(key[key_index]);
+    }
+    IndexCursor cursor(layout_);
+    cursor.seek(*context.transaction, {.equal_prefix = prefix}, ScanDirection::forward,
+                constraint_read_mode);
+    Row row(foreign_key_.child->columns.size());
+    while (cursor.next(row)) {
+      context.check_interrupts();
+      const bool is_child = std::ranges::equal(foreign_key_.constraint->columns, key,
+                                               [&](ColumnIndex column, const Value& value) {
+                                                 return are_values_equal(row[column], value);
+                                               });
+      if (is_child && !visit(row)) {
+        return;
+      }
+    }
+  }
+
+ private:
+  const Index& choose_index() {
+    const std::vector<ColumnIndex>& columns = foreign_key_.constraint->columns;
+    const Index* best_index = &foreign_key_.child->get_clustered_index();
+    for (const Index& index : foreign_key_.child->indexes) {
+      std::vector<std::size_t> order;
+      for (const IndexKey& key : index.keys) {
+        const auto found = std::find(columns.begin(), columns.end(), key.column);
+        if (found == columns.end()) {
+          break;
+        }
+        order.push_back(static_cast<std::size_t>(found - columns.begin()));
+      }
+      if (index.is_ready && index.predicate.empty() && order.size() > prefix_order_.size()) {
+        prefix_order_ = std::move(order);
+        best_index = &index;
+      }
+    }
+    return *best_index;
+  }
+
+  const ForeignKey& foreign_key_;
+  // Per leading key of the chosen index, the index into the constraint's columns.
+  std::vector<std::size_t> prefix_order_;
+  ScanLayout layout_;
+};
+
+ReferentialAction get_action(const ForeignKeyEvent& event) {
+  const Constraint& constraint = *event.foreign_key->constraint;
+  switch (event.kind) {
+    case EventKind::parent_deleted:
+      return constraint.delete_action;
+    case EventKind::parent_updated:
+      return constraint.update_action;
+    default:
+      return ReferentialAction::no_action;
+  }
+}
+
+// Returns the referencing row that violates the constraint now, if any.
+std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& context) {
+  const ForeignKey& foreign_key = *event.foreign_key;
+  Transaction& transaction = *context.transaction;
+  std::optional<Row> orphan;
+  if (event.kind == EventKind::missing_parent) {
+    std::string value;
+    if (transaction.get(event.child_row_key, value, constraint_read_mode)) {
+      Row row(foreign_key.child->columns.size());
+      RowDecoder(*foreign_key.child, foreign_key.constraint->columns)
+          .decode_row(event.child_row_key, value, row);
+      if (!is_reference_satisfied(foreign_key, row, transaction, ReadIntent::existence)) {
+        orphan = std::move(row);
+      }
+    }
+  } else if (get_action(event) == ReferentialAction::restrict ||
+             !contains_parent(
+                 foreign_key, [&](std::size_t index) { return event.key[index]; }, transaction,
+                 ReadIntent::existence)) {
+    ChildFinder(foreign_key).visit_children(event.key, context, [&](const Row& row) {
+      orphan = row;
+      return false;
+    });
+  }
+  return orphan;
+}
+
+[[noreturn]] void throw_orphan(const ForeignKeyEvent& event, const Row& orphan,
+                               StatementContext& context) {
+  const ForeignKey& foreign_key = *event.foreign_key;
+  if (event.kind == EventKind::missing_parent) {
+    throw_missing_parent(foreign_key, orphan, context);
+  }
+  const Constraint& constraint = *foreign_key.constraint;
+  throw_violation(
+      context, *foreign_key.child,
+      {.sqlstate = SqlState::foreign_key_violation,
+       .message = fmt::format(
+           R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+           foreign_key.parent->name, constraint.name, foreign_key.child->name),
+       .detail = fmt::format("Key {} is still referenced from table \"{}\".",
+                             describe_columns(*foreign_key.parent, constraint.referenced_columns,
+                                              event.key, *context.evaluation),
+                             foreign_key.child->name),
+       .constraint_name = constraint.name,
+       .shown_table = foreign_key.parent});
+}
+
+// The schema may change before the commit, so the check resolves the constraint again.
+void defer_check(ForeignKeyEvent event, SchemaSession& session) {
+  const Oid child_oid = event.foreign_key->child->oid;
+  const Oid constraint_oid = event.foreign_key->constraint->oid;
+  session.defer_check([=, event = std::move(event)](StatementContext& context) mutable {
+    const Relation* child = context.catalog->find_relation(child_oid);
+    const Constraint* constraint =
+        child != nullptr ? child->find_constraint(constraint_oid) : nullptr;
+    if (constraint == nullptr) {
+      return;
+    }
+    std::string_view row_key = event.child_row_key;
+    if (!row_key.empty() &&
+        read_storage_prefix(row_key) != child->get_clustered_index().storage_id) {
+      return;  // TRUNCATE and table rewrites run the deferred checks first.
+    }
+    const ForeignKey foreign_key(*context.catalog, *child, *constraint);
+    event.foreign_key = &foreign_key;
+    if (const std::optional<Row> orphan = find_orphan(event, context)) {
+      throw_orphan(event, *orphan, context);
+    }
+  });
+}
+
+void check_event(ForeignKeyEvent& event, StatementContext& context) {
+  const std::optional<Row> orphan = find_orphan(event, context);
+  if (!orphan) {
+    return;
+  }
+  const Constraint& constraint = *event.foreign_key->constraint;
+  if (constraint.is_deferrable && get_action(event) == ReferentialAction::no_action) {
+    SchemaSession& session = SchemaSession::from_context(context);
+    if (session.defers_all_constraints.value_or(constraint.is_initially_deferred)) {
+      defer_check(std::move(event), session);
+      return;
+    }
+  }
+  throw_orphan(event, *orphan, context);
+}
+
+// Applies one constraint's CASCADE, SET NULL or SET DEFAULT to referencing rows.
+class ActionRunner {
+ public:
+  ActionRunner(const ForeignKey& foreign_key, ReferentialAction action,
+               std::shared_ptr<const WritePlan> child_plan, StatementContext& context)
+      : action_(action),
+        context_(context),
+        finder_(foreign_key),
+        child_plan_(std::move(child_plan)),
+        writer_(*child_plan_, context),
+        defaults_(*foreign_key.child,
+                  action == ReferentialAction::set_default
+                      ? std::span(foreign_key.constraint->columns)
+                      : std::span<const ColumnIndex>(),
+                  context) {}
+
+  // Returns the events that the action causes.
+  std::vector<ForeignKeyEvent> run_action(const ForeignKeyEvent& event) {
+    finder_.visit_children(event.key, context_, [&](const Row& row) {
+      if (action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted) {
+        writer_.delete_row(row);
+      } else {
+        writer_.update_row(row, make_updated_row(event, row));
+      }
+      return true;
+    });
+    return writer_.take_foreign_key_events();
+  }
+
+ private:
+  Row make_updated_row(const ForeignKeyEvent& event, Row row) const {
+    const ForeignKey& foreign_key = *event.foreign_key;
+    const Constraint& constraint = *foreign_key.constraint;
+    for (std::size_t index = 0; index < constraint.columns.size(); ++index) {
+      const ColumnIndex column = constraint.columns[index];
+      row[column] =
+          action_ != ReferentialAction::cascade
+              ? Value()
+              : resolve_cast(foreign_key.parent->columns[constraint.referenced_columns[index]].type,
+                             foreign_key.child->columns[column].type, CastContext::assignment)
+                    .apply(event.new_key[index], *context_.evaluation);
+    }
+    defaults_.complete_row(row, *context_.evaluation);
+    return row;
+  }
+
+  ReferentialAction action_;
+  StatementContext& context_;
+  ChildFinder finder_;
+  std::shared_ptr<const WritePlan> child_plan_;
+  RowWriter writer_;
+  ColumnDefaults defaults_;
+};
+
+}  // namespace
+
+ForeignKey::ForeignKey(const Catalog& catalog, const Relation& child_table,
+                       const Constraint& definition)
+    : child(&child_table),
+      constraint(&definition),
+      parent(&catalog.get_relation(definition.referenced_table_oid)),
+      parent_index(parent->find_index(definition.index_oid)),
+      parent_descriptor_key(make_descriptor_key(parent->oid)) {
+  const std::vector<ColumnIndex>& columns = definition.referenced_columns;
+  for (const IndexKey& key : parent_index->keys) {
+    parent_key_order.push_back(
+        static_cast<std::size_t>(std::ranges::find(columns, *key.column) - columns.begin()));
+  }
+}
+
+std::vector<ForeignKey> list_outgoing_foreign_keys(const Catalog& catalog, const Relation& table) {
+  std::vector<ForeignKey> foreign_keys;
+  for (const Constraint& constraint : table.constraints) {
+    if (constraint.kind == ConstraintKind::foreign_key) {
+      foreign_keys.emplace_back(catalog, table, constraint);
+    }
+  }
+  return foreign_keys;
+}
+
+std::vector<ForeignKey> list_incoming_foreign_keys(const Catalog& catalog, const Relation& table) {
+  std::vector<ForeignKey> foreign_keys;
+  for (const Oid child_oid : table.referencing_table_oids) {
+    const Relation& child = catalog.get_relation(child_oid);
+    for (const Constraint& constraint : child.constraints) {
+      if (constraint.referenced_table_oid == table.oid) {
+        foreign_keys.emplace_back(catalog, child, constraint);
+      }
+    }
+  }
+  return foreign_keys;
+}
+
+bool is_reference_satisfied(const ForeignKey& foreign_key, std::span<const Value> child_row,
+                            Transaction& transaction, ReadIntent intent) {
+  const std::vector<ColumnIndex>& columns = foreign_key.constraint->columns;
+  const auto null_count = std::ranges::count_if(
+      columns, [&](ColumnIndex column) { return child_row[column].is_null(); });
+  if (null_count > 0) {
+    return !foreign_key.constraint->is_match_full || null_count == std::ssize(columns);
+  }
+  return contains_parent(
+      foreign_key, [&](std::size_t index) -> const Value& { return child_row[columns[index]]; },
+      transaction, intent);
+}
+
+void throw_missing_parent(const ForeignKey& foreign_key, std::span<const Value> child_row,
+                          StatementContext& context) {
+  const Constraint& constraint = *foreign_key.constraint;
+  const Row key = project_columns(child_row, constraint.columns);
+  throw_violation(
+      context, *foreign_key.child,
+      {.sqlstate = SqlState::foreign_key_violation,
+       .message =
+           fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
+                       foreign_key.child->name, constraint.name),
+       .detail = std::ranges::any_of(key, &Value::is_null)
+                     ? "MATCH FULL does not allow mixing of null and nonnull key values."
+                     : fmt::format("Key {} is not present in table \"{}\".",
+                                   describe_columns(*foreign_key.child, constraint.columns, key,
+                                                    *context.evaluation),
+                                   foreign_key.parent->name),
+       .constraint_name = constraint.name});
+}
+
+void record_child_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
+                         std::span<const Value> new_row, std::string_view row_key,
+                         Transaction& transaction, std::vector<ForeignKeyEvent>& events) {
+  if (!old_row.empty() && are_columns_equal(old_row, new_row, foreign_key.constraint->columns)) {
+    return;
+  }
+  // A parent that exists now needs no second check: its removal has an event of its own.
+  if (!is_reference_satisfied(foreign_key, new_row, transaction, ReadIntent::existence)) {
+    events.push_back({.kind = EventKind::missing_parent,
+                      .foreign_key = &foreign_key,
+                      .child_row_key = std::string(row_key)});
+  }
+}
+
+void record_parent_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
+                          std::span<const Value> new_row, std::vector<ForeignKeyEvent>& events) {
+  const std::vector<ColumnIndex>& columns = foreign_key.constraint->referenced_columns;
+  if (!new_row.empty() && are_columns_equal(old_row, new_row, columns)) {
+    return;
+  }
+  Row key = project_columns(old_row, columns);
+  if (std::ranges::none_of(key, &Value::is_null)) {
+    events.push_back(
+        {.kind = new_row.empty() ? EventKind::parent_deleted : EventKind::parent_updated,
+         .foreign_key = &foreign_key,
+         .key = std::move(key),
+         .new_key = new_row.empty() ? Row() : project_columns(new_row, columns)});
+  }
+}
+
+void process_foreign_key_events(std::vector<ForeignKeyEvent> events, StatementContext& context) {
+  // Actions append to `events` instead of recursing, so a chain of any length uses no stack.
+  std::map<std::pair<Oid, ReferentialAction>, ActionRunner> runners;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    context.check_interrupts();
+    const ReferentialAction action = get_action(events[index]);
+    if (action == ReferentialAction::no_action || action == ReferentialAction::restrict) {
+      check_event(events[index], context);
+      continue;
+    }
+    ForeignKeyEvent event = std::move(events[index]);
+    const ForeignKey& foreign_key = *event.foreign_key;
+    const std::pair runner_key(foreign_key.constraint->oid, action);
+    auto runner = runners.find(runner_key);
+    if (runner == runners.end()) {
+      runner = runners
+                   .try_emplace(runner_key, foreign_key, action,
+                                create_write_plan(*foreign_key.child, context), context)
+                   .first;
+    }
+    std::ranges::move(runner->second.run_action(event), std::back_inserter(events));
+    if (action == ReferentialAction::set_default) {
+      check_event(event, context);  // The default may be the removed key itself.
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,145 @@
+#include "sql/table/index_cursor.h"
+
+#include <algorithm>
+
+#include "sql/catalog/catalog_store.h"
+
+namespace quorate::sql {
+namespace {
+
+// Above the first byte of every encoded key.
+constexpr char prefix_end_byte = '\xFF';
+
+}  // namespace
+
+ScanLayout::ScanLayout(const Relation& table, const Index& index,
+                       std::span<const ColumnIndex> needed_columns)
+    : index_(&index),
+      decoder_(table, needed_columns),
+      is_clustered_(index.storage_id == table.get_clustered_index().storage_id),
+      descriptor_key_(make_descriptor_key(table.oid)) {
+  if (is_clustered_) {
+    return;
+  }
+  key_destinations_.resize(index.keys.size());
+  for (const ColumnIndex column : decoder_.list_value_columns()) {
+    const auto key = std::ranges::find(index.keys, std::optional(column), &IndexKey::column);
+    if (key == index.keys.end() || !is_key_decodable(key->type)) {
+      is_covering_ = false;
+      std::ranges::fill(key_destinations_, std::nullopt);
+      return;
+    }
+    key_destinations_[static_cast<std::size_t>(key - index.keys.begin())] = column;
+  }
+}
+
+ScanLayout::ScanLayout(const Relation& table, const Index& index)
+    : ScanLayout(table, index, list_all_columns(table)) {}
+
+void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDirection direction,
+                       ReadMode mode) {
+  transaction_ = &transaction;
+  mode_ = mode;
+  cursor_.reset();
+  // TRUNCATE and DROP write no row, so only the descriptor makes them conflict with this read.
+  if (mode.intent != ReadIntent::uncertified) {
+    transaction.certify_key(layout_->descriptor_key_);
+  }
+  const Index& index = *layout_->index_;
+  begin_key_.clear();
+  append_storage_prefix(begin_key_, index.storage_id);
+  bool has_null = false;
+  for (std::size_t key_index = 0; key_index < range.equal_prefix.size(); ++key_index) {
+    has_null |= range.equal_prefix[key_index].is_null();
+    append_key(begin_key_, range.equal_prefix[key_index], index.keys[key_index].order);
+  }
+  if (index.is_unique && range.equal_prefix.size() == index.keys.size() && !has_null) {
+    state_ = State::point_read;
+  } else {
+    open_range(range, direction);
+  }
+}
+
+void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
+  end_key_ = begin_key_;
+  if (range.lower.value != nullptr || range.upper.value != nullptr || range.excludes_nulls) {
+    const KeyOrder order = layout_->index_->keys[range.equal_prefix.size()].order;
+    const auto append_bound = [&](std::string& key, RangeBound bound, bool is_end) {
+      if (bound.value == nullptr) {
+        key.push_back(is_end ? end_non_null_key_byte : first_non_null_key_byte);
+        return;
+      }
+      append_key(key, *bound.value, order);
+      if (bound.is_inclusive == is_end) {
+        key.push_back(prefix_end_byte);
+      }
+    };
+    append_bound(begin_key_, order.is_descending ? range.upper : range.lower, false);
+    append_bound(end_key_, order.is_descending ? range.lower : range.upper, true);
+  } else {
+    end_key_.push_back(prefix_end_byte);
+  }
+  state_ = State::exhausted;
+  if (begin_key_ < end_key_) {
+    cursor_.emplace(transaction_->scan({begin_key_, end_key_}, direction, mode_));
+    state_ = State::range_scan;
+  }
+}
+
+bool IndexCursor::next(std::span<Value> row) {
+  if (state_ == State::point_read) {
+    state_ = State::exhausted;
+    std::string& value = get_value_buffer();
+    // No row has a key above the limit, and the read-set could not hold it.
+    if (begin_key_.size() > max_key_size || !transaction_->get(begin_key_, value, mode_)) {
+      return false;
+    }
+    decode_entry(begin_key_, value, row);
+    return true;
+  }
+  if (state_ == State::range_scan && cursor_->next()) {
+    decode_entry(cursor_->get_key(), cursor_->get_value(), row);
+    return true;
+  }
+  state_ = State::exhausted;
+  return false;
+}
+
+void IndexCursor::decode_entry(std::string_view key, std::string_view value, std::span<Value> row) {
+  const RowDecoder& decoder = layout_->decoder_;
+  if (layout_->is_clustered_) {
+    decoder.decode_row(key, value, row);
+    return;
+  }
+  const Index& index = *layout_->index_;
+  key = strip_storage_prefix(key);
+  for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
+    if (const std::optional<ColumnIndex> destination = layout_->key_destinations_[key_index]) {
+      row[*destination] = read_key(key, index.keys[key_index].order);
+    } else {
+      skip_key(key, index.keys[key_index].order);
+    }
+  }
+  const std::string_view clustered_key = key.empty() ? value : key;
+  decoder.decode_key(clustered_key, row);
+  if (layout_->is_covering_) {
+    return;
+  }
+  row_key_.clear();
+  append_storage_prefix(row_key_, decoder.get_table().get_clustered_index().storage_id);
+  row_key_.append(clustered_key);
+  std::string& row_value = get_value_buffer();
+  if (!transaction_->get(row_key_, row_value, mode_)) {
+    throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
+                    index.name);
+  }
+  decoder.decode_value(row_value, row);
+}
+
+void lock_row(Transaction& transaction, const Relation& table, std::span<const Value> row) {
+  std::string key;
+  encode_row_key(key, table, row);
+  transaction.certify_key(key);
+}
+
+}  // namespace quorate::sql

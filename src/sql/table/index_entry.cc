@@ -1,0 +1,86 @@
+#include "sql/table/index_entry.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "sql/table/row_codec.h"
+#include "sql/types/comparison.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+
+IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
+                                     StatementContext& context)
+    : table_(&table), index_(&index) {
+  const auto bind_expression = [&](const std::string& text, std::optional<Type> target_type) {
+    StandaloneExpression expression =
+        bind_standalone_expression(text, context, {.table = &table, .target_type = target_type});
+    columns_.insert(columns_.end(), expression.column_positions.begin(),
+                    expression.column_positions.end());
+    return expression;
+  };
+  for (const IndexKey& key : index.keys) {
+    if (key.column) {
+      columns_.push_back(*key.column);
+      key_expressions_.emplace_back();
+    } else {
+      key_expressions_.push_back(bind_expression(key.expression, std::nullopt));
+    }
+  }
+  if (!index.predicate.empty()) {
+    predicate_ = bind_expression(index.predicate, types::boolean);
+  }
+  std::ranges::sort(columns_);
+  columns_.erase(std::unique(columns_.begin(), columns_.end()), columns_.end());
+}
+
+EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value> row,
+                                        std::string_view clustered_key,
+                                        EvaluationContext& context) const {
+  if (predicate_ && !predicate_->evaluate(row, context).is_true()) {
+    return EntryKind::absent;
+  }
+  key.clear();
+  append_storage_prefix(key, index_->storage_id);
+  bool has_null = false;
+  for (std::size_t key_index = 0; key_index < index_->keys.size(); ++key_index) {
+    const Value value = evaluate_key(key_index, row, context);
+    has_null |= value.is_null();
+    append_key(key, value, index_->keys[key_index].order);
+  }
+  if (index_->is_unique && !(has_null && index_->has_distinct_nulls)) {
+    return EntryKind::unique;
+  }
+  key.append(clustered_key);
+  return EntryKind::non_unique;
+}
+
+bool IndexEntryEncoder::is_affected(std::span<const Value> old_row,
+                                    std::span<const Value> new_row) const {
+  return std::ranges::any_of(columns_, [&](ColumnIndex column) {
+    return !are_values_identical(old_row[column], new_row[column]);
+  });
+}
+
+std::string IndexEntryEncoder::describe_key(std::span<const Value> row,
+                                            EvaluationContext& context) const {
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (std::size_t key_index = 0; key_index < index_->keys.size(); ++key_index) {
+    const IndexKey& key = index_->keys[key_index];
+    names.push_back(key.column ? quote_identifier(table_->columns[*key.column].name)
+                               : key.expression);
+    values.push_back(format_value(evaluate_key(key_index, row, context), key.type, context));
+  }
+  return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
+}
+
+Value IndexEntryEncoder::evaluate_key(std::size_t key_index, std::span<const Value> row,
+                                      EvaluationContext& context) const {
+  const std::optional<ColumnIndex> column = index_->keys[key_index].column;
+  return column ? row[*column] : key_expressions_[key_index].evaluate(row, context);
+}
+
+}  // namespace quorate::sql

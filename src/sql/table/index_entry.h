@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/planner/standalone_expression.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+// Constraint checks see the statement's own writes, and hold at every isolation level.
+inline constexpr ReadMode constraint_read_mode{ReadIntent::certified, Visibility::latest};
+
+enum class EntryKind : std::uint8_t {
+  absent,      // The row does not satisfy the index's predicate.
+  unique,      // The clustered key is the entry's value, so duplicates collide.
+  non_unique,  // The clustered key ends the entry's key.
+};
+
+[[nodiscard]] inline std::string_view get_entry_value(EntryKind kind,
+                                                      std::string_view clustered_key) {
+  return kind == EntryKind::unique ? clustered_key : std::string_view();
+}
+
+// Computes the entries of one secondary index. Immutable and thread-safe.
+class IndexEntryEncoder {
+ public:
+  // `table` and `index` must outlive the encoder.
+  IndexEntryEncoder(const Relation& table, const Index& index, StatementContext& context);
+
+  // Assigns the entry's key to `key`, unless the entry is absent.
+  EntryKind encode_key(std::string& key, std::span<const Value> row, std::string_view clustered_key,
+                       EvaluationContext& context) const;
+  // False if both rows certainly have the same entry, given the same clustered key.
+  [[nodiscard]] bool is_affected(std::span<const Value> old_row,
+                                 std::span<const Value> new_row) const;
+  // "(a, b)=(1, 2)", for messages. Also accepts the clustered index.
+  [[nodiscard]] std::string describe_key(std::span<const Value> row,
+                                         EvaluationContext& context) const;
+
+  [[nodiscard]] const Index& get_index() const { return *index_; }
+  // The columns that the keys and the predicate read, ascending.
+  [[nodiscard]] const std::vector<ColumnIndex>& get_columns() const { return columns_; }
+
+ private:
+  [[nodiscard]] Value evaluate_key(std::size_t key_index, std::span<const Value> row,
+                                   EvaluationContext& context) const;
+
+  const Relation* table_;
+  const Index* index_;
+  // Per key; unbound for a column.
+  std::vector<StandaloneExpression> key_expressions_;
+  std::optional<StandaloneExpression> predicate_;
+  std::vector<ColumnIndex> columns_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,334 @@
+#include "sql/table/row_writer.h"
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/table/foreign_keys.h"
+#include "sql/table/index_entry.h"
+#include "sql/table/violations.h"
+
+namespace quorate::sql {
+
+struct WritePlan {
+  struct Check {
+    const Constraint* constraint;
+    StandaloneExpression expression;
+  };
+
+  std::shared_ptr<const Catalog> catalog;
+  const Relation* table;
+  std::string descriptor_key;
+  RowEncoder encoder;
+  RowDecoder decoder;
+  std::optional<ColumnIndex> row_id_column;
+  std::vector<ColumnIndex> not_null_columns;
+  std::vector<Check> checks;
+  std::vector<IndexEntryEncoder> secondary_indexes;
+  std::vector<ForeignKey> outgoing_foreign_keys;
+  std::vector<ForeignKey> incoming_foreign_keys;
+};
+
+namespace {
+
+// Ascending within a process and roughly across nodes, so scans return rows in insertion order.
+// The low bits differ between processes; the caller handles the rare collision.
+std::int64_t generate_row_id(WallTime current_time) {
+  constexpr std::int64_t step = 1024;
+  static const auto process_offset = static_cast<std::int64_t>(generate_random_id() % step);
+  static std::atomic<std::int64_t> last_row_id = 0;
+  const std::int64_t lower_bound = convert_to_timestamp(current_time) * step + process_offset;
+  std::int64_t previous = last_row_id.load(std::memory_order_relaxed);
+  std::int64_t row_id = 0;
+  do {
+    row_id = std::max(previous + step, lower_bound);
+  } while (!last_row_id.compare_exchange_weak(previous, row_id, std::memory_order_relaxed));
+  return row_id;
+}
+
+[[noreturn]] void throw_duplicate_key(const Relation& table, const Index& index,
+                                      std::span<const Value> row, StatementContext& context) {
+  throw_violation(
+      context, table,
+      {.sqlstate = SqlState::unique_violation,
+       .message = fmt::format("duplicate key value violates unique constraint \"{}\"", index.name),
+       .detail = fmt::format(
+           "Key {} already exists.",
+           IndexEntryEncoder(table, index, context).describe_key(row, *context.evaluation)),
+       .constraint_name = index.name});
+}
+
+}  // namespace
+
+std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
+                                                   StatementContext& context) {
+  WritePlan plan{.catalog = context.catalog->shared_from_this(),
+                 .table = &table,
+                 .descriptor_key = make_descriptor_key(table.oid),
+                 .encoder = RowEncoder(table),
+                 .decoder = RowDecoder(table, list_all_columns(table)),
+                 .outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table),
+                 .incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table)};
+  for (const ColumnIndex column : list_all_columns(table)) {
+    if (table.columns[column].is_row_id) {
+      plan.row_id_column = column;
+    } else if (table.columns[column].is_not_null) {
+      plan.not_null_columns.push_back(column);
+    }
+  }
+  for (const Constraint& constraint : table.constraints) {
+    if (constraint.kind == ConstraintKind::check) {
+      plan.checks.push_back({&constraint, bind_standalone_expression(
+                                              constraint.check_expression, context,
+                                              {.table = &table, .target_type = types::boolean})});
+    }
+  }
+  // PostgreSQL tests them in name order.
+  std::ranges::sort(plan.checks, {},
+                    [](const WritePlan::Check& check) { return check.constraint->name; });
+  for (const Index& index : std::span(table.indexes).subspan(1)) {
+    plan.secondary_indexes.emplace_back(table, index, context);
+  }
+  return std::make_shared<const WritePlan>(std::move(plan));
+}
+
+RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
+    : plan_(&plan), context_(&context) {
+  context.transaction->certify_key(plan.descriptor_key);
+}
+
+RowWriter::RowWriter(RowWriter&&) noexcept = default;
+RowWriter& RowWriter::operator=(RowWriter&&) noexcept = default;
+RowWriter::~RowWriter() = default;
+
+void RowWriter::insert_row(std::span<Value> row) {
+  prepare_insert(row);
+  if (!plan_->row_id_column) {
+    require_unused_row_key(row);
+  }
+  write_new_row(row, {}, false);
+}
+
+bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
+                               std::span<Value> existing_row) {
+  prepare_insert(row);
+  Transaction& transaction = *context_->transaction;
+  const Index& clustered_index = plan_->table->get_clustered_index();
+  const auto is_arbiter = [&](const Index& index) {
+    return index.is_unique &&
+           (arbiters.empty() || std::ranges::find(arbiters, &index) != arbiters.end());
+  };
+  const auto read_existing_row = [&](const std::string& key) {
+    if (existing_row.empty()) {
+      return transaction.contains(key, constraint_read_mode);
+    }
+    std::string& value = get_value_buffer();
+    const bool exists = transaction.get(key, value, constraint_read_mode);
+    if (exists) {
+      plan_->decoder.decode_row(key, value, existing_row);
+    }
+    return exists;
+  };
+
+  const bool has_primary_key = !plan_->row_id_column;
+  if (has_primary_key && is_arbiter(clustered_index) && read_existing_row(row_key_)) {
+    return false;
+  }
+  for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
+    std::string clustered_key;
+    if (is_arbiter(index.get_index()) &&
+        index.encode_key(entry_key_, row, {}, *context_->evaluation) == EntryKind::unique &&
+        transaction.get(entry_key_, clustered_key, constraint_read_mode)) {
+      if (!existing_row.empty() &&
+          !read_existing_row(make_storage_prefix(clustered_index.storage_id) + clustered_key)) {
+        throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
+                        index.get_index().name);
+      }
+      return false;
+    }
+  }
+  if (has_primary_key && !is_arbiter(clustered_index)) {
+    require_unused_row_key(row);
+  }
+  write_new_row(row, arbiters, arbiters.empty());
+  return true;
+}
+
+void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value> new_row) {
+  const Relation& table = *plan_->table;
+  check_row(new_row);
+  encode_row_key(old_row_key_, table, old_row);
+  encode_row_key(row_key_, table, new_row);
+  const bool is_moved = old_row_key_ != row_key_;
+  if (is_moved) {
+    require_unused_row_key(new_row);
+    context_->transaction->remove(old_row_key_);
+  }
+  const WallTime expiry = compute_expiry(new_row);
+  put_row(new_row, expiry);
+  for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
+    // An entry must expire with its row.
+    if (is_moved || table.expiry || index.is_affected(old_row, new_row)) {
+      remove_index_entry(index, old_row);
+      put_index_entry(index, new_row, expiry, false);
+    }
+  }
+  for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
+    record_parent_change(foreign_key, old_row, new_row, foreign_key_events_);
+  }
+  // A pending check finds its row by key, so a moved row is checked like a new one.
+  for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
+    record_child_change(foreign_key, is_moved ? std::span<const Value>() : old_row, new_row,
+                        row_key_, *context_->transaction, foreign_key_events_);
+  }
+}
+
+void RowWriter::delete_row(std::span<const Value> old_row) {
+  encode_row_key(old_row_key_, *plan_->table, old_row);
+  context_->transaction->remove(old_row_key_);
+  for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
+    remove_index_entry(index, old_row);
+  }
+  for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
+    record_parent_change(foreign_key, old_row, {}, foreign_key_events_);
+  }
+}
+
+void RowWriter::finish_statement() {
+  if (!foreign_key_events_.empty()) {
+    process_foreign_key_events(take_foreign_key_events(), *context_);
+  }
+}
+
+bool RowWriter::is_modified_by_statement(std::span<const Value> row) {
+  encode_row_key(row_key_, *plan_->table, row);
+  return context_->transaction->is_written_by_current_statement(row_key_);
+}
+
+std::vector<ForeignKeyEvent> RowWriter::take_foreign_key_events() {
+  return std::exchange(foreign_key_events_, {});
+}
+
+void RowWriter::check_row(std::span<const Value> row) {
+  const Relation& table = *plan_->table;
+  for (const ColumnIndex column : plan_->not_null_columns) {
+    if (row[column].is_null()) [[unlikely]] {
+      const std::string& column_name = table.columns[column].name;
+      throw_violation(
+          *context_, table,
+          {.sqlstate = SqlState::not_null_violation,
+           .message = fmt::format(
+               R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+               column_name, table.name),
+           .detail = describe_failing_row(table, row, *context_->evaluation),
+           .column_name = column_name});
+    }
+  }
+  for (const WritePlan::Check& check : plan_->checks) {
+    const Value result = check.expression.evaluate(row, *context_->evaluation);
+    if (!result.is_null() && !result.get_bool()) [[unlikely]] {
+      throw_violation(
+          *context_, table,
+          {.sqlstate = SqlState::check_violation,
+           .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
+                                  table.name, check.constraint->name),
+           .detail = describe_failing_row(table, row, *context_->evaluation),
+           .constraint_name = check.constraint->name});
+    }
+  }
+}
+
+// Assigns row_key_. With a row identifier, that key is unused.
+void RowWriter::prepare_insert(std::span<Value> row) {
+  check_row(row);
+  if (!plan_->row_id_column) {
+    encode_row_key(row_key_, *plan_->table, row);
+    return;
+  }
+  do {
+    row[*plan_->row_id_column] =
+        Value::from_integer(generate_row_id(context_->evaluation->statement_time));
+    encode_row_key(row_key_, *plan_->table, row);
+  } while (context_->transaction->contains(row_key_, constraint_read_mode));
+}
+
+void RowWriter::write_new_row(std::span<const Value> row,
+                              std::span<const Index* const> checked_indexes,
+                              bool are_all_indexes_checked) {
+  const WallTime expiry = compute_expiry(row);
+  put_row(row, expiry);
+  for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
+    put_index_entry(
+        index, row, expiry,
+        are_all_indexes_checked || std::ranges::count(checked_indexes, &index.get_index()) != 0);
+  }
+  for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
+    record_child_change(foreign_key, {}, row, row_key_, *context_->transaction,
+                        foreign_key_events_);
+  }
+}
+
+void RowWriter::require_unused_row_key(std::span<const Value> row) {
+  if (context_->transaction->contains(row_key_, constraint_read_mode)) [[unlikely]] {
+    throw_duplicate_key(*plan_->table, plan_->table->get_clustered_index(), row, *context_);
+  }
+}
+
+void RowWriter::put_row(std::span<const Value> row, WallTime expiry) {
+  std::string& value = get_value_buffer();
+  plan_->encoder.encode_value(value, row);
+  context_->transaction->put(row_key_, value, expiry);
+}
+
+void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row) {
+  const std::string_view clustered_key = strip_storage_prefix(old_row_key_);
+  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
+  if (kind == EntryKind::absent) {
+    return;
+  }
+  // During a build, the entry may belong to a duplicate of this row. An absent entry is removed
+  // nonetheless, so that this transaction conflicts with a concurrent step that adds it.
+  if (kind == EntryKind::unique && !index.get_index().is_ready) {
+    std::string owner_key;
+    if (context_->transaction->get(entry_key_, owner_key, constraint_read_mode) &&
+        owner_key != clustered_key) {
+      return;
+    }
+  }
+  context_->transaction->remove(entry_key_);
+}
+
+void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row,
+                                WallTime expiry, bool is_known_unique) {
+  const std::string_view clustered_key = strip_storage_prefix(row_key_);
+  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
+  if (kind == EntryKind::absent) {
+    return;
+  }
+  if (kind == EntryKind::unique && !is_known_unique &&
+      context_->transaction->contains(entry_key_, constraint_read_mode)) {
+    throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
+  }
+  context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);
+}
+
+WallTime RowWriter::compute_expiry(std::span<const Value> row) const {
+  const std::optional<RowExpiry>& expiry = plan_->table->expiry;
+  if (!expiry || (expiry->column && row[*expiry->column].is_null())) {
+    return no_expiry;
+  }
+  // The log's clock stands still on an idle cluster, and a local clock may be slow. The later of
+  // the two never shortens a row's life.
+  const std::int64_t start_timestamp =
+      expiry->column
+          ? row[*expiry->column].get_integer()
+          : convert_to_timestamp(std::max(context_->transaction->get_snapshot_timestamp(),
+                                          context_->evaluation->statement_time));
+  const __int128 deadline = static_cast<__int128>(start_timestamp) + expiry->duration.count() +
+                            convert_to_wall_time(0).time_since_epoch().count();
+  return WallTime(
+      Duration(static_cast<std::int64_t>(std::clamp<__int128>(deadline, 0, INT64_MAX))));
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,275 @@
+#include "sql/table/sequences.h"
+
+#include <algorithm>
+#include <array>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/codec.h"
+#include "runtime/fiber.h"
+#include "sql/catalog/catalog_editor.h"
+#include "sql/catalog/privileges.h"
+#include "sql/catalog/schema_session.h"
+#include "sql/functions/registry.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr char counter_key_prefix = '\x01';
+// A block that is exhausted sooner than this is followed by a larger one, so a busy sequence waits
+// for a commit rarely and a quiet one leaves no gaps.
+constexpr Duration target_block_lifetime = std::chrono::seconds(10);
+constexpr std::uint64_t block_growth_factor = 8;
+constexpr std::uint64_t max_block_size = std::uint64_t{1} << 20U;
+// A block takes at most this fraction of the remaining values, which other nodes may need.
+constexpr std::uint64_t remaining_range_divisor = 64;
+constexpr Duration reservation_poll_interval = std::chrono::microseconds(500);
+
+std::optional<std::int64_t> read_counter(Transaction& transaction,
+                                         const SequenceOptions& sequence) {
+  std::string value;
+  if (transaction.get(make_sequence_counter_key(sequence), value, {ReadIntent::certified})) {
+    return decode<std::int64_t>(value);
+  }
+  return sequence.is_initial_value_used ? std::optional(sequence.initial_value) : std::nullopt;
+}
+
+std::int64_t compute_next_value(const Relation& sequence, std::optional<std::int64_t> last_value) {
+  const SequenceOptions& options = *sequence.sequence;
+  const __int128 next_value =
+      last_value ? static_cast<__int128>(*last_value) + options.increment : options.initial_value;
+  if (next_value >= options.minimum && next_value <= options.maximum) {
+    return static_cast<std::int64_t>(next_value);
+  }
+  const bool is_ascending = options.increment > 0;
+  if (!options.is_cyclic) {
+    throw_sql_error(SqlState::sequence_generator_limit_exceeded,
+                    "nextval: reached {} value of sequence \"{}\" ({})",
+                    is_ascending ? "maximum" : "minimum", sequence.name,
+                    is_ascending ? options.maximum : options.minimum);
+  }
+  return is_ascending ? options.minimum : options.maximum;
+}
+
+void check_interrupts_now(StatementContext& context) {
+  if (context.evaluation->check_interrupts) {
+    context.evaluation->check_interrupts();
+  }
+}
+
+const Relation& resolve_sequence(const StatementContext& context, std::int64_t oid,
+                                 std::initializer_list<Privilege> sufficient_privileges) {
+  const Catalog& catalog = *context.catalog;
+  const Relation* sequence = catalog.find_relation(static_cast<Oid>(oid));
+  if (sequence == nullptr) {
+    throw_sql_error(SqlState::undefined_table, "could not open relation with OID {}", oid);
+  }
+  if (!sequence->sequence) {
+    throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not a sequence", sequence->name);
+  }
+  if (std::ranges::any_of(sufficient_privileges, [&](Privilege privilege) {
+        return has_privilege(catalog, context.role_oid, sequence->access, privilege);
+      })) {
+    return *sequence;
+  }
+  // Whoever may insert into a table may draw from its identity columns.
+  const Relation* table = catalog.find_relation(sequence->sequence->owning_table_oid);
+  if (table == nullptr || !table->columns[sequence->sequence->owning_column].is_identity() ||
+      std::ranges::count(sufficient_privileges, Privilege::usage) == 0 ||
+      !has_privilege(catalog, context.role_oid, table->access, Privilege::insert)) {
+    throw_sql_error(SqlState::insufficient_privilege, "permission denied for sequence {}",
+                    sequence->name);
+  }
+  return *sequence;
+}
+
+void require_writable(const StatementContext& context, std::string_view function_name) {
+  if (context.is_read_only) {
+    throw_sql_error(SqlState::read_only_sql_transaction,
+                    "cannot execute {}() in a read-only transaction", function_name);
+  }
+}
+
+Value get_next_value(const FunctionCall& call) {
+  auto& session = call.context.get_service<SchemaSession>();
+  StatementContext& context = session.get_context();
+  const Relation& sequence =
+      resolve_sequence(context, call.get_integer(0), {Privilege::usage, Privilege::update});
+  require_writable(context, "nextval");
+  // A value from before a concurrent restart must not be committed after it.
+  context.transaction->certify_key(make_descriptor_key(sequence.oid));
+  const std::int64_t value =
+      session.get_service().get_sequence_allocator().allocate_value(sequence, context);
+  session.current_sequence_values[sequence.oid] = value;
+  session.last_sequence_oid = sequence.oid;
+  return Value::from_integer(value);
+}
+
+Value get_current_value(const FunctionCall& call) {
+  auto& session = call.context.get_service<SchemaSession>();
+  const Relation& sequence = resolve_sequence(session.get_context(), call.get_integer(0),
+                                              {Privilege::usage, Privilege::select});
+  const auto found = session.current_sequence_values.find(sequence.oid);
+  if (found == session.current_sequence_values.end()) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                    "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
+  }
+  return Value::from_integer(found->second);
+}
+
+Value get_last_value(const FunctionCall& call) {
+  auto& session = call.context.get_service<SchemaSession>();
+  if (session.get_context().catalog->find_relation(session.last_sequence_oid) == nullptr) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                    "lastval is not yet defined in this session");
+  }
+  return Value::from_integer(session.current_sequence_values[session.last_sequence_oid]);
+}
+
+// A schema change, because every node must abandon its block.
+Value set_value(const FunctionCall& call) {
+  auto& session = call.context.get_service<SchemaSession>();
+  StatementContext& context = session.get_context();
+  const Relation& sequence = resolve_sequence(context, call.get_integer(0), {Privilege::update});
+  require_writable(context, "setval");
+  const std::int64_t value = call.get_integer(1);
+  const bool is_used = call.get_argument_count() < 3 || call.get_bool(2);
+  if (value < sequence.sequence->minimum || value > sequence.sequence->maximum) {
+    throw_sql_error(SqlState::numeric_value_out_of_range,
+                    "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
+                    sequence.name, sequence.sequence->minimum, sequence.sequence->maximum);
+  }
+  CatalogEditor editor(context);
+  editor.edit_relation(
+      sequence.oid, [&](Relation& edited) { restart_sequence(*edited.sequence, value, is_used); });
+  editor.finish();
+  if (is_used) {
+    session.current_sequence_values[sequence.oid] = value;
+  }
+  return call[1];
+}
+
+}  // namespace
+
+std::string make_sequence_counter_key(const SequenceOptions& sequence) {
+  std::string key(1, counter_key_prefix);
+  Encoder(key).write_fixed(sequence.counter_id);
+  return key;
+}
+
+std::optional<std::int64_t> read_last_sequence_value(const SequenceOptions& sequence,
+                                                     StatementContext& context) {
+  // Sequences are not transactional: a new snapshot includes this transaction's reservations.
+  Transaction transaction =
+      SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
+          {.allows_stale_reads = true});
+  return read_counter(transaction, sequence);
+}
+
+VirtualRowProducer make_sequence_row_producer(const SequenceOptions& sequence) {
+  return [sequence](StatementContext& context, auto emit_row) {
+    const std::optional<std::int64_t> last_value = read_last_sequence_value(sequence, context);
+    emit_row(std::array{Value::from_integer(last_value.value_or(sequence.initial_value)),
+                        Value::from_integer(0), Value::from_bool(last_value.has_value())});
+  };
+}
+
+void restart_sequence(SequenceOptions& sequence, std::int64_t value, bool is_used) {
+  sequence.counter_id = generate_random_id();
+  sequence.initial_value = value;
+  sequence.is_initial_value_used = is_used;
+}
+
+void register_sequence_functions(FunctionRegistry& registry) {
+  constexpr FunctionOptions options{.volatility = Volatility::volatile_call};
+  registry.add_function("nextval", {types::regclass}, types::int8, get_next_value, options);
+  registry.add_function("currval", {types::regclass}, types::int8, get_current_value, options);
+  registry.add_function("lastval", {}, types::int8, get_last_value, options);
+  registry.add_function("setval", {types::regclass, types::int8, types::boolean}, types::int8,
+                        set_value,
+                        {.volatility = Volatility::volatile_call, .optional_parameter_count = 1});
+}
+
+bool SequenceAllocator::Block::matches_definition(const SequenceOptions& options) const {
+  return counter_id == options.counter_id && increment == options.increment &&
+         minimum == options.minimum && maximum == options.maximum;
+}
+
+std::int64_t SequenceAllocator::allocate_value(const Relation& sequence,
+                                               StatementContext& context) {
+  std::unique_lock lock(mutex_);
+  SequenceState& state = states_[sequence.oid];
+  Block& block = state.block;
+  while (block.remaining_count == 0 || !block.matches_definition(*sequence.sequence)) {
+    if (context.transaction->is_forwarded()) {
+      throw std::runtime_error("a forwarded request cannot wait for a sequence block");
+    }
+    if (state.is_reserving) {
+      lock.unlock();
+      sleep_for(reservation_poll_interval);
+      check_interrupts_now(context);
+      lock.lock();
+      continue;
+    }
+    state.is_reserving = true;
+    Block next_block = block;
+    lock.unlock();
+    const absl::Cleanup end_reservation = [&] {
+      lock.lock();
+      state.is_reserving = false;
+      if (next_block.reservation_time != block.reservation_time) {
+        block = next_block;
+      }
+    };
+    next_block = reserve_block(sequence, next_block, context);
+  }
+  const std::int64_t value = block.next_value;
+  if (--block.remaining_count > 0) {
+    block.next_value += block.increment;
+  }
+  return value;
+}
+
+SequenceAllocator::Block SequenceAllocator::reserve_block(const Relation& sequence,
+                                                          const Block& previous_block,
+                                                          StatementContext& context) {
+  const SequenceOptions& options = *sequence.sequence;
+  Block block{.counter_id = options.counter_id,
+              .increment = options.increment,
+              .minimum = options.minimum,
+              .maximum = options.maximum,
+              .requested_count = 1,
+              .reservation_time = std::max(SystemClock().get_monotonic_time(),
+                                           previous_block.reservation_time + Duration(1))};
+  if (previous_block.matches_definition(options)) {
+    const bool is_busy =
+        block.reservation_time - previous_block.reservation_time < target_block_lifetime;
+    block.requested_count = std::min(
+        max_block_size, previous_block.requested_count * (is_busy ? block_growth_factor : 1));
+  }
+  while (true) {
+    Transaction transaction = transaction_manager_.begin();
+    transaction.require_certification();
+    block.next_value = compute_next_value(sequence, read_counter(transaction, options));
+    const __int128 limit = options.increment > 0 ? options.maximum : options.minimum;
+    const __int128 available_count = (limit - block.next_value) / options.increment + 1;
+    const __int128 count = std::clamp<__int128>(
+        std::min<__int128>(block.requested_count, available_count / remaining_range_divisor),
+        std::min<__int128>(options.cache_size, available_count), available_count);
+    block.remaining_count = static_cast<std::uint64_t>(count);
+    transaction.put(
+        make_sequence_counter_key(options),
+        encode(static_cast<std::int64_t>(block.next_value + (count - 1) * options.increment)));
+    try {
+      transaction.commit();
+      return block;
+    } catch (const ConflictError&) {
+      check_interrupts_now(context);
+    } catch (const CommitOutcomeUnknownError&) {
+      // The block is abandoned either way, and the caller's transaction has written nothing.
+      throw NotPrimaryError();
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include <absl/container/node_hash_map.h>
+
+#include "common/time.h"
+#include "sql/catalog/descriptors.h"
+#include "sql/executor/statement_context.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate::sql {
+
+class FunctionRegistry;
+
+[[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);
+// The last value that any node has reserved or setval has set; nullopt if there is none.
+[[nodiscard]] std::optional<std::int64_t> read_last_sequence_value(const SequenceOptions& sequence,
+                                                                   StatementContext& context);
+// Produces (last_value, log_cnt, is_called).
+[[nodiscard]] VirtualRowProducer make_sequence_row_producer(const SequenceOptions& sequence);
+// Makes every node abandon its block and continue at `value`, or after it if `is_used`.
+void restart_sequence(SequenceOptions& sequence, std::int64_t value, bool is_used);
+
+// Adds nextval, currval, lastval and setval.
+void register_sequence_functions(FunctionRegistry& registry);
+
+// Serves values from blocks that this node reserves in transactions of their own. A block is used
+// only after its reservation has committed, and is abandoned at restart. Thread-safe.
+class SequenceAllocator {
+ public:
+  explicit SequenceAllocator(TransactionManager& transaction_manager)
+      : transaction_manager_(transaction_manager) {}
+
+  // Waits if the node's block is exhausted. Throws 2200H at the sequence's limit.
+  [[nodiscard]] std::int64_t allocate_value(const Relation& sequence, StatementContext& context);
+
+ private:
+  struct Block {
+    // The definition under which the block was reserved.
+    std::uint64_t counter_id = 0;
+    std::int64_t increment = 0;
+    std::int64_t minimum = 0;
+    std::int64_t maximum = 0;
+
+    std::int64_t next_value = 0;
+    std::uint64_t remaining_count = 0;
+    std::uint64_t requested_count = 0;
+    MonotonicTime reservation_time;
+
+    [[nodiscard]] bool matches_definition(const SequenceOptions& options) const;
+  };
+
+  struct SequenceState {
+    Block block;
+    bool is_reserving = false;
+  };
+
+  [[nodiscard]] Block reserve_block(const Relation& sequence, const Block& previous_block,
+                                    StatementContext& context);
+
+  TransactionManager& transaction_manager_;
+  std::mutex mutex_;
+  absl::node_hash_map<Oid, SequenceState> states_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,58 @@
+#include "sql/table/violations.h"
+
+#include <vector>
+
+#include <fmt/format.h>
+
+#include "sql/catalog/privileges.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+void throw_violation(StatementContext& context, const Relation& table, Violation violation) {
+  SqlError error(violation.sqlstate, std::move(violation.message));
+  const Relation& shown_table = violation.shown_table != nullptr ? *violation.shown_table : table;
+  if (has_privilege(*context.catalog, context.role_oid, shown_table.access, Privilege::select)) {
+    error.detail = std::move(violation.detail);
+  }
+  error.schema_name = context.catalog->get_schema(table.schema_oid).name;
+  error.table_name = table.name;
+  error.column_name = violation.column_name;
+  error.constraint_name = violation.constraint_name;
+  context.transaction->confirm_reads();
+  throw std::move(error);
+}
+
+std::string describe_columns(const Relation& table, std::span<const ColumnIndex> columns,
+                             std::span<const Value> values, const EvaluationContext& context) {
+  std::vector<std::string_view> names;
+  std::vector<std::string> texts;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const Column& column = table.columns[columns[index]];
+    names.push_back(column.name);
+    texts.push_back(format_value(values[index], column.type, context));
+  }
+  return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
+}
+
+std::string describe_failing_row(const Relation& table, std::span<const Value> row,
+                                 const EvaluationContext& context) {
+  constexpr std::size_t max_character_count = 64;
+  std::vector<std::string> texts;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (table.columns[index].is_visible()) {
+      std::string text = format_value(row[index], table.columns[index].type, context);
+      if (const std::size_t size = find_character_offset(text, max_character_count);
+          size < text.size()) {
+        text.resize(size);
+        text += "...";
+      }
+      texts.push_back(std::move(text));
+    }
+  }
+  return fmt::format("Failing row contains ({}).", fmt::join(texts, ", "));
+}
+
+}  // namespace quorate::sql
