@@ -33,6 +33,16 @@ void GroupMember::evaluate_sequencer() {
     resign("it lost the quorum");
     return;
   }
+  // A handover needs a synced successor, which may need entries that only this disk would supply.
+  const bool is_replaceable =
+      is_disk_stalled() && has_voter_quorum(log_.get_latest_view(), [](const MemberStatus& status) {
+        return !status.is_disk_stalled;
+      });
+  if (has_persisted(is_replaceable, 2 * options_.election_timeout, current_time_,
+                    replaceable_time_)) {
+    resign("its disk is stalled");
+    return;
+  }
   const bool is_peer_stranded = std::ranges::any_of(peers_, [&](const auto& entry) {
     const MemberStatus& status = entry.second.get_status();
     return entry.second.is_reachable() && status.promised_epoch > state_.promised_epoch &&

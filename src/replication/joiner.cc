@@ -21,6 +21,9 @@ void Joiner::advance() {
   expire_fetch();
   if (!group.is_fetch_needed()) {
     no_donor_time_.reset();
+    if (group.has_live_sequencer()) {
+      histories_.clear();
+    }
     return;
   }
   if (fetch_ || context_.current_time < next_fetch_time_) {
@@ -112,13 +115,13 @@ bool Joiner::has_range(NodeId node, const MemberStatus& status) {
 std::optional<NodeId> Joiner::select_donor(
     absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible) {
   const GroupMember& group = context_.group;
-  std::optional<std::tuple<MonotonicTime, bool, std::int64_t, bool, NodeId>> best_rank;
+  std::optional<std::tuple<MonotonicTime, bool, bool, std::int64_t, bool, NodeId>> best_rank;
   for (const auto& [node, peer] : group.get_peers()) {
     const MemberStatus& status = peer.get_status();
     if (peer.is_reachable() && status.is_verified &&
         status.promised_epoch == group.get_promised_epoch() && is_eligible(node, status)) {
-      const std::tuple rank(std::max(histories_[node].failure_time,
-                                     context_.current_time - context_.options.pin_timeout),
+      // Failures do not expire during a catch-up, so that every donor gets its turn.
+      const std::tuple rank(histories_[node].failure_time, !status.service.is_synced,
                             status.is_disk_stalled, peer.get_round_trip_time() / round_trip_step,
                             node == group.get_sequencer(), node);
       best_rank = std::min(best_rank.value_or(rank), rank);

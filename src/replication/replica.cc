@@ -113,7 +113,8 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
     if (peer == group.get_peers().end() || peer->second.get_boot() != envelope.sender_boot) {
       return;
     }
-    // A removed node may neither write nor read.
+    // A removed node may neither write nor read. It is told so, because this node's view may be
+    // the outdated one, and the sender then needs another donor.
     const bool is_configured = group.get_log().get_latest_view().find_node(sender) != nullptr;
     std::visit(Overloaded{
                    [](GroupMessage&) {},
@@ -131,11 +132,15 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                    [&](FetchRequest& request) {
                      if (is_configured) {
                        donor_.handle_request(sender, request);
+                     } else {
+                       context_.send(sender, FetchReply{.request = request, .is_refused = true});
                      }
                    },
                    [&](ManifestRequest& request) {
                      if (is_configured) {
                        donor_.handle_request(sender, request, applier_.get_sequence_number());
+                     } else {
+                       context_.send(sender, ManifestReply{});
                      }
                    },
                    [&](ChunkRequest& request) { donor_.handle_request(sender, request); },

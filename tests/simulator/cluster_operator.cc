@@ -140,13 +140,13 @@ void ClusterOperator::change_configuration() {
   provisioned_nodes_ |= changed->nodes;
   // A removed node is no longer a voter when it is added again.
   recovering_nodes_ |= ~changed->nodes;
+  const std::uint64_t request_id = environment_.model.add_configuration_request(
+      *changed, sequencer->get_replica().get_status().promised_epoch);
   sequencer->get_replica().change_configuration(
-      changed->make_descriptors(),
-      [this, request = environment_.model.record_requested_configuration(*changed)](
-          const absl::Status& status) {
+      changed->make_descriptors(), [this, request_id](const absl::Status& status) {
         spdlog::info("simulator: change_configuration status={}", status.ToString());
-        if (absl::IsDeadlineExceeded(status)) {
-          undecided_requests_.push_back(request);
+        if (!absl::IsDeadlineExceeded(status)) {
+          environment_.model.remove_configuration_request(request_id);
         }
       });
 }

@@ -29,6 +29,9 @@ class ClusterOperator {
   // True if `nodes`, without those that are recovering from a disk loss, are a quorum of every
   // configuration that may take effect.
   [[nodiscard]] bool is_voting_quorum(NodeSet nodes) const;
+  [[nodiscard]] bool is_any_node_recovering() const {
+    return (get_configured_nodes() & recovering_nodes_).any();
+  }
   [[nodiscard]] NodeSet get_configured_nodes() const;
   // The nodes that have ever been started.
   [[nodiscard]] NodeSet get_provisioned_nodes() const { return provisioned_nodes_; }
@@ -45,8 +48,6 @@ class ClusterOperator {
   NodeSet provisioned_nodes_;
   // Until a node is a voter, and synced, on its current disk.
   NodeSet recovering_nodes_;
-  // Requests that timed out, and may still take effect.
-  std::vector<std::shared_ptr<const Configuration>> undecided_requests_;
   std::array<Duration, max_node_count> restart_times_{};
   Duration next_initialization_time_{0};
 };

@@ -43,6 +43,7 @@ void FaultInjector::schedule_next_fault() {
 void FaultInjector::schedule_unless_frozen(Duration delay, Task task) {
   environment_.scheduler.schedule(delay, [this, task = std::move(task)]() mutable {
     if (!is_frozen_) {
+      workload_.record_connectivity();
       task();
     }
   });
@@ -103,6 +104,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
     case FaultKind::restored_disk:
     case FaultKind::damaged_disk:
       return lose_disk(node, kind);
+    case FaultKind::all_disks_copied:
+      return copy_all_disks();
     case FaultKind::partition:
     case FaultKind::one_way_partition: {
       const NodeSet side = random.draw_percent(50) ? draw_side() : ~draw_side();
@@ -157,6 +160,10 @@ void FaultInjector::set_temporarily(SimulatedNode& node, void (SimulatedNode::*s
 void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   const std::size_t index = node.get_index();
   Random& random = environment_.scheduler.get_random();
+  // Restoring every node from an old backup is a deliberate rollback, which loses commits.
+  if (kind == FaultKind::restored_disk && loses_any_disk_ && index == 0) {
+    kind = FaultKind::wiped_disk;
+  }
   if (kind == FaultKind::restored_disk && !backups_[index]) {
     spdlog::info("simulator: back_up node=n{}", index);
     const Disk& disk = node.get_disk();
@@ -187,6 +194,20 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   } else {
     spdlog::info("simulator: wipe_disk node=n{}", index);
     node.wipe_disk();
+  }
+}
+
+// As when a stopped cluster moves to other machines: nothing is lost, but no node can know that.
+void FaultInjector::copy_all_disks() {
+  if (operator_.is_any_node_recovering() || !operator_.is_voting_quorum(NodeSet().set())) {
+    return;
+  }
+  spdlog::info("simulator: copy_all_disks");
+  for (const std::size_t index : list_node_indexes(operator_.get_provisioned_nodes())) {
+    crash_node(*nodes_[index], false);
+    operator_.record_disk_loss(index);
+    SimulatedFileSystem& directory = *nodes_[index]->get_disk().log_directory;
+    directory.restore_contents(directory.copy_contents());
   }
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster_operator.h"
+#include "workload.h"
 
 namespace quorate::simulation {
 
@@ -11,10 +12,11 @@ namespace quorate::simulation {
 class FaultInjector {
  public:
   FaultInjector(const Environment& environment, const NodeList& nodes,
-                ClusterOperator& cluster_operator, bool loses_any_disk)
+                ClusterOperator& cluster_operator, Workload& workload, bool loses_any_disk)
       : environment_(environment),
         nodes_(nodes),
         operator_(cluster_operator),
+        workload_(workload),
         loses_any_disk_(loses_any_disk) {}
 
   void start();
@@ -40,6 +42,7 @@ class FaultInjector {
   void restart_gracefully(SimulatedNode& node);
   void set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool));
   void lose_disk(SimulatedNode& node, FaultKind kind);
+  void copy_all_disks();
   void restore_backup(SimulatedNode& node);
   void damage_log(SimulatedNode& node);
   void cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric, Duration duration);
@@ -50,6 +53,7 @@ class FaultInjector {
   Environment environment_;
   const NodeList& nodes_;
   ClusterOperator& operator_;
+  Workload& workload_;
   bool loses_any_disk_;
   bool is_frozen_ = false;
   std::array<std::optional<Backup>, max_node_count> backups_;

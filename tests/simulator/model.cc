@@ -95,19 +95,21 @@ std::vector<Configuration> Model::list_possible_configurations() const {
   for (const auto& [position, view] : undecided_views_) {
     configurations.push_back(Configuration::from_view(view));
   }
-  for (const auto& requested : requested_configurations_) {
-    if (const auto configuration = requested.lock()) {
-      configurations.push_back(*configuration);
+  for (const auto& [request_id, request] : configuration_requests_) {
+    if (request.second >= decided_position_.epoch) {
+      configurations.push_back(request.first);
     }
   }
   return configurations;
 }
 
-std::shared_ptr<const Configuration> Model::record_requested_configuration(
-    const Configuration& configuration) {
-  auto requested = std::make_shared<const Configuration>(configuration);
-  requested_configurations_.push_back(requested);
-  return requested;
+std::uint64_t Model::add_configuration_request(const Configuration& configuration, Epoch epoch) {
+  // The caller's `epoch` may be a few ticks old.
+  const Epoch logged_epoch =
+      logged_batches_.empty() ? Epoch{} : logged_batches_.rbegin()->first.epoch;
+  configuration_requests_[++configuration_request_count_] = {configuration,
+                                                             std::max(epoch, logged_epoch)};
+  return configuration_request_count_;
 }
 
 void Model::decide_commit(const CommittedMutations& commit) {

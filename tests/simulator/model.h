@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -78,9 +77,11 @@ class Model {
   // The last applied view; without nodes before the cluster exists.
   [[nodiscard]] const View& get_decided_view() const { return decided_view_; }
   // A configuration applies once the sequencer appends it, even before it reaches a disk. So it is
-  // possible for as long as the result exists.
-  [[nodiscard]] std::shared_ptr<const Configuration> record_requested_configuration(
-      const Configuration& configuration);
+  // possible until the request is answered, or a later epoch is decided. Returns an identifier.
+  std::uint64_t add_configuration_request(const Configuration& configuration, Epoch epoch);
+  void remove_configuration_request(std::uint64_t request_id) {
+    configuration_requests_.erase(request_id);
+  }
   // The decided configuration, and each one that may yet be decided.
   [[nodiscard]] std::vector<Configuration> list_possible_configurations() const;
 
@@ -106,7 +107,8 @@ class Model {
   std::map<LogPosition, LoggedBatch> logged_batches_;
   std::map<LogPosition, View> undecided_views_;
   View decided_view_;
-  std::vector<std::weak_ptr<const Configuration>> requested_configurations_;
+  std::map<std::uint64_t, std::pair<Configuration, Epoch>> configuration_requests_;
+  std::uint64_t configuration_request_count_ = 0;
   std::array<LogPosition, max_node_count> installed_positions_{};
   // The mutations of each decided entry; empty unless it is a commit.
   std::vector<std::string> entries_;

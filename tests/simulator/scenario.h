@@ -22,6 +22,7 @@ enum class FaultKind : std::uint8_t {
   wiped_disk,
   restored_disk,
   damaged_disk,
+  all_disks_copied,
   partition,
   one_way_partition,
   cut_links,

@@ -41,7 +41,7 @@ class Simulation {
         environment_{scheduler_, parameters_, network_, model_},
         operator_(environment_, nodes_),
         workload_(environment_, nodes_),
-        fault_injector_(environment_, nodes_, operator_, scenario.loses_any_disk) {
+        fault_injector_(environment_, nodes_, operator_, workload_, scenario.loses_any_disk) {
     for (std::size_t index = 0; index < max_node_count; ++index) {
       nodes_.push_back(std::make_unique<SimulatedNode>(environment_, index));
     }
@@ -79,7 +79,9 @@ class Simulation {
   }
 
  private:
-  // A repaired quorum must commit through each of its nodes, whatever the other nodes do.
+  // With a repaired quorum the cluster must commit, whatever the other nodes do. The simulated
+  // network does not relay, so a node of that quorum may be cut off from a working sequencer.
+  // Unless the links allow that, each of them must commit.
   void check_quorum_progress() {
     const auto configured = list_node_indexes(operator_.get_configured_nodes());
     NodeSet quorum;
@@ -88,13 +90,29 @@ class Simulation {
     }
     if (scheduler_.get_random().draw_percent(40) && operator_.is_voting_quorum(quorum)) {
       fault_injector_.repair_nodes(quorum);
-      wait_for_commits("the repaired quorum commits", quorum);
+      if (has_uniform_links(quorum)) {
+        wait_for_commits("each node of the repaired quorum commits", quorum, true);
+      } else {
+        wait_for_commits("any node commits", NodeSet().set(), false);
+      }
     }
+  }
+
+  // True if every other node is connected to all of `nodes` or to none.
+  [[nodiscard]] bool has_uniform_links(NodeSet nodes) const {
+    return std::ranges::all_of(
+        list_node_indexes(~nodes & operator_.get_provisioned_nodes()), [&](std::size_t other) {
+          const auto connected_count =
+              std::ranges::count_if(list_node_indexes(nodes), [&](std::size_t index) {
+                return !network_.is_link_cut(index, other) && !network_.is_link_cut(other, index);
+              });
+          return connected_count == 0 || std::cmp_equal(connected_count, nodes.count());
+        });
   }
 
   void check_convergence() {
     fault_injector_.repair_nodes(NodeSet().set());
-    wait_for_commits("every node commits", NodeSet().set());
+    wait_for_commits("every node commits", NodeSet().set(), true);
     workload_.stop();
     wait_until("every request is answered",
                [&] { return workload_.find_nodes_with_pending_requests().none(); });
@@ -109,7 +127,7 @@ class Simulation {
     });
   }
 
-  void wait_for_commits(std::string_view goal, NodeSet nodes) {
+  void wait_for_commits(std::string_view goal, NodeSet nodes, bool requires_each_node) {
     const Duration start_time = scheduler_.get_time();
     bool has_updated_files = false;
     wait_until(goal, [&] {
@@ -124,6 +142,8 @@ class Simulation {
           if (nodes_[index]->is_synced() && scheduler_.get_random().draw_percent(50)) {
             workload_.submit_probe(*nodes_[index]);
           }
+        } else if (!requires_each_node) {
+          return true;
         }
       }
       return is_complete;

@@ -157,8 +157,7 @@ NodeSet Workload::find_component(std::size_t node_index) const {
   return component;
 }
 
-void Workload::check_refusal_deadline() {
-  constexpr Duration refusal_deadline = 5s;
+void Workload::record_connectivity() {
   const Duration now = environment_.scheduler.get_time();
   const std::vector<Configuration> configurations =
       environment_.model.list_possible_configurations();
@@ -170,6 +169,15 @@ void Workload::check_refusal_deadline() {
         })) {
       last_exempt_times_[index] = now;
     }
+  }
+}
+
+void Workload::check_refusal_deadline() {
+  constexpr Duration refusal_deadline = 5s;
+  const Duration now = environment_.scheduler.get_time();
+  record_connectivity();
+  for (const auto& node : nodes_) {
+    const std::size_t index = node->get_index();
     if (now - last_exempt_times_[index] <= refusal_deadline) {
       continue;
     }

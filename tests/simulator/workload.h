@@ -25,6 +25,8 @@ class Workload {
   [[nodiscard]] Duration get_last_commit_time(std::size_t node_index) const {
     return last_commit_times_[node_index];
   }
+  // Call before connectivity may decrease, so that even a brief quorum restarts the P3 deadline.
+  void record_connectivity();
   // Nodes whose current process has not answered a request.
   [[nodiscard]] NodeSet find_nodes_with_pending_requests() const;
 
