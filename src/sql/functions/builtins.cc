@@ -1,6 +1,7 @@
 #include "sql/functions/builtins.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "sql/types/value_io.h"
 
@@ -63,6 +64,33 @@ std::unique_ptr<RowGenerator> make_list_generator(std::vector<Value> values) {
 
 std::string format_argument(const FunctionCall& call, std::size_t index) {
   return format_value(call[index], call.function.argument_types[index], call.context);
+}
+
+Value cast_argument_to_text(const FunctionCall& call, std::size_t index) {
+  return resolve_cast(call.function.argument_types[index], types::text, CastContext::explicit_cast)
+      .apply(call[index], call.context);
+}
+
+std::size_t find_substring(std::string_view text, std::string_view substring,
+                           std::size_t start_offset) {
+  const void* match = memmem(text.data() + start_offset, text.size() - start_offset,
+                             substring.data(), substring.size());
+  return match == nullptr ? std::string_view::npos
+                          : static_cast<std::size_t>(static_cast<const char*>(match) - text.data());
+}
+
+const TimeZone& get_zone_for_type(const FunctionCall& call, Type type) {
+  static const TimeZone utc;
+  return type.is(types::timestamptz) ? call.context.time_zone : utc;
+}
+
+TimeZone get_zone_argument(const FunctionCall& call, std::size_t index) {
+  std::optional<TimeZone> zone = TimeZone::find_by_name(call.get_string(index));
+  if (!zone) {
+    throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
+                    call.get_string(index));
+  }
+  return std::move(*zone);
 }
 
 void check_interrupts(const FunctionCall& call) {

@@ -16,6 +16,11 @@ inline constexpr FunctionOptions volatile_options{.volatility = Volatility::vola
 inline constexpr FunctionOptions non_strict_options{.is_strict = false};
 inline constexpr FunctionOptions one_optional_parameter{.optional_parameter_count = 1};
 
+// For a function that uses the session's time zone only if `type` is timestamptz.
+[[nodiscard]] constexpr FunctionOptions get_zone_options(Type type) {
+  return type.is(types::timestamptz) ? stable_options : FunctionOptions{};
+}
+
 inline constexpr Type integer_types[] = {types::int2, types::int4, types::int8};
 inline constexpr Type float_types[] = {types::float4, types::float8};
 
@@ -54,6 +59,18 @@ template <typename ConcreteAccumulator>
 
 // The text output of argument `index`, which must not be NULL.
 [[nodiscard]] std::string format_argument(const FunctionCall& call, std::size_t index);
+
+// Argument `index` as CAST(... AS text) would give it.
+[[nodiscard]] Value cast_argument_to_text(const FunctionCall& call, std::size_t index);
+
+// Like string_view::find(), but in linear time.
+[[nodiscard]] std::size_t find_substring(std::string_view text, std::string_view substring,
+                                         std::size_t start_offset = 0);
+
+// The session's zone for timestamptz, and UTC for any other `type`.
+[[nodiscard]] const TimeZone& get_zone_for_type(const FunctionCall& call, Type type);
+// The zone that argument `index` names. Throws 22023.
+[[nodiscard]] TimeZone get_zone_argument(const FunctionCall& call, std::size_t index);
 
 // Calls EvaluationContext::check_interrupts, if it is set.
 void check_interrupts(const FunctionCall& call);

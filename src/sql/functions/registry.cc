@@ -35,7 +35,11 @@ std::string describe_operator(std::string_view name, std::span<const Type> argum
 FunctionDefinition& FunctionRegistry::add_definition(OverloadMap& overloads,
                                                      FunctionDefinition definition) {
   FunctionDefinition& stored = definitions_.emplace_back(std::move(definition));
-  overloads[stored.name].push_back(&stored);
+  std::vector<const FunctionDefinition*>& same_name_overloads = overloads[stored.name];
+  std::erase_if(same_name_overloads, [&stored](const FunctionDefinition* other) {
+    return other->parameter_types == stored.parameter_types;
+  });
+  same_name_overloads.push_back(&stored);
   return stored;
 }
 
@@ -154,6 +158,13 @@ FunctionRegistry make_builtin_registry() {
   register_comparison_operators(registry);
   register_arithmetic_operators(registry);
   register_aggregates(registry);
+  register_array_functions(registry);
+  register_binary_functions(registry);
+  register_datetime_fields(registry);
+  register_datetime_functions(registry);
+  register_miscellaneous_functions(registry);
+  register_pattern_matching(registry);
+  register_string_functions(registry);
   return registry;
 }
 

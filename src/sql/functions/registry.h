@@ -28,6 +28,7 @@ class FunctionRegistry {
   FunctionRegistry(FunctionRegistry&&) = default;
   FunctionRegistry& operator=(FunctionRegistry&&) = default;
 
+  // Each replaces an earlier definition with the same name and parameter types.
   FunctionDefinition& add_function(std::string name, std::vector<Type> parameter_types,
                                    Type result_type, ScalarFunction function,
                                    FunctionOptions options = {});

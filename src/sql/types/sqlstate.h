@@ -36,6 +36,7 @@ enum class SqlState : std::uint64_t {
   datetime_field_overflow = pack_sqlstate("22008"),
   invalid_time_zone_displacement_value = pack_sqlstate("22009"),
   sequence_generator_limit_exceeded = pack_sqlstate("2200H"),
+  invalid_use_of_escape_character = pack_sqlstate("2200C"),
   substring_error = pack_sqlstate("22011"),
   division_by_zero = pack_sqlstate("22012"),
   invalid_preceding_or_following_size = pack_sqlstate("22013"),

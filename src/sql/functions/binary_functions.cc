@@ -1,0 +1,168 @@
+// Hashes, encodings, byte access and UUID generation.
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <openssl/evp.h>
+#include <openssl/rand.h>
+
+#include "sql/functions/builtins.h"
+#include "sql/types/binary_string.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t base64_bytes_per_line = 57;
+
+std::string compute_digest(std::string_view bytes, const EVP_MD* algorithm) {
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  unsigned digest_size = 0;
+  if (EVP_Digest(bytes.data(), bytes.size(), digest, &digest_size, algorithm, nullptr) != 1) {
+    throw_sql_error(SqlState::internal_error, "could not compute the digest");
+  }
+  return {reinterpret_cast<const char*>(digest), digest_size};
+}
+
+Value compute_md5(const FunctionCall& call) {
+  // Fetching the algorithm takes longer than hashing a short string.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "MD5", nullptr);
+  std::string text;
+  append_hex(text, compute_digest(call.get_string(0), algorithm));
+  return Value::from_string(text);
+}
+
+template <const EVP_MD* (*get_algorithm)()>
+Value compute_sha(const FunctionCall& call) {
+  return Value::from_string(compute_digest(call.get_string(0), get_algorithm()));
+}
+
+[[noreturn]] void throw_unknown_encoding(std::string_view name) {
+  throw_sql_error(SqlState::invalid_parameter_value, "unrecognized encoding: \"{}\"", name);
+}
+
+Value encode_bytes(const FunctionCall& call) {
+  const std::string_view bytes = call.get_string(0);
+  const std::string encoding = convert_to_lower_case(call.get_string(1));
+  std::string text;
+  if (encoding == "hex") {
+    append_hex(text, bytes);
+  } else if (encoding == "base64") {
+    for (std::size_t offset = 0; offset < bytes.size(); offset += base64_bytes_per_line) {
+      const std::string line(bytes.substr(offset, base64_bytes_per_line));
+      text.append(absl::Base64Escape(line))
+          .append(line.size() == base64_bytes_per_line ? "\n" : "");
+    }
+  } else if (encoding == "escape") {
+    for (const char byte : bytes) {
+      if (const auto code = static_cast<unsigned char>(byte); code == 0 || code >= 0x80) {
+        text += fmt::format("\\{:03o}", code);
+      } else {
+        text.append(byte == '\\' ? 2 : 1, byte);
+      }
+    }
+  } else {
+    throw_unknown_encoding(call.get_string(1));
+  }
+  return Value::from_string(text);
+}
+
+Value decode_bytes(const FunctionCall& call) {
+  const std::string encoding = convert_to_lower_case(call.get_string(1));
+  if (encoding == "hex") {
+    return Value::from_string(decode_hex(call.get_string(0)));
+  }
+  if (encoding == "escape") {
+    return Value::from_string(decode_escaped_bytes(call.get_string(0)));
+  }
+  if (encoding != "base64") {
+    throw_unknown_encoding(call.get_string(1));
+  }
+  std::string text(call.get_string(0));
+  std::erase_if(text, is_whitespace);
+  std::string bytes;
+  if (text.size() % 4 != 0 || text.find('.') != std::string::npos ||
+      !absl::Base64Unescape(text, &bytes)) {
+    throw_sql_error(SqlState::invalid_parameter_value, "invalid base64 sequence");
+  }
+  return Value::from_string(bytes);
+}
+
+Value convert_utf8(const FunctionCall& call) {
+  if (const std::string encoding = convert_to_lower_case(call.get_string(1));
+      encoding != "utf8" && encoding != "utf-8" && encoding != "unicode") {
+    throw_unsupported(fmt::format("encoding \"{}\"", call.get_string(1)));
+  }
+  validate_utf8(call.get_string(0));
+  return call[0];
+}
+
+// Returns the byte offset of the unit that the second argument indexes.
+std::size_t locate_unit(const FunctionCall& call, std::int64_t units_per_byte) {
+  const std::int64_t unit_count = std::ssize(call.get_string(0)) * units_per_byte;
+  const std::int64_t index = call.get_integer(1);
+  if (index < 0 || index >= unit_count) {
+    throw_sql_error(SqlState::array_subscript_error, "index {} out of valid range, 0..{}", index,
+                    unit_count - 1);
+  }
+  return static_cast<std::size_t>(index / units_per_byte);
+}
+
+Value get_byte(const FunctionCall& call) {
+  return Value::from_integer(call.get_string(0)[locate_unit(call, 1)] & 0xFF);
+}
+
+Value get_bit(const FunctionCall& call) {
+  const char byte = call.get_string(0)[locate_unit(call, 8)];
+  return Value::from_integer((byte >> (call.get_integer(1) % 8)) & 1);
+}
+
+Value set_byte(const FunctionCall& call) {
+  std::string bytes(call.get_string(0));
+  bytes[locate_unit(call, 1)] = static_cast<char>(call.get_integer(2));
+  return Value::from_string(bytes);
+}
+
+Value set_bit(const FunctionCall& call) {
+  std::string bytes(call.get_string(0));
+  char& byte = bytes[locate_unit(call, 8)];
+  if (call.get_integer(2) != 0 && call.get_integer(2) != 1) {
+    throw_sql_error(SqlState::invalid_parameter_value, "new bit must be 0 or 1");
+  }
+  const int mask = 1 << (call.get_integer(1) % 8);
+  byte = static_cast<char>(call.get_bool(2) ? byte | mask : byte & ~mask);
+  return Value::from_string(bytes);
+}
+
+Value generate_random_uuid(const FunctionCall&) {
+  unsigned char bytes[uuid_size];
+  if (RAND_bytes(bytes, sizeof(bytes)) != 1) {
+    throw_sql_error(SqlState::internal_error, "could not generate random values");
+  }
+  // The version and variant fields of RFC 4122.
+  bytes[6] = (bytes[6] & 0x0F) | 0x40;
+  bytes[8] = (bytes[8] & 0x3F) | 0x80;
+  return Value::from_string({reinterpret_cast<const char*>(bytes), sizeof(bytes)});
+}
+
+}  // namespace
+
+void register_binary_functions(FunctionRegistry& registry) {
+  using namespace types;
+  registry.add_function("md5", {text}, text, compute_md5);
+  registry.add_function("md5", {bytea}, text, compute_md5);
+  registry.add_function("sha224", {bytea}, bytea, compute_sha<EVP_sha224>);
+  registry.add_function("sha256", {bytea}, bytea, compute_sha<EVP_sha256>);
+  registry.add_function("sha384", {bytea}, bytea, compute_sha<EVP_sha384>);
+  registry.add_function("sha512", {bytea}, bytea, compute_sha<EVP_sha512>);
+  registry.add_function("encode", {bytea, text}, text, encode_bytes);
+  registry.add_function("decode", {text, text}, bytea, decode_bytes);
+  registry.add_function("convert_from", {bytea, name}, text, convert_utf8, stable_options);
+  registry.add_function("convert_to", {text, name}, bytea, convert_utf8, stable_options);
+  registry.add_function("get_byte", {bytea, int4}, int4, get_byte);
+  registry.add_function("get_bit", {bytea, int8}, int4, get_bit);
+  registry.add_function("set_byte", {bytea, int4, int4}, bytea, set_byte);
+  registry.add_function("set_bit", {bytea, int8, int4}, bytea, set_bit);
+  registry.add_function("gen_random_uuid", {}, uuid, generate_random_uuid, volatile_options);
+}
+
+}  // namespace quorate::sql
