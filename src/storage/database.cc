@@ -8,8 +8,12 @@
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/version.h>
 
+#include "storage/database_iterator.h"
 #include "storage/layered_snapshot.h"
+#include "storage/nonblocking_scope.h"
+#include "storage/rocksdb_status.h"
 #include "storage/stored_value.h"
+#include "storage/table_file_system.h"
 
 namespace quorate {
 namespace {
@@ -20,18 +24,6 @@ constexpr std::uint32_t storage_format_version = 1;
 constexpr int max_level_zero_file_count = 36;
 // RocksDB ignores files without one of its own suffixes.
 constexpr const char* flush_file_name = "flush.partial";
-
-absl::Status convert_status(const rocksdb::Status& status) {
-  if (status.ok()) {
-    return absl::OkStatus();
-  }
-  const std::string message = "RocksDB: " + status.ToString();
-  if (status.IsNoSpace()) {
-    return absl::ResourceExhaustedError(message);
-  }
-  return status.IsCorruption() || status.IsPathNotFound() ? absl::DataLossError(message)
-                                                          : absl::InternalError(message);
-}
 
 rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
                              std::unique_ptr<rocksdb::DB>& database) {
@@ -44,56 +36,6 @@ rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string&
   return status;
 #endif
 }
-
-class DatabaseIterator final : public RowIterator {
- public:
-  DatabaseIterator(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRange range,
-                   ScanDirection direction, WallTime timestamp)
-      : begin_(range.begin),
-        end_(std::min(range.end, key_space_end)),
-        is_forward_(direction == ScanDirection::forward),
-        timestamp_(timestamp) {
-    if (begin_ < end_) {
-      options.iterate_lower_bound = &lower_bound_;
-      options.iterate_upper_bound = &upper_bound_;
-      iterator_.reset(database.NewIterator(options));
-    }
-  }
-
-  const StoredRow* read_next() override {
-    while (iterator_ != nullptr && advance()) {
-      row_ =
-          decode_stored_value(iterator_->key().ToStringView(), iterator_->value().ToStringView());
-      if (row_.version.is_live_at(timestamp_)) {
-        return &row_;
-      }
-    }
-    return nullptr;
-  }
-  [[nodiscard]] absl::Status get_status() const override {
-    return iterator_ == nullptr ? absl::OkStatus() : convert_status(iterator_->status());
-  }
-
- private:
-  bool advance() {
-    if (!std::exchange(is_started_, true)) {
-      is_forward_ ? iterator_->Seek(lower_bound_) : iterator_->SeekToLast();
-    } else if (iterator_->Valid()) {
-      is_forward_ ? iterator_->Next() : iterator_->Prev();
-    }
-    return iterator_->Valid();
-  }
-
-  std::string begin_;
-  std::string end_;
-  rocksdb::Slice lower_bound_{begin_};
-  rocksdb::Slice upper_bound_{end_};
-  bool is_forward_;
-  bool is_started_ = false;
-  WallTime timestamp_;
-  std::unique_ptr<rocksdb::Iterator> iterator_;
-  StoredRow row_;
-};
 
 }  // namespace
 
@@ -123,8 +65,12 @@ class Database::DatabaseSnapshot final : public Snapshot {
     }
     rocksdb::DB& database = *database_->rocksdb_;
     rocksdb::PinnableSlice stored_value;
+    const CachedReadAttempt attempt(NonblockingScope::is_active());
     const rocksdb::Status status =
         database.Get(options_, database.DefaultColumnFamily(), key, &stored_value);
+    if (attempt.has_missed()) {
+      return NonblockingScope::make_error();
+    }
     if (status.IsNotFound()) {
       return RowVersion{};
     }
@@ -139,8 +85,8 @@ class Database::DatabaseSnapshot final : public Snapshot {
   }
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
-    return std::make_unique<DatabaseIterator>(*database_->rocksdb_, options_, range, direction,
-                                              timestamp_);
+    return make_database_iterator(*database_->rocksdb_, *options_.snapshot, range, direction,
+                                  timestamp_);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
     const rocksdb::Range bounds(range.begin, std::max(range.begin, range.end));

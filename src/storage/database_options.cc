@@ -6,6 +6,8 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
+#include "storage/table_file_system.h"
+
 namespace quorate {
 namespace {
 
@@ -40,6 +42,7 @@ MemoryPlan::MemoryPlan(std::size_t memory_budget)
 rocksdb::Options make_database_options(const DiskStorageOptions& storage_options) {
   const MemoryPlan plan(storage_options.memory_budget);
   rocksdb::Options options;
+  options.env = get_database_environment();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
   options.compression = rocksdb::kNoCompression;
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "storage/nonblocking_scope.h"
+
 namespace quorate {
 namespace {
 
@@ -13,9 +15,9 @@ class PeekingIterator {
 
   const StoredRow* peek_row() {
     if (is_consumed_) {
-      is_consumed_ = false;
       row_ = rows_->read_next();
       has_failed_ = row_ == nullptr && !rows_->get_status().ok();
+      is_consumed_ = has_failed_;
     }
     return row_;
   }
@@ -40,14 +42,23 @@ class OverlayIterator final : public RowIterator {
         timestamp_(timestamp) {}
 
   const StoredRow* read_next() override {
-    while (const StoredRow* row = merge_next()) {
+    is_paused_ = false;
+    for (int skipped_count = 0; const StoredRow* row = merge_next(); ++skipped_count) {
       if (row->version.is_live_at(timestamp_)) {
         return row;
+      }
+      if (skipped_count == NonblockingScope::max_skipped_row_count &&
+          NonblockingScope::is_active()) {
+        is_paused_ = true;
+        break;
       }
     }
     return nullptr;
   }
   [[nodiscard]] absl::Status get_status() const override {
+    if (is_paused_) {
+      return NonblockingScope::make_error();
+    }
     return upper_.has_failed() ? upper_.get_status() : lower_.get_status();
   }
 
@@ -77,6 +88,7 @@ class OverlayIterator final : public RowIterator {
   PeekingIterator lower_;
   ScanDirection direction_;
   WallTime timestamp_;
+  bool is_paused_ = false;
 };
 
 }  // namespace

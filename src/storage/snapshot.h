@@ -41,7 +41,7 @@ class RowIterator {
   virtual ~RowIterator() = default;
   // Returns the next row, valid until the next call, or null at the end and after an error.
   virtual const StoredRow* read_next() = 0;
-  // Check after read_next() returns null.
+  // Check after read_next() returns null. See also NonblockingScope.
   [[nodiscard]] virtual absl::Status get_status() const = 0;
 };
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
-#include "transaction/revalidation.h"
+#include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "runtime/fiber.h"
+#include "transaction/snapshot_reads.h"
 
 namespace quorate {
 namespace {
@@ -105,24 +106,6 @@ class Validator {
 };
 
 }  // namespace
-
-RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value) {
-  const absl::StatusOr<RowVersion> version = snapshot.get(key, value);
-  if (!version.ok()) [[unlikely]] {
-    throw StorageReadError(std::string(version.status().message()));
-  }
-  return *version;
-}
-
-const StoredRow* read_next_row(RowIterator& rows) {
-  const StoredRow* row = rows.read_next();
-  if (row == nullptr) {
-    if (const absl::Status status = rows.get_status(); !status.ok()) {
-      throw StorageReadError(std::string(status.message()));
-    }
-  }
-  return row;
-}
 
 void revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
                 const Snapshot& later) {

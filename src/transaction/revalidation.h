@@ -11,8 +11,4 @@ namespace quorate {
 void revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
                 const Snapshot& later);
 
-// Both throw StorageReadError.
-RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value);
-const StoredRow* read_next_row(RowIterator& rows);
-
 }  // namespace quorate

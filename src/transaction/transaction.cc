@@ -7,6 +7,7 @@
 #include "transaction/limits.h"
 #include "transaction/reservations.h"
 #include "transaction/revalidation.h"
+#include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {

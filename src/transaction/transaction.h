@@ -76,7 +76,8 @@ class Cursor {
 
 // Reads one snapshot and buffers its writes until commit(). Destruction rolls back. Methods throw
 // subclasses of TransactionError. Those marked "Waits" suspend the calling fiber, or block the
-// thread if there is none. Not thread-safe. common/mutation.h defines valid keys.
+// thread if there is none; reads do so while they wait for the disk. Not thread-safe.
+// common/mutation.h defines valid keys.
 class Transaction {
  public:
   struct State;

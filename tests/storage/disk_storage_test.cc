@@ -6,10 +6,12 @@
 #include <random>
 #include <thread>
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
 #include "storage/memory_storage.h"
+#include "storage/nonblocking_scope.h"
 
 namespace quorate {
 namespace {
@@ -123,6 +125,14 @@ class DiskStorageTest : public testing::Test {
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
   }
+  void drop_page_cache() const {
+    for (const fs::directory_entry& entry : fs::directory_iterator(root / "node/database-1")) {
+      if (const int descriptor = open(entry.path().c_str(), O_RDONLY); descriptor >= 0) {
+        posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+        close(descriptor);
+      }
+    }
+  }
   void load_rows(WallTime expiry) {
     for (int index = 0; index < 20'000; ++index) {
       std::string mutations;
@@ -159,6 +169,48 @@ TEST_F(DiskStorageTest, OldAndNewSnapshotsMatchTheModel) {
   }
   ASSERT_OK(storage->flush());
   EXPECT_LT(storage->get_statistics().memory_byte_count, make_options("").memory_budget);
+}
+
+TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {
+  const auto write_rows = [&](int begin, int end, MutationKind kind, WallTime expiry) {
+    std::string mutations;
+    for (int index = begin; index < end; ++index) {
+      append_mutation(mutations, {kind, fmt::format("a{:06}", index), {}, expiry});
+    }
+    apply({mutations});
+  };
+  load_rows(no_expiry);
+  auto snapshot_that_keeps_tombstones = storage->get_snapshot();
+  write_rows(100, 3000, MutationKind::remove, no_expiry);
+  write_rows(5000, 8000, MutationKind::put, state.timestamp);
+  ASSERT_OK(storage->flush());
+  write_rows(17'000, 19'900, MutationKind::remove, no_expiry);
+  const auto snapshot = storage->get_snapshot();
+
+  for (const ScanDirection direction : {ScanDirection::forward, ScanDirection::reverse}) {
+    const auto rows = snapshot->scan({}, direction);
+    const auto expected_rows = model->get_snapshot()->scan({}, direction);
+    int unavailable_count = 0;
+    for (int index = 0; const StoredRow* expected = expected_rows->read_next(); ++index) {
+      if (index % 50 == 0) {
+        drop_page_cache();
+      }
+      std::optional<NonblockingScope> scope(std::in_place);
+      const StoredRow* row = rows->read_next();
+      const auto version = snapshot->get(fmt::format("a{:06}", 8000 + random() % 9000), nullptr);
+      ASSERT_TRUE(version.ok() ? version->is_present() : absl::IsUnavailable(version.status()));
+      scope.reset();
+      if (row == nullptr) {
+        ASSERT_TRUE(absl::IsUnavailable(rows->get_status()));
+        ++unavailable_count;
+        row = rows->read_next();
+      }
+      ASSERT_NE(row, nullptr);
+      ASSERT_EQ(row->key, expected->key);
+    }
+    EXPECT_EQ(rows->read_next(), nullptr);
+    EXPECT_GE(unavailable_count, 3);
+  }
 }
 
 TEST_F(DiskStorageTest, RestartRecoversTheFlushedState) {

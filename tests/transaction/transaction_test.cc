@@ -5,6 +5,9 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/fiber.h"
+#include "runtime/one_shot_event.h"
+#include "runtime/worker_thread.h"
 #include "transaction/limits.h"
 #include "transaction/local_database.h"
 
@@ -244,6 +247,23 @@ TEST(TransactionTest, CursorIgnoresLaterWritesAndMayOutliveItsTransaction) {
   EXPECT_THAT(read_rows(std::move(cursor)), ElementsAre("b1=old", "b3=old"));
   EXPECT_FALSE(transaction.is_written_by_current_statement("b1"));
   EXPECT_TRUE(transaction.is_written_by_current_statement("b3"));
+}
+
+TEST(TransactionTest, ScanOverManyRemovalsCompletesInAFiber) {
+  LocalDatabase database;
+  Transaction transaction = database.get_transaction_manager().begin();
+  for (int index = 0; index < 5000; ++index) {
+    transaction.remove(fmt::format("a{}", index));
+  }
+  transaction.put("b", "1");
+  transaction.begin_statement();
+  WorkerThread thread("test");
+  OneShotEvent completion;
+  spawn_fiber(thread, [&] {
+    EXPECT_THAT(read_rows(transaction.scan({})), ElementsAre("b=1"));
+    completion.signal();
+  });
+  completion.wait();
 }
 
 TEST(TransactionTest, CatalogVersionChangesOnlyWithCatalogKeys) {

@@ -1,0 +1,119 @@
+#include "storage/database_iterator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/nonblocking_scope.h"
+#include "storage/rocksdb_status.h"
+#include "storage/stored_value.h"
+#include "storage/table_file_system.h"
+
+namespace quorate {
+namespace {
+
+// A longer scan waits for the disk itself: reopening at each miss would defeat its read-ahead.
+constexpr std::uint64_t max_cached_step_count = 256;
+
+// A RocksDB iterator that has failed is reopened on the part of the range not yet passed.
+class DatabaseIterator final : public RowIterator {
+ public:
+  DatabaseIterator(rocksdb::DB& database, const rocksdb::Snapshot& snapshot, KeyRange range,
+                   ScanDirection direction, WallTime timestamp)
+      : database_(database),
+        snapshot_(snapshot),
+        begin_(range.begin),
+        end_(std::min(range.end, key_space_end)),
+        is_forward_(direction == ScanDirection::forward),
+        timestamp_(timestamp) {}
+
+  const StoredRow* read_next() override {
+    const bool is_nonblocking = NonblockingScope::is_active();
+    status_ = absl::OkStatus();
+    for (int skipped_count = 0; !is_at_end_ && step(is_nonblocking); ++skipped_count) {
+      row_ = decode_stored_value(last_key_, iterator_->value().ToStringView());
+      if (row_.version.is_live_at(timestamp_)) {
+        return &row_;
+      }
+      if (is_nonblocking && skipped_count == NonblockingScope::max_skipped_row_count) {
+        status_ = NonblockingScope::make_error();
+        break;
+      }
+    }
+    return nullptr;
+  }
+  [[nodiscard]] absl::Status get_status() const override { return status_; }
+
+ private:
+  // Moves to the next stored row, or else sets is_at_end_ or status_.
+  bool step(bool is_nonblocking) {
+    if (is_nonblocking != has_skip_limit_) {
+      iterator_.reset();
+    }
+    const CachedReadAttempt attempt(is_nonblocking && step_count_ < max_cached_step_count);
+    if (iterator_ != nullptr) {
+      is_forward_ ? iterator_->Next() : iterator_->Prev();
+    } else if (!open_iterator(is_nonblocking)) {
+      is_at_end_ = true;
+      return false;
+    }
+    if (iterator_->Valid() && !attempt.has_missed()) {
+      last_key_.assign(iterator_->key().ToStringView());
+      ++step_count_;
+      return true;
+    }
+    status_ = attempt.has_missed() || iterator_->status().IsIncomplete()
+                  ? NonblockingScope::make_error()
+                  : convert_status(iterator_->status());
+    is_at_end_ = status_.ok();
+    iterator_.reset();
+    return false;
+  }
+
+  bool open_iterator(bool has_skip_limit) {
+    if (step_count_ > 0) {
+      is_forward_ ? begin_.assign(last_key_).append(1, '\0') : end_.assign(last_key_);
+    }
+    if (begin_ >= end_) {
+      return false;
+    }
+    lower_bound_ = begin_;
+    upper_bound_ = end_;
+    rocksdb::ReadOptions options;
+    options.snapshot = &snapshot_;
+    options.iterate_lower_bound = &lower_bound_;
+    options.iterate_upper_bound = &upper_bound_;
+    options.max_skippable_internal_keys =
+        has_skip_limit ? NonblockingScope::max_skipped_row_count : 0;
+    has_skip_limit_ = has_skip_limit;
+    iterator_.reset(database_.NewIterator(options));
+    is_forward_ ? iterator_->Seek(lower_bound_) : iterator_->SeekToLast();
+    return true;
+  }
+
+  rocksdb::DB& database_;
+  const rocksdb::Snapshot& snapshot_;
+  std::string begin_;
+  std::string end_;
+  rocksdb::Slice lower_bound_;
+  rocksdb::Slice upper_bound_;
+  bool is_forward_;
+  WallTime timestamp_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+  bool has_skip_limit_ = false;
+  bool is_at_end_ = false;
+  std::uint64_t step_count_ = 0;
+  std::string last_key_;
+  absl::Status status_;
+  StoredRow row_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
+                                                    const rocksdb::Snapshot& snapshot,
+                                                    KeyRange range, ScanDirection direction,
+                                                    WallTime timestamp) {
+  return std::make_unique<DatabaseIterator>(database, snapshot, range, direction, timestamp);
+}
+
+}  // namespace quorate

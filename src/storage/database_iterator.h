@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+
+#include <rocksdb/db.h>
+
+#include "storage/snapshot.h"
+
+namespace quorate {
+
+// The rows of `snapshot` in `range` that are live at `timestamp`. Obeys NonblockingScope.
+std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
+                                                    const rocksdb::Snapshot& snapshot,
+                                                    KeyRange range, ScanDirection direction,
+                                                    WallTime timestamp);
+
+}  // namespace quorate

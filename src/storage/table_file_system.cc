@@ -1,0 +1,105 @@
+#include "storage/table_file_system.h"
+
+#include <cerrno>
+#include <cstring>
+#include <memory>
+#include <utility>
+
+#include <fcntl.h>
+#include <rocksdb/file_system.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+namespace quorate {
+namespace {
+
+// The flag of the thread's enabled CachedReadAttempt, or null.
+constinit thread_local bool* miss_flag = nullptr;
+
+rocksdb::IOStatus make_io_error(const std::string& path) {
+  return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path, std::strerror(errno))
+                         : rocksdb::IOStatus::IOError(path, std::strerror(errno));
+}
+
+class TableFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  TableFile(std::string path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  ~TableFile() override { close(descriptor_); }
+
+  rocksdb::IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions&,
+                         rocksdb::Slice* result, char* scratch,
+                         rocksdb::IODebugContext*) const override {
+    *result = {scratch, 0};
+    int flags = miss_flag != nullptr ? RWF_NOWAIT : 0;
+    std::size_t done_size = 0;
+    while (done_size < size) {
+      const iovec buffer{scratch + done_size, size - done_size};
+      const ssize_t read_size =
+          preadv2(descriptor_, &buffer, 1, static_cast<off_t>(offset + done_size), flags);
+      if (read_size > 0) {
+        done_size += read_size;
+      } else if (flags != 0 && (read_size == 0 || errno == EOPNOTSUPP)) {
+        // Some file systems lack the flag, and Linux 5.9 and 5.10 report a miss as the file's end.
+        flags = 0;
+      } else if (read_size == 0) {
+        break;
+      } else if (flags != 0 && errno == EAGAIN) {
+        *miss_flag = true;
+        return rocksdb::IOStatus::IOError("not in the page cache");
+      } else if (errno != EINTR) {
+        return make_io_error(path_);
+      }
+    }
+    *result = {scratch, done_size};
+    return rocksdb::IOStatus::OK();
+  }
+  rocksdb::IOStatus Prefetch(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions&,
+                             rocksdb::IODebugContext*) override {
+    return readahead(descriptor_, static_cast<off_t>(offset), size) == 0 ? rocksdb::IOStatus::OK()
+                                                                         : make_io_error(path_);
+  }
+  // Compactions ask for the kernel's own read-ahead, which would multiply the I/O of the point
+  // reads that share the descriptor. They call Prefetch() too.
+  void Hint(AccessPattern) override {}
+
+ private:
+  std::string path_;
+  int descriptor_;
+};
+
+class TableFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  TableFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  [[nodiscard]] const char* Name() const override { return "QuorateTableFileSystem"; }
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext*) override {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) {
+      return make_io_error(path);
+    }
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    *file = std::make_unique<TableFile>(path, descriptor);
+    return rocksdb::IOStatus::OK();
+  }
+};
+
+}  // namespace
+
+rocksdb::Env* get_database_environment() {
+  // Never destroyed, because RocksDB's threads may use it until the process ends.
+  static rocksdb::Env* const environment =
+      rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>()).release();
+  return environment;
+}
+
+CachedReadAttempt::CachedReadAttempt(bool is_enabled) {
+  miss_flag = is_enabled ? &has_missed_ : nullptr;
+}
+
+CachedReadAttempt::~CachedReadAttempt() {
+  miss_flag = nullptr;
+}
+
+}  // namespace quorate

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <rocksdb/env.h>
+
+namespace quorate {
+
+// RocksDB's default environment, except that its table files obey CachedReadAttempt.
+rocksdb::Env* get_database_environment();
+
+// While an enabled one exists on a thread, reads of table files fail unless the page cache has the
+// bytes. RocksDB hides some read errors, so check has_missed() before trusting any result.
+class CachedReadAttempt {
+ public:
+  explicit CachedReadAttempt(bool is_enabled);
+  ~CachedReadAttempt();
+  CachedReadAttempt(const CachedReadAttempt&) = delete;
+  CachedReadAttempt& operator=(const CachedReadAttempt&) = delete;
+
+  [[nodiscard]] bool has_missed() const { return has_missed_; }
+
+ private:
+  bool has_missed_ = false;
+};
+
+}  // namespace quorate

@@ -1,0 +1,80 @@
+#include "transaction/snapshot_reads.h"
+
+#include <exception>
+
+#include <absl/functional/function_ref.h>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "runtime/fiber.h"
+#include "runtime/one_shot_event.h"
+#include "runtime/thread_name.h"
+#include "storage/nonblocking_scope.h"
+#include "transaction/errors.h"
+
+namespace quorate {
+namespace {
+
+// The process's disk reads in flight.
+constexpr std::size_t reader_thread_count = 32;
+
+absl::Status run_on_reader_thread(absl::FunctionRef<absl::Status()> read) {
+  static boost::asio::thread_pool pool(reader_thread_count);
+  absl::Status status;
+  std::exception_ptr exception;
+  OneShotEvent completion;
+  boost::asio::post(pool, [&] {
+    [[maybe_unused]] thread_local const bool is_named = (set_thread_name("storage-read"), true);
+    try {
+      status = read();
+    } catch (...) {
+      exception = std::current_exception();
+    }
+    completion.signal();
+  });
+  completion.wait();
+  if (exception) {
+    std::rethrow_exception(exception);
+  }
+  return status;
+}
+
+void run_read(const auto& read) {
+  absl::Status status;
+  if (get_current_fiber() == nullptr) {
+    status = read();
+  } else {
+    const NonblockingScope scope;
+    status = read();
+  }
+  if (!status.ok()) [[unlikely]] {
+    if (absl::IsUnavailable(status)) {
+      status = run_on_reader_thread(read);
+    }
+    if (!status.ok()) {
+      throw StorageReadError(std::string(status.message()));
+    }
+  }
+}
+
+}  // namespace
+
+RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value) {
+  absl::StatusOr<RowVersion> version = RowVersion{};
+  run_read([&] {
+    version = snapshot.get(key, value);
+    return version.status();
+  });
+  return *version;
+}
+
+const StoredRow* read_next_row(RowIterator& rows) {
+  const StoredRow* row = nullptr;
+  run_read([&] {
+    row = rows.read_next();
+    return row != nullptr ? absl::OkStatus() : rows.get_status();
+  });
+  return row;
+}
+
+}  // namespace quorate
