@@ -49,7 +49,7 @@ absl::StatusOr<std::uint64_t> evict_log(const ReplicaOptions& options,
     first_required_sequence_number =
         std::min(first_required_sequence_number, pinned_sequence_number);
   }
-  const absl::Status status = log.evict(retention_byte_count, first_required_sequence_number);
+  absl::Status status = log.evict(retention_byte_count, first_required_sequence_number);
   if (!status.ok() && !absl::IsResourceExhausted(status)) {
     return status;
   }

@@ -58,7 +58,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   bool is_log_usable = index.contains(applied.position);
   if (is_log_usable) {
     index.truncate_after(applied.position.sequence_number);
-    const absl::Status status = scan_log(log, log_state.last_position.sequence_number, index);
+    absl::Status status = scan_log(log, log_state.last_position.sequence_number, index);
     if (absl::IsDataLoss(status)) {
       damage = std::string(status.message());
       // If nothing was readable, the damage may lie before the storage's position.

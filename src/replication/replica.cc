@@ -33,7 +33,7 @@ struct Overloaded : Handlers... {
 
 }  // namespace
 
-Replica::Implementation::Implementation(ReplicaOptions options, ReplicaEnvironment environment,
+Replica::Implementation::Implementation(const ReplicaOptions& options, ReplicaEnvironment environment,
                                         ReplicaHooks hooks, RecoveredNode recovered,
                                         const std::mt19937_64& random)
     : random_(random),
@@ -316,7 +316,7 @@ void Replica::Implementation::fail(absl::Status status) {
   hooks_.handle_fatal_error(std::move(status));
 }
 
-absl::StatusOr<std::unique_ptr<Replica>> Replica::open(ReplicaOptions options,
+absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& options,
                                                        ReplicaEnvironment environment,
                                                        ReplicaHooks hooks) {
   std::mt19937_64 random(options.random_seed);
@@ -326,7 +326,7 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::open(ReplicaOptions options,
     return recovered.status();
   }
   return std::unique_ptr<Replica>(new Replica(std::make_unique<Implementation>(
-      std::move(options), environment, std::move(hooks), *std::move(recovered), random)));
+      options, environment, std::move(hooks), *std::move(recovered), random)));
 }
 
 Replica::Replica(std::unique_ptr<Implementation> implementation)

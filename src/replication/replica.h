@@ -56,7 +56,7 @@ class Replica {
   using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
 
   // Reconciles the log with the storage, synchronously. Call start() once the hooks can run.
-  static absl::StatusOr<std::unique_ptr<Replica>> open(ReplicaOptions options,
+  static absl::StatusOr<std::unique_ptr<Replica>> open(const ReplicaOptions& options,
                                                        ReplicaEnvironment environment,
                                                        ReplicaHooks hooks);
   ~Replica();

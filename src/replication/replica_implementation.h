@@ -25,7 +25,7 @@ namespace quorate {
 // administration.cc (initialization, configuration changes and leaving).
 class Replica::Implementation {
  public:
-  Implementation(ReplicaOptions options, ReplicaEnvironment environment, ReplicaHooks hooks,
+  Implementation(const ReplicaOptions& options, ReplicaEnvironment environment, ReplicaHooks hooks,
                  RecoveredNode recovered, const std::mt19937_64& random);
 
  private:
