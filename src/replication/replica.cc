@@ -33,9 +33,9 @@ struct Overloaded : Handlers... {
 
 }  // namespace
 
-Replica::Implementation::Implementation(const ReplicaOptions& options, ReplicaEnvironment environment,
-                                        ReplicaHooks hooks, RecoveredNode recovered,
-                                        const std::mt19937_64& random)
+Replica::Implementation::Implementation(const ReplicaOptions& options,
+                                        ReplicaEnvironment environment, ReplicaHooks hooks,
+                                        RecoveredNode recovered, const std::mt19937_64& random)
     : random_(random),
       hooks_(std::move(hooks)),
       context_{.options = options,

@@ -119,6 +119,12 @@ class Backend {
       const Endpoint&) const = 0;
 };
 
+// Statements that drop and create the tables, in the SQL that all backends share.
+std::vector<std::string> get_table_statements(std::string_view timestamp_type,
+                                              std::string_view event_table_options);
+
+// For MariaDB Galera. `options` must outlive the result.
+std::unique_ptr<Backend> make_mariadb_backend(const Options& options);
 // For Quorate and PostgreSQL. `options` must outlive the result.
 std::unique_ptr<Backend> make_postgres_backend(const Options& options);
 

@@ -68,6 +68,10 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
       ->allow_extra_args(false)
       ->default_str("");
   servers->require_option(1);
+  add_choice_option(app, "--protocol", options.protocol,
+                    {{"postgres", Protocol::postgres}, {"mariadb", Protocol::mariadb}},
+                    "The servers' client protocol")
+      ->default_str("postgres");
   app.add_option("--user", options.user);
   app.add_option("--database", options.database);
   app.add_option("--rate", options.writes_per_second, "Writing transactions per second")
@@ -139,7 +143,9 @@ void complete_options(Arguments& arguments) {
 
 int run_benchmark(const Arguments& arguments) {
   const Options& options = arguments.options;
-  const std::unique_ptr<Backend> backend = make_postgres_backend(options);
+  const std::unique_ptr<Backend> backend = options.protocol == Protocol::mariadb
+                                               ? make_mariadb_backend(options)
+                                               : make_postgres_backend(options);
   Ledger ledger(options);
   if (!arguments.skips_load) {
     load_tables(options, *backend);

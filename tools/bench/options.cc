@@ -47,6 +47,9 @@ void read_endpoints_file(const std::string& path, Options& options) {
   }
   try {
     const auto document = nlohmann::json::parse(file);
+    if (document.value("protocol", "") == "mariadb") {
+      options.protocol = Protocol::mariadb;
+    }
     options.user = document.value("user", options.user);
     options.password = document.value("password", options.password);
     options.database = document.value("database", options.database);

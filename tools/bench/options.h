@@ -22,6 +22,7 @@ struct Endpoint {
   bool is_standby = false;
 };
 
+enum class Protocol : std::uint8_t { postgres, mariadb };
 enum class Workload : std::uint8_t { evening_sort, scan, hot_row };
 enum class RetentionMode : std::uint8_t { batched_delete, row_expiry, none };
 
@@ -29,6 +30,7 @@ struct Options {
   Workload workload = Workload::evening_sort;
   // Standbys come last.
   std::vector<Endpoint> endpoints;
+  Protocol protocol = Protocol::postgres;
   std::string user = "admin";
   std::string password;
   std::string database = "quorate";

@@ -275,27 +275,7 @@ class PostgresBackend final : public Backend {
             ? fmt::format(" WITH (ttl = '{} seconds')",
                           std::chrono::ceil<std::chrono::seconds>(options_.retention).count())
             : "";
-    std::vector<std::string> statements;
-    for (const char* table_name : {"parcels", "scan_events", "reroutes", "depots", "markers"}) {
-      statements.push_back(fmt::format("DROP TABLE IF EXISTS {}", table_name));
-    }
-    statements.emplace_back(
-        "CREATE TABLE parcels (id bigint PRIMARY KEY, status integer NOT NULL, "
-        "depot_id integer NOT NULL, route_id integer NOT NULL, scan_count integer NOT NULL, "
-        "reroute_count integer NOT NULL, details text NOT NULL)");
-    statements.emplace_back("CREATE INDEX parcels_route_id ON parcels (route_id)");
-    statements.push_back(
-        "CREATE TABLE scan_events (parcel_id bigint, device_id integer, device_sequence bigint, "
-        "depot_id integer NOT NULL, status integer NOT NULL, scanned_at timestamptz NOT NULL, "
-        "PRIMARY KEY (parcel_id, device_id, device_sequence))" +
-        expiry_clause);
-    statements.emplace_back(
-        "CREATE TABLE reroutes (id bigint PRIMARY KEY, parcel_id bigint NOT NULL, "
-        "old_route_id integer NOT NULL, new_route_id integer NOT NULL, "
-        "created_at timestamptz NOT NULL)");
-    statements.emplace_back("CREATE TABLE depots (id integer PRIMARY KEY, n bigint NOT NULL)");
-    statements.emplace_back("CREATE TABLE markers (id bigint PRIMARY KEY)");
-    return statements;
+    return get_table_statements("timestamptz", expiry_clause);
   }
 
   [[nodiscard]] std::unique_ptr<AsyncConnection> connect_async(

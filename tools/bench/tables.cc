@@ -1,0 +1,28 @@
+#include <fmt/format.h>
+
+#include "bench/backend.h"
+
+namespace quorate::bench {
+
+std::vector<std::string> get_table_statements(std::string_view timestamp_type,
+                                              std::string_view event_table_options) {
+  return {
+      "DROP TABLE IF EXISTS parcels, scan_events, reroutes, depots, markers",
+      "CREATE TABLE parcels (id bigint PRIMARY KEY, status integer NOT NULL, "
+      "depot_id integer NOT NULL, route_id integer NOT NULL, scan_count integer NOT NULL, "
+      "reroute_count integer NOT NULL, details varchar(255) NOT NULL)",
+      "CREATE INDEX parcels_route_id ON parcels (route_id)",
+      fmt::format("CREATE TABLE scan_events (parcel_id bigint, device_id integer, "
+                  "device_sequence bigint, depot_id integer NOT NULL, status integer NOT NULL, "
+                  "scanned_at {} NOT NULL, PRIMARY KEY (parcel_id, device_id, device_sequence)){}",
+                  timestamp_type, event_table_options),
+      fmt::format("CREATE TABLE reroutes (id bigint PRIMARY KEY, parcel_id bigint NOT NULL, "
+                  "old_route_id integer NOT NULL, new_route_id integer NOT NULL, "
+                  "created_at {} NOT NULL)",
+                  timestamp_type),
+      "CREATE TABLE depots (id integer PRIMARY KEY, n bigint NOT NULL)",
+      "CREATE TABLE markers (id bigint PRIMARY KEY)",
+  };
+}
+
+}  // namespace quorate::bench
