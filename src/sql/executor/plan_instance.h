@@ -10,7 +10,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "sql/executor/operator.h"
-#include "sql/executor/row_buffer.h"
+#include "sql/executor/row_store.h"
 #include "sql/planner/plan_body.h"
 #include "sql/types/comparison.h"
 #include "transaction/transaction.h"
@@ -74,7 +74,7 @@ class PlanInstance {
   // Rows that the top-level statement has changed.
   std::uint64_t modified_row_count = 0;
   // By SetOperationNode::work_table_index.
-  std::vector<RowBuffer*> work_tables;
+  std::vector<RowStore*> work_tables;
 
  private:
   enum class State : std::uint8_t { not_started, streaming, buffered, finished };
@@ -98,7 +98,7 @@ class PlanInstance {
   std::vector<std::unique_ptr<CommonTableStore>> common_table_stores_;
   std::vector<RowWriter*> row_writers_;
   Operator* root_ = nullptr;
-  RowBuffer buffered_rows_;
+  RowStore buffered_rows_;
   std::vector<Value> output_values_;
   std::span<const Value> row_;
   std::uint64_t returned_row_count_ = 0;

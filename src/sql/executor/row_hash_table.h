@@ -7,7 +7,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "sql/executor/row_buffer.h"
+#include "sql/executor/row_store.h"
 
 namespace quorate::sql {
 
@@ -45,7 +45,7 @@ class RowHashTable {
   struct Probe {
     std::uint32_t hash;
     std::span<const Value> key;
-    RowBuffer* rows;
+    RowStore* rows;
   };
   struct EntryHash {
     using is_transparent = void;
@@ -66,7 +66,7 @@ class RowHashTable {
   std::pair<const Entry*, bool> find_or_insert(std::span<const Value> row);
 
   std::size_t key_width_;
-  RowBuffer rows_;
+  RowStore rows_;
   MemoryCharge charge_;
   absl::flat_hash_set<Entry, EntryHash, EntryEqual> entries_;
   // Empty until a key repeats.

@@ -186,7 +186,7 @@ class VirtualScanOperator final : public Operator {
  private:
   const ScanNode& scan_;
   std::vector<Slot> slots_;
-  RowBuffer rows_;
+  RowStore rows_;
   bool is_loaded_ = false;
   std::size_t next_row_index_ = 0;
 };

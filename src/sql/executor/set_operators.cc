@@ -155,8 +155,8 @@ class RecursiveUnionOperator final : public SetOperator {
   }
 
   std::vector<Value> row_ = std::vector<Value>(operation.slots.size());
-  std::unique_ptr<RowBuffer> working_rows_ = std::make_unique<RowBuffer>(instance, row_.size());
-  std::unique_ptr<RowBuffer> next_rows_ = std::make_unique<RowBuffer>(instance, row_.size());
+  std::unique_ptr<RowStore> working_rows_ = std::make_unique<RowStore>(instance, row_.size());
+  std::unique_ptr<RowStore> next_rows_ = std::make_unique<RowStore>(instance, row_.size());
   RowHashTable seen_rows_{instance, row_.size(), row_.size()};
   std::size_t input_index_ = 0;
   std::int64_t iteration_count_ = 0;
@@ -170,7 +170,7 @@ class WorkTableScanOperator final : public Operator {
   void open() override { next_row_index_ = 0; }
   bool next() override {
     instance.get_context().check_interrupts();
-    RowBuffer& rows = *instance.work_tables[scan_.work_table_index];
+    RowStore& rows = *instance.work_tables[scan_.work_table_index];
     if (next_row_index_ == rows.get_row_count()) {
       return false;
     }

@@ -36,7 +36,7 @@ class SubqueryRunner {
   bool has_stored_rows_ = false;
   // Distinct rows if the subquery is hashable; otherwise all rows under an empty key.
   RowHashTable rows_;
-  RowBuffer rows_with_nulls_;
+  RowStore rows_with_nulls_;
 };
 
 // The rows of a WITH query, produced as its readers ask for them.
@@ -58,7 +58,7 @@ class CommonTableStore {
   Operator& root_;
   CorrelationKey correlation_key_;
   std::vector<Value> row_;
-  RowBuffer rows_;
+  RowStore rows_;
   bool is_exhausted_ = false;
 };
 

@@ -53,7 +53,7 @@ struct Partition {
     return {group_starts[group_index], group_starts[group_index + 1]};
   }
 
-  RowBuffer rows;
+  RowStore rows;
   // Where each group of peers starts, followed by the partition's size.
   std::vector<Position> group_starts;
   Position position = 0;

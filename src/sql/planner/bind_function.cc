@@ -49,6 +49,9 @@ ExpressionPtr Binder::bind_function_call(const PgQuery__FuncCall& call) {
     if (!is_ordered_set_aggregate(name)) {
       throw_unsupported(fmt::format("WITHIN GROUP with function {}", name));
     }
+    if (collect_slots(arguments).intersects(scope_->input_slots)) {
+      throw_unsupported(fmt::format("a direct argument of {} that reads a column", name));
+    }
     for (const Node* node : QUORATE_NODES(call, agg_order)) {
       arguments.push_back(bind_expression(*node->sort_by->node));
     }

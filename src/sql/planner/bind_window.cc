@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/executor/ordered_set_aggregates.h"
 #include "sql/planner/binder.h"
 
 namespace quorate::sql {
@@ -50,6 +51,7 @@ bool are_calls_equal(const WindowCall& left, const WindowCall& right) {
 }  // namespace
 
 void register_window_functions(FunctionRegistry& registry) {
+  register_ordered_set_aggregates(registry);
   for (const char* name : {"row_number", "rank", "dense_rank"}) {
     registry.add_window_function(name, {}, types::int8);
   }

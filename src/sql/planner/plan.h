@@ -70,7 +70,7 @@ struct RelationDependency {
 
 class FunctionRegistry;
 
-// Adds row_number, rank, lag and the other functions that only exist over a window.
+// Adds the functions that depend on the executor's row order: row_number, lag, percentile_cont, ...
 void register_window_functions(FunctionRegistry& registry);
 
 }  // namespace quorate::sql

@@ -1,4 +1,4 @@
-#include "sql/executor/row_buffer.h"
+#include "sql/executor/row_store.h"
 
 #include <algorithm>
 #include <array>
@@ -16,7 +16,7 @@ constexpr std::size_t max_retained_value_count = 512;
 
 }  // namespace
 
-struct RowBuffer::Overflow {
+struct RowStore::Overflow {
   struct CachedBlock {
     std::size_t index = SIZE_MAX;
     std::uint64_t last_use = 0;
@@ -36,12 +36,12 @@ struct RowBuffer::Overflow {
   std::vector<Value> decoded_row;
 };
 
-RowBuffer::RowBuffer(PlanInstance& instance, std::size_t width)
+RowStore::RowStore(PlanInstance& instance, std::size_t width)
     : instance_(instance), width_(width), charge_(instance.memory) {}
 
-RowBuffer::~RowBuffer() = default;
+RowStore::~RowStore() = default;
 
-void RowBuffer::append_row(std::span<const Value> row) {
+void RowStore::append_row(std::span<const Value> row) {
   if (overflow_ != nullptr || charge_.should_spill()) [[unlikely]] {
     spill_row(row);
     return;
@@ -58,7 +58,7 @@ void RowBuffer::append_row(std::span<const Value> row) {
   charge_.add_bytes(byte_count);
 }
 
-void RowBuffer::spill_row(std::span<const Value> row) {
+void RowStore::spill_row(std::span<const Value> row) {
   if (overflow_ == nullptr) {
     overflow_ = std::make_unique<Overflow>(instance_.get_context());
   }
@@ -80,7 +80,7 @@ void RowBuffer::spill_row(std::span<const Value> row) {
   ++row_count_;
 }
 
-std::span<const Value> RowBuffer::read_spilled_row(std::size_t spilled_index) {
+std::span<const Value> RowStore::read_spilled_row(std::size_t spilled_index) {
   Overflow& overflow = *overflow_;
   const std::size_t block_index = spilled_index / block_row_count;
   auto* block =
@@ -114,7 +114,7 @@ std::span<const Value> RowBuffer::read_spilled_row(std::size_t spilled_index) {
   return overflow.decoded_row;
 }
 
-void RowBuffer::clear() {
+void RowStore::clear() {
   if (row_count_ == 0) {
     return;
   }

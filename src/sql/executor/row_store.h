@@ -14,10 +14,10 @@ class PlanInstance;
 
 // A growing array of rows of one width. Once memory is scarce, further rows go to a temporary file
 // in small blocks, so random access stays cheap.
-class RowBuffer {
+class RowStore {
  public:
-  RowBuffer(PlanInstance& instance, std::size_t width);
-  ~RowBuffer();
+  RowStore(PlanInstance& instance, std::size_t width);
+  ~RowStore();
 
   // Precondition: row.size() is the width.
   void append_row(std::span<const Value> row);

@@ -1,0 +1,102 @@
+#include "sql/executor/ordered_set_aggregates.h"
+
+#include <cmath>
+
+#include "sql/functions/registry.h"
+#include "sql/types/comparison.h"
+
+namespace quorate::sql {
+namespace {
+
+class PercentileAccumulator final : public Accumulator {
+ public:
+  explicit PercentileAccumulator(bool interpolates) : interpolates_(interpolates) {}
+
+  void add_row(const FunctionCall& call) override {
+    fractions_ = call[0];
+    values_.push_back(call[1]);
+    heap_size_ += sizeof(Value) + call[1].get_heap_size();
+  }
+  [[nodiscard]] Value get_result() const override {
+    if (fractions_.get_kind() != ValueKind::array) {
+      return find_percentile(fractions_);
+    }
+    std::vector<Value> results;
+    for (const Value& fraction : fractions_.get_elements()) {
+      results.push_back(find_percentile(fraction));
+    }
+    return Value::from_array(std::move(results), fractions_.get_lower_bound());
+  }
+  [[nodiscard]] std::size_t get_heap_size() const override { return heap_size_; }
+
+ private:
+  [[nodiscard]] Value find_percentile(const Value& fraction_value) const {
+    if (fraction_value.is_null()) {
+      return {};
+    }
+    const double fraction = fraction_value.get_double();
+    if (std::isnan(fraction) || fraction < 0 || fraction > 1) {
+      throw_sql_error(SqlState::numeric_value_out_of_range,
+                      "percentile value {:g} is not between 0 and 1", fraction);
+    }
+    const auto size = static_cast<double>(values_.size());
+    if (!interpolates_) {
+      return values_[static_cast<std::size_t>(std::max(std::ceil(fraction * size), 1.0)) - 1];
+    }
+    const double position = fraction * (size - 1);
+    const double lower = values_[static_cast<std::size_t>(position)].get_double();
+    const double upper = values_[static_cast<std::size_t>(std::ceil(position))].get_double();
+    const double weight = position - std::floor(position);
+    return Value::from_double(weight == 0 ? lower : lower + weight * (upper - lower));
+  }
+
+  bool interpolates_;
+  // NULL until the first row.
+  Value fractions_;
+  std::vector<Value> values_;
+  std::size_t heap_size_ = 0;
+};
+
+class ModeAccumulator final : public Accumulator {
+ public:
+  void add_row(const FunctionCall& call) override {
+    if (!are_values_equal(call[0], run_value_)) {
+      run_value_ = call[0];
+      run_length_ = 0;
+    }
+    if (++run_length_ > mode_length_) {
+      mode_ = run_value_;
+      mode_length_ = run_length_;
+    }
+  }
+  [[nodiscard]] Value get_result() const override { return mode_; }
+
+ private:
+  Value run_value_;
+  std::size_t run_length_ = 0;
+  Value mode_;
+  std::size_t mode_length_ = 0;
+};
+
+template <bool interpolates>
+std::unique_ptr<Accumulator> make_percentile(const ResolvedFunction& /*function*/) {
+  return std::make_unique<PercentileAccumulator>(interpolates);
+}
+
+}  // namespace
+
+void register_ordered_set_aggregates(FunctionRegistry& registry) {
+  for (const Type fractions : {types::float8, types::float8_array}) {
+    registry.add_aggregate("percentile_cont", {fractions, types::float8}, fractions,
+                           make_percentile<true>);
+    registry.add_aggregate("percentile_disc", {fractions, types::anyelement},
+                           fractions.is(types::float8) ? types::anyelement : types::anyarray,
+                           make_percentile<false>);
+  }
+  registry.add_aggregate("mode", {types::anyelement}, types::anyelement,
+                         [](const ResolvedFunction&) -> std::unique_ptr<Accumulator> {
+                           return std::make_unique<ModeAccumulator>();
+                         });
+}
+
+}  // namespace quorate::sql
