@@ -29,6 +29,21 @@ absl::StatusOr<std::string> read_exact_chunk(const Checkpoint& checkpoint,
   return bytes;
 }
 
+// After last_sequence_number, the files may still hold entries whose truncation is pending.
+absl::StatusOr<SharedBytes> read_log_range(const Log& log, SequenceNumber first_sequence_number,
+                                           SequenceNumber last_sequence_number,
+                                           std::size_t max_byte_count) {
+  absl::StatusOr<SharedBytes> bytes = log.read(first_sequence_number, max_byte_count);
+  if (!bytes.ok()) {
+    return bytes;
+  }
+  std::size_t byte_count = 0;
+  for (const Batch& batch : parse_batches(*bytes, last_sequence_number)) {
+    byte_count += batch.get_bytes().size();
+  }
+  return bytes->share_subview(bytes->get_view().substr(0, byte_count));
+}
+
 }  // namespace
 
 bool Donor::is_verified_in(Epoch epoch) const {
@@ -70,7 +85,7 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
   context_.run_async(
       context_.environment.background_executor,
       [=, &log = context_.environment.log] {
-        return log.read(first_sequence_number, max_byte_count);
+        return read_log_range(log, first_sequence_number, last_sequence_number, max_byte_count);
       },
       [this, joiner, request](absl::StatusOr<SharedBytes> bytes) {
         // A log stays verified until the next promise, so what was read in between is that epoch's.

@@ -8,3 +8,35 @@ target_link_libraries(quorate_simulation PUBLIC quorate_replication quorate_simu
 
 add_executable(quorate-simulator)
 target_link_libraries(quorate-simulator PRIVATE quorate_simulation)
+
+add_test(NAME simulator.seeds COMMAND quorate-simulator --count 10000 --jobs 4)
+add_test(NAME simulator.replay COMMAND quorate-simulator --count 300 --check-replay)
+set_tests_properties(simulator.seeds PROPERTIES PROCESSORS 4)
+
+function(add_planted_bug_test name scenario expected_properties)
+  add_test(NAME simulator.${name} COMMAND quorate-simulator-mutated --scenario ${scenario}
+           --expect ${expected_properties} --count 100000 --jobs 2)
+  set_tests_properties(simulator.${name} PROPERTIES ENVIRONMENT QUORATE_PLANTED_BUG=${name}
+                       PROCESSORS 2)
+endfunction()
+
+# The mutated objects take the place of the libraries' own, so the product has no switch for a bug.
+find_package(Python3 3.11 REQUIRED)
+set(generator_files ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py
+                    ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs.toml)
+set(generator ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${generator_files})
+execute_process(COMMAND ${generator} cmake ${CMAKE_CURRENT_BINARY_DIR}/planted_bugs.cmake
+                COMMAND_ERROR_IS_FATAL ANY)
+include(${CMAKE_CURRENT_BINARY_DIR}/planted_bugs.cmake)
+
+add_executable(quorate-simulator-mutated)
+target_link_libraries(quorate-simulator-mutated PRIVATE quorate_simulation)
+target_include_directories(quorate-simulator-mutated PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_compile_options(quorate-simulator-mutated PRIVATE -Wno-parentheses)
+foreach(file IN LISTS mutated_files)
+  string(REPLACE / _ copy mutated_${file})
+  add_custom_command(OUTPUT ${copy} COMMAND ${generator} ${file} ${copy}
+                     DEPENDS ${generator_files} ${PROJECT_SOURCE_DIR}/src/${file})
+  target_sources(quorate-simulator-mutated PRIVATE ${copy})
+endforeach()

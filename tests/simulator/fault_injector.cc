@@ -8,6 +8,14 @@ using namespace std::chrono_literals;
 
 void FaultInjector::start() {
   schedule_next_fault();
+  // Most bugs need a fault in the middle of a transition, which random times rarely hit.
+  environment_.model.set_transition_observer([this](std::size_t node_index) {
+    Random& random = environment_.scheduler.get_random();
+    if (random.draw_percent(environment_.parameters.transition_fault_percent)) {
+      schedule_unless_frozen(draw_duration(random, 0s, random.draw_percent(50) ? 100us : 20ms),
+                             [this, node_index] { inject_fault(*nodes_[node_index]); });
+    }
+  });
 }
 
 void FaultInjector::freeze() {
@@ -34,8 +42,7 @@ void FaultInjector::schedule_next_fault() {
   // Bursts put a fault inside the recovery from the previous one.
   schedule_unless_frozen(
       draw_duration(random, 0s, random.draw_percent(25) ? 60ms : 2 * mean_interval), [this] {
-        inject_fault(
-            environment_.scheduler.get_random().draw_element(environment_.parameters.fault_kinds));
+        inject_fault(draw_node());
         schedule_next_fault();
       });
 }
@@ -64,20 +71,20 @@ SimulatedNode& FaultInjector::draw_node() {
   return *nodes_[random.draw_element(indexes)];
 }
 
-NodeSet FaultInjector::draw_side() {
+NodeSet FaultInjector::draw_side(const SimulatedNode& node) {
   Random& random = environment_.scheduler.get_random();
   NodeSet side;
-  for (std::uint64_t count =
-           random.draw_between(1, operator_.get_configured_nodes().count() / 2 + 1);
+  side.set(node.get_index());
+  for (std::uint64_t count = random.draw_between(0, operator_.get_configured_nodes().count() / 2);
        count > 0; --count) {
     side.set(draw_node().get_index());
   }
   return side;
 }
 
-void FaultInjector::inject_fault(FaultKind kind) {
+void FaultInjector::inject_fault(SimulatedNode& node) {
   Random& random = environment_.scheduler.get_random();
-  SimulatedNode& node = draw_node();
+  const FaultKind kind = random.draw_element(environment_.parameters.fault_kinds);
   switch (kind) {
     case FaultKind::crash:
       return crash_node(node, random.draw_percent(70));
@@ -108,16 +115,16 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return copy_all_disks();
     case FaultKind::partition:
     case FaultKind::one_way_partition: {
-      const NodeSet side = random.draw_percent(50) ? draw_side() : ~draw_side();
+      const NodeSet side = random.draw_percent(50) ? draw_side(node) : ~draw_side(node);
       return cut_links(side, ~side, kind == FaultKind::partition, draw_fault_duration());
     }
     case FaultKind::cut_links: {
-      const NodeSet side = draw_side();
+      const NodeSet side = draw_side(draw_node());
       const bool is_symmetric = random.draw_percent(70);
       return cut_links(NodeSet().set(node.get_index()), side, is_symmetric, draw_fault_duration());
     }
     case FaultKind::flapping: {
-      const NodeSet side = draw_side();
+      const NodeSet side = draw_side(node);
       return flap_links(side, random.draw_between(2, 6));
     }
     case FaultKind::degraded_network:

@@ -32,11 +32,12 @@ class FaultInjector {
   };
 
   void schedule_next_fault();
-  void inject_fault(FaultKind kind);
+  void inject_fault(SimulatedNode& node);
   void schedule_unless_frozen(Duration delay, Task task);
   Duration draw_fault_duration();
   SimulatedNode& draw_node();
-  NodeSet draw_side();
+  // A minority or a bare majority that includes `node`.
+  NodeSet draw_side(const SimulatedNode& node);
 
   void crash_node(SimulatedNode& node, bool loses_power);
   void restart_gracefully(SimulatedNode& node);

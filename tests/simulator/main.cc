@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include "common/assert.h"
+#include "planted_bug.h"
 #include "simulation.h"
 #include "violation.h"
 
@@ -176,5 +177,11 @@ int main(int argument_count, char** arguments) {
                   "Succeed only if a seed violates one of these properties")
       ->delimiter(',');
   CLI11_PARSE(application, argument_count, arguments);
+  if (!is_selected_bug_registered) {
+    fmt::print(stderr,
+               "this program lacks the bug that QUORATE_PLANTED_BUG names; if its source has "
+               "changed, update tests/simulator/planted_bugs.toml\n");
+    return 2;
+  }
   return run_seeds(options);
 }

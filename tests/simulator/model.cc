@@ -10,8 +10,8 @@ void Model::record_written_batch(const Batch& batch) {
   const BatchHeader& header = batch.get_header();
   const LogPosition position{header.epoch, header.first_sequence_number};
   const auto checksum = Decoder(batch.get_bytes()).read_fixed<std::uint64_t>();
-  const auto [entry, is_new] =
-      logged_batches_.try_emplace(position, LoggedBatch{checksum, batch.get_last_position()});
+  const auto [entry, is_new] = logged_batches_.try_emplace(
+      position, LoggedBatch{checksum, batch.get_last_position(), header.kind == BatchKind::view});
   QUORATE_EXPECT(entry->second.checksum == checksum, "P2", "two different batches at {}", position);
   if (is_new && header.kind == BatchKind::view) {
     undecided_views_[position] = decode_view_batch(batch);
@@ -19,7 +19,11 @@ void Model::record_written_batch(const Batch& batch) {
 }
 
 void Model::record_synced_batch(std::size_t node_index, LogPosition last_position) {
-  std::prev(logged_batches_.upper_bound(last_position))->second.synced_nodes.set(node_index);
+  LoggedBatch& batch = std::prev(logged_batches_.upper_bound(last_position))->second;
+  batch.synced_nodes.set(node_index);
+  if (batch.is_view) {
+    transition_observer_(node_index);
+  }
 }
 
 void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequence_number,
@@ -150,6 +154,7 @@ void Model::record_installed_checkpoint(std::size_t node_index, const Storage& s
   check_snapshot(node_index, *storage.get_snapshot(), "P5");
   installed_positions_[node_index] = storage.get_applied_state().position;
   ++installed_checkpoint_count_;
+  transition_observer_(node_index);
 }
 
 void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,

@@ -52,6 +52,11 @@ class Model {
   // The cluster's clock may then run ahead of the true time.
   void allow_wrong_timestamps() { checks_timestamps_ = false; }
 
+  // `observer` is told of each node that syncs a view entry or installs a checkpoint.
+  void set_transition_observer(absl::AnyInvocable<void(std::size_t)> observer) {
+    transition_observer_ = std::move(observer);
+  }
+
   void record_written_batch(const Batch& batch);
   void record_synced_batch(std::size_t node_index, LogPosition last_position);
   void record_apply(std::size_t node_index, SequenceNumber previous_sequence_number,
@@ -89,6 +94,7 @@ class Model {
   struct LoggedBatch {
     std::uint64_t checksum = 0;
     LogPosition last_position;
+    bool is_view = false;
     NodeSet synced_nodes;
   };
   struct Write {
@@ -103,6 +109,7 @@ class Model {
 
   const Scheduler& scheduler_;
   bool checks_timestamps_ = true;
+  absl::AnyInvocable<void(std::size_t)> transition_observer_ = [](std::size_t) {};
   // Every batch ever written to a log, by the position of its first entry.
   std::map<LogPosition, LoggedBatch> logged_batches_;
   std::map<LogPosition, View> undecided_views_;

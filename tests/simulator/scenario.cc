@@ -104,6 +104,7 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
       .fault_phase_duration = draw_duration(random, 3s, 12s),
       .mean_fault_interval = draw_one_of<Duration>(random, {200ms, 500ms, 1200ms}),
       .max_fault_duration = draw_one_of<Duration>(random, {800ms, 2s, 2s, 8s}),
+      .transition_fault_percent = draw_one_of<std::uint64_t>(random, {0, 10, 40}),
       .max_link_delay = draw_one_of<Duration>(random, {1ms, 15ms, 15ms, 40ms}),
       .thread_latency = {100us, draw_one_of<std::uint64_t>(random, {0, 2}), 20ms},
       .disk_latency = {draw_one_of<Duration>(random, {300us, 5ms, 20ms}),

@@ -54,6 +54,8 @@ struct Parameters {
   Duration fault_phase_duration{0};
   Duration mean_fault_interval{0};
   Duration max_fault_duration{0};
+  // The chance of a further fault right after a node syncs a view entry or installs a checkpoint.
+  std::uint64_t transition_fault_percent = 0;
   Duration max_link_delay{0};
   LatencyDistribution thread_latency;
   LatencyDistribution disk_latency;

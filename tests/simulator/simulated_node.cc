@@ -186,7 +186,10 @@ void SimulatedNode::set_paused(bool is_paused) {
 }
 
 void SimulatedNode::set_disk_hung(bool is_hung) {
-  is_disk_hung_ = is_hung;
+  Random& random = environment_.scheduler.get_random();
+  hung_threads_ = !is_hung                  ? 0
+                  : random.draw_percent(40) ? ~0U
+                                            : 1U << random.draw_below(random.draw_between(1, 5));
   update_blocked_threads();
 }
 
@@ -221,9 +224,12 @@ void SimulatedNode::update_blocked_threads() {
     return;
   }
   process_->protocol_thread->set_blocked(is_paused_);
-  for (const auto& thread : {process_->rerun_thread, process_->log_thread, process_->apply_thread,
-                             process_->background_thread, process_->flush_thread}) {
-    thread->set_blocked(is_paused_ || is_disk_hung_);
+  std::uint64_t thread_bit = 1;
+  for (const auto& thread :
+       {process_->log_thread, process_->apply_thread, process_->background_thread,
+        process_->flush_thread, process_->rerun_thread}) {
+    thread->set_blocked(is_paused_ || (hung_threads_ & thread_bit) != 0);
+    thread_bit <<= 1U;
   }
 }
 

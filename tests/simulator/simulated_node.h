@@ -39,6 +39,7 @@ class SimulatedNode {
   // Ends the process. Without a power loss, the page cache survives.
   void crash(bool loses_power);
   void set_paused(bool is_paused);
+  // Blocks every thread that uses the disk, or a random one of them.
   void set_disk_hung(bool is_hung);
   void set_disk_full(bool is_full);
   // The disk fails after that many writes and syncs, and the process then ends.
@@ -78,7 +79,8 @@ class SimulatedNode {
   std::uint64_t generation_ = 0;
   Duration wall_clock_error_{0};
   bool is_paused_ = false;
-  bool is_disk_hung_ = false;
+  // One bit per thread that uses the disk.
+  std::uint64_t hung_threads_ = 0;
   bool is_disk_full_ = false;
   bool is_disk_damaged_ = false;
 };
