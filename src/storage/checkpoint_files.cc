@@ -93,7 +93,7 @@ class DirectoryCheckpoint final : public Checkpoint {
     const fs::path path = directory_ / position.file.name;
     std::string chunk(std::min<std::uint64_t>(max_size, position.file.size - position.file_offset),
                       '\0');
-    const absl::Status status = use_file(path, O_RDONLY, "read", [&](int descriptor) {
+    absl::Status status = use_file(path, O_RDONLY, "read", [&](int descriptor) {
       const ssize_t read_size =
           pread(descriptor, chunk.data(), chunk.size(), static_cast<off_t>(position.file_offset));
       chunk.resize(std::max<ssize_t>(read_size, 0));

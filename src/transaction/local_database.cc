@@ -32,7 +32,7 @@ class LocalSequencer final : public OrderingService {
   std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
                                    std::string_view result) override {
     Outcome outcome = order_write_set(write_set);
-    const Verdict verdict = outcome.verdict;
+    Verdict verdict = outcome.verdict;
     if (outcome.kind == OutcomeKind::committed) {
       outcome.result = result;
       take_callback(id)(std::move(outcome));

@@ -1,6 +1,7 @@
 #include "transaction/snapshot_reads.h"
 
 #include <exception>
+#include <optional>
 
 #include <absl/functional/function_ref.h>
 #include <boost/asio/post.hpp>
@@ -39,7 +40,8 @@ absl::Status run_on_reader_thread(absl::FunctionRef<absl::Status()> read) {
   return status;
 }
 
-void run_read(const auto& read) {
+// Calls `read` here, and if that would block, `repeat` on a reader thread.
+void run_read(const auto& read, const auto& repeat) {
   absl::Status status;
   if (get_current_fiber() == nullptr) {
     status = read();
@@ -49,7 +51,7 @@ void run_read(const auto& read) {
   }
   if (!status.ok()) [[unlikely]] {
     if (absl::IsUnavailable(status)) {
-      status = run_on_reader_thread(read);
+      status = run_on_reader_thread(repeat);
     }
     if (!status.ok()) {
       throw StorageReadError(std::string(status.message()));
@@ -61,19 +63,26 @@ void run_read(const auto& read) {
 
 RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value) {
   absl::StatusOr<RowVersion> version = RowVersion{};
-  run_read([&] {
-    version = snapshot.get(key, value);
+  const auto read_into = [&](std::string* destination) {
+    version = snapshot.get(key, destination);
     return version.status();
-  });
+  };
+  // `value` may be a buffer that the thread's other fibers use while this one is suspended.
+  std::optional<std::string> private_value;
+  run_read([&] { return read_into(value); }, [&] { return read_into(&private_value.emplace()); });
+  if (value != nullptr && private_value) {
+    value->assign(*private_value);
+  }
   return *version;
 }
 
 const StoredRow* read_next_row(RowIterator& rows) {
   const StoredRow* row = nullptr;
-  run_read([&] {
+  const auto read = [&] {
     row = rows.read_next();
     return row != nullptr ? absl::OkStatus() : rows.get_status();
-  });
+  };
+  run_read(read, read);
   return row;
 }
 

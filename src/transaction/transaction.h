@@ -89,6 +89,7 @@ class Transaction {
   ~Transaction();
 
   // Assigns to `value`, and to `*expiry` unless it is null, and returns true if the row exists.
+  // `value` is assigned after any suspension, so it may be a buffer that fibers share.
   [[nodiscard]] bool get(std::string_view key, std::string& value, ReadMode mode = {},
                          WallTime* expiry = nullptr);
   [[nodiscard]] bool contains(std::string_view key, ReadMode mode = {});

@@ -52,6 +52,7 @@ TEST_F(ContentionTest, ForwardedAndLocalIncrementsEachSeeADistinctCount) {
   constexpr int increment_count = 500;
   std::array<std::vector<int>, thread_count> counts;
   std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
   for (std::vector<int>& thread_counts : counts) {
     threads.emplace_back([&] {
       while (thread_counts.size() < increment_count) {
