@@ -52,8 +52,17 @@ bool is_unimplemented_function(std::string_view name) {
                                                   "tstzrange",
                                                   "plainto_tsquery",
                                                   "websearch_to_tsquery"};
-  static constexpr std::string_view names[] = {
-      "mode", "normalize", "is_normalized", "to_ascii", "convert", "unistr", "timetz", "setweight"};
+  static constexpr std::string_view names[] = {"mode",          "normalize",
+                                               "is_normalized", "to_ascii",
+                                               "convert",       "unistr",
+                                               "timetz",        "setweight",
+                                               "to_number",     "timeofday",
+                                               "parse_ident",   "bit_count",
+                                               "hashtext",      "hashtextextended",
+                                               "sind",          "cosd",
+                                               "tand",          "cotd",
+                                               "asind",         "acosd",
+                                               "atand",         "atan2d"};
   return std::ranges::any_of(prefixes, [name](auto prefix) { return name.starts_with(prefix); }) ||
          std::ranges::find(names, name) != std::end(names);
 }

@@ -161,9 +161,17 @@ FunctionRegistry make_builtin_registry() {
   register_array_functions(registry);
   register_binary_functions(registry);
   register_datetime_fields(registry);
+  register_datetime_formatting(registry);
   register_datetime_functions(registry);
+  register_json_construction(registry);
+  register_json_functions(registry);
+  register_json_modification(registry);
+  register_math_functions(registry);
   register_miscellaneous_functions(registry);
+  register_number_formatting(registry);
+  register_numeric_functions(registry);
   register_pattern_matching(registry);
+  register_statistical_aggregates(registry);
   register_string_functions(registry);
   return registry;
 }
