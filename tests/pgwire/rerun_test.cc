@@ -1,0 +1,170 @@
+// Each test opens an implicit transaction without its Sync, commits a conflicting one, then syncs.
+
+#include <thread>
+
+#include <gtest/gtest.h>
+
+#include "test_client.h"
+
+namespace quorate::pgwire {
+namespace {
+
+const std::string increment = "UPDATE counters SET n = n + 1 WHERE id = 1 RETURNING n";
+
+class RerunTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(winner.run_query("CREATE TABLE counters (id int PRIMARY KEY, n int CHECK (n >= 0));"
+                               "CREATE TABLE events (id serial PRIMARY KEY, name text UNIQUE);"
+                               "INSERT INTO counters VALUES (1, 1), (2, 1)"),
+              "C(CREATE TABLE) C(CREATE TABLE) C(INSERT 0 2) Z(I)");
+  }
+
+  void commit_winner(const std::string& text) {
+    ASSERT_EQ(winner.run_query(text).find("E("), std::string::npos);
+  }
+  std::string read_counter() { return winner.run_query("SELECT n FROM counters WHERE id = 1"); }
+  std::uint64_t get_sequencer_rerun_count() {
+    return node.database.get_transaction_manager().get_statistics().rerun_count;
+  }
+
+  TestDatabase node;
+  TestClient winner{node.engine};
+  TestClient client{node.engine};
+};
+
+TEST_F(RerunTest, ReturnsTheResultsOfTheSequencersRun) {
+  ASSERT_EQ(client.exchange(make_statement(increment) +
+                            make_statement("SELECT n + $1 FROM counters WHERE id = 1", {"100"})),
+            "");
+  commit_winner("UPDATE counters SET n = 10");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 D(11) C(UPDATE 1) 1 2 D(111) C(SELECT 1) Z(I)");
+  EXPECT_EQ(get_sequencer_rerun_count(), 1);
+  EXPECT_EQ(read_counter(), "T D(11) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, KeepsTheRowLimit) {
+  client.exchange(make_statement("UPDATE counters SET n = n + 1 RETURNING n", {}, 1));
+  commit_winner("UPDATE counters SET n = 10");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 D(11) s Z(I)");
+  EXPECT_EQ(winner.run_query("SELECT sum(n) FROM counters"), "T D(22) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, ErrorOfTheRerunSkipsLaterMessages) {
+  client.exchange(make_statement("INSERT INTO counters VALUES (3, 0)") +
+                  make_statement("UPDATE counters SET n = n - 1 WHERE id = 1") +
+                  make_parse("later", "SELECT 1") + make_statement("SELECT 2"));
+  commit_winner("UPDATE counters SET n = 0 WHERE id = 1");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 C(INSERT 0 1) 1 2 E(23514) Z(I)");
+  EXPECT_EQ(client.exchange(make_parse("later", "SELECT 1") + sync_message), "1 Z(I)");
+  EXPECT_EQ(winner.run_query("SELECT count(*) FROM counters"), "T D(2) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, SequencerUsesTheSessionsRoleAndSettings) {
+  commit_winner("CREATE ROLE scanner; GRANT ALL ON counters TO scanner");
+  client.run_query("SET ROLE scanner; SET TIME ZONE 'Asia/Tokyo'; SET app.depot = 'east'");
+  client.exchange(make_statement(increment + ", current_user, current_setting('app.depot'), "
+                                             "'2020-01-01 00:00Z'::timestamptz::text"));
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(sync_message),
+            "1 2 D(3,scanner,east,2020-01-01 09:00:00+09) C(UPDATE 1) Z(I)");
+  EXPECT_EQ(get_sequencer_rerun_count(), 1);
+}
+
+TEST_F(RerunTest, LastValueNamesTheRowThatTheRerunInserted) {
+  client.exchange(make_statement("INSERT INTO events (name) VALUES ('a')") +
+                  make_statement(increment));
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(sync_message), "1 2 C(INSERT 0 1) 1 2 D(3) C(UPDATE 1) Z(I)");
+  EXPECT_EQ(client.run_query("SELECT id = lastval() FROM events"), "T D(t) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, StatementThatNeedsItsSessionRunsLocally) {
+  client.exchange(make_statement(increment + ", pg_backend_pid() > 0"));
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(sync_message), "1 2 D(3,t) C(UPDATE 1) Z(I)");
+  EXPECT_EQ(node.engine.get_statistics().local_rerun_count, 1);
+}
+
+TEST_F(RerunTest, RerunSeesASchemaChange) {
+  client.exchange(make_statement("INSERT INTO counters VALUES (3, 1)"));
+  commit_winner("UPDATE counters SET n = id; CREATE UNIQUE INDEX ON counters (n)");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 E(23505) Z(I)");
+}
+
+TEST_F(RerunTest, ConcurrentSchemaChangesBothCommit) {
+  client.exchange(make_statement("CREATE TABLE first (id int)"));
+  commit_winner("CREATE TABLE second (id int)");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 C(CREATE TABLE) Z(I)");
+  EXPECT_EQ(client.run_query("SELECT 1 FROM first, second"), "T C(SELECT 0) Z(I)");
+}
+
+TEST_F(RerunTest, WriteThatChangedNothingIsCertified) {
+  client.exchange(make_statement("UPDATE counters SET n = 7 WHERE id = 3"));
+  commit_winner("INSERT INTO counters VALUES (3, 0)");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 C(UPDATE 1) Z(I)");
+}
+
+TEST_F(RerunTest, StaleViolationIsNotReported) {
+  client.exchange(make_statement(increment));
+  commit_winner("DELETE FROM counters WHERE id = 2");
+  EXPECT_EQ(client.exchange(make_statement("INSERT INTO counters VALUES (2, 5)") + sync_message),
+            "1 2 D(2) C(UPDATE 1) 1 2 C(INSERT 0 1) Z(I)");
+  EXPECT_EQ(read_counter(), "T D(2) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, StaleViolationInABlockIsAConflictThatSavepointsCannotUndo) {
+  client.run_query("BEGIN; SELECT 1 FROM events; SAVEPOINT s");
+  commit_winner("DELETE FROM counters WHERE id = 2");
+  EXPECT_EQ(client.run_query("INSERT INTO counters VALUES (2, 5)"), "E(40001) Z(E)");
+  EXPECT_EQ(client.run_query("ROLLBACK TO s; COMMIT"), "C(ROLLBACK) E(40001) Z(I)");
+}
+
+TEST_F(RerunTest, FlushedResultsAreNeverReplaced) {
+  EXPECT_EQ(client.exchange(make_statement(increment) + flush_message), "1 2 D(2) C(UPDATE 1)");
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(sync_message), "E(40001) Z(I)");
+  EXPECT_EQ(read_counter(), "T D(2) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, SettingDisablesReruns) {
+  client.run_query("SET quorate.retry_implicit_transactions = off");
+  client.exchange(make_statement(increment));
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(sync_message), "1 2 D(2) C(UPDATE 1) E(40001) Z(I)");
+}
+
+TEST_F(RerunTest, BlockIsNeverRunAgain) {
+  client.exchange(make_statement(increment) + make_statement("BEGIN"));
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(make_statement("COMMIT") + sync_message),
+            "1 2 D(2) C(UPDATE 1) 1 2 C(BEGIN) 1 2 E(40001) Z(I)");
+  EXPECT_EQ(get_sequencer_rerun_count(), 0);
+}
+
+TEST_F(RerunTest, ConcurrentIncrementsReturnEveryValueOnce) {
+  constexpr int thread_count = 4;
+  constexpr int increment_count = 250;
+  std::vector<std::string> replies(thread_count * increment_count);
+  std::vector<std::string> expected;
+  {
+    std::vector<std::jthread> threads;
+    for (int thread_index = 0; thread_index < thread_count; ++thread_index) {
+      threads.emplace_back([&, thread_index] {
+        TestClient own_client(node.engine);
+        for (int index = 0; index < increment_count; ++index) {
+          replies[thread_index * increment_count + index] = own_client.run_query(increment);
+        }
+      });
+    }
+  }
+  while (expected.size() < replies.size()) {
+    expected.push_back(fmt::format("T D({}) C(UPDATE 1) Z(I)", expected.size() + 2));
+  }
+  std::ranges::sort(replies);
+  std::ranges::sort(expected);
+  EXPECT_EQ(replies, expected);
+}
+
+}  // namespace
+}  // namespace quorate::pgwire
