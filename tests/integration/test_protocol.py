@@ -180,7 +180,7 @@ SCRIPTS: dict[str, list[Step]] = {
     "search_path_and_roles": [
         "CREATE SCHEMA other; CREATE TABLE other.t (id int); CREATE ROLE clerk",
         make_parse(COUNT, "s") + make_bind(statement="s") + make_execute() + SYNC,
-        "SET search_path = \"No Such\", other; SHOW search_path; SELECT current_schemas(true)",
+        'SET search_path = "No Such", other; SHOW search_path; SELECT current_schemas(true)',
         make_bind(statement="s") + make_execute() + SYNC,
         "SELECT set_config('search_path', '', false); SELECT current_schema",
         make_bind(statement="s") + SYNC,

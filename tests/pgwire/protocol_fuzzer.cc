@@ -95,8 +95,9 @@ std::string generate_message(FuzzedDataProvider& input) {
 
 void fuzz_session(sql::Engine& engine, FuzzedDataProvider& input) {
   TestClient client(engine);
-  client.run_query("DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, note text);"
-"INSERT INTO t (id) VALUES (1), (2), (3)");
+  client.run_query(
+      "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, note text);"
+      "INSERT INTO t (id) VALUES (1), (2), (3)");
   client.stream.max_read_size = input.ConsumeIntegralInRange<std::size_t>(1, 256);
   std::string messages;
   while (input.remaining_bytes() > 0) {

@@ -1,13 +1,12 @@
-#include <arpa/inet.h>
-#include <poll.h>
-#include <sys/socket.h>
-#include <unistd.h>
-
 #include <array>
 #include <future>
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <libpq-fe.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include "pgwire/sql_server.h"
 #include "test_client.h"
@@ -75,9 +74,9 @@ class ServerTest : public testing::Test {
 
 TEST_F(ServerTest, AuthenticatesAndAppliesOptions) {
   start_server();
-  EXPECT_EQ(run_query(open_connection("options='-c statement_timeout=90s'"),
-                      "SHOW statement_timeout"),
-            "90s");
+  EXPECT_EQ(
+      run_query(open_connection("options='-c statement_timeout=90s'"), "SHOW statement_timeout"),
+      "90s");
   EXPECT_THAT(get_login_error("password=wrong"), HasSubstr("password authentication failed"));
   EXPECT_THAT(get_login_error("user=absent"), HasSubstr("password authentication failed"));
   EXPECT_THAT(get_login_error("dbname=other"), HasSubstr("database \"other\" does not exist"));
@@ -121,8 +120,9 @@ TEST_F(ServerTest, LongQueryDoesNotBlockItsThread) {
   const PgConnection busy = open_connection();
   PQsendQuery(busy.get(), "SELECT count(*) FROM generate_series(1, 1000000000000)");
   const PgConnection other = open_connection();
-  EXPECT_EQ(run_query(other, fmt::format("SELECT pg_terminate_backend({})", PQbackendPID(busy.get()))),
-            "t");
+  EXPECT_EQ(
+      run_query(other, fmt::format("SELECT pg_terminate_backend({})", PQbackendPID(busy.get()))),
+      "t");
   EXPECT_THAT(read_until_closed(PQsocket(busy.get())), HasSubstr("E(57P01)"));
 }
 

@@ -95,9 +95,10 @@ TEST_F(SessionTest, OversizedMessageIsRefusedFromItsHeader) {
 }
 
 TEST_F(SessionTest, LargeBufferIsReleasedWhenIdle) {
-  EXPECT_EQ(client.exchange(make_statement("SELECT length($1::text)", {std::string(3'000'000, 'x')}) +
-                            sync_message),
-            "1 2 D(3000000) C(SELECT 1) Z(I)");
+  EXPECT_EQ(
+      client.exchange(make_statement("SELECT length($1::text)", {std::string(3'000'000, 'x')}) +
+                      sync_message),
+      "1 2 D(3000000) C(SELECT 1) Z(I)");
   EXPECT_EQ(client.large_buffer_size, 0);
 }
 

@@ -63,7 +63,9 @@ inline std::string encode_integer(std::size_t value, int byte_count) {
 inline std::string make_message(char type, const std::string& body = "") {
   return type + encode_integer(body.size() + 4, 4) + body;
 }
-inline std::string make_query(const std::string& text) { return make_message('Q', text + '\0'); }
+inline std::string make_query(const std::string& text) {
+  return make_message('Q', text + '\0');
+}
 inline std::string make_parse(const std::string& name, const std::string& text) {
   return make_message('P', name + '\0' + text + '\0' + encode_integer(0, 2));
 }

@@ -9,7 +9,7 @@ constexpr std::size_t max_retained_parameter_count = 64;
 
 }  // namespace
 
-void RowBuffer::append_row(std::span<const Value> row, const StatementContext& context) {
+void PortalRows::append_row(std::span<const Value> row, const StatementContext& context) {
   std::size_t row_size = 2 * sizeof(std::vector<Value>) + row.size_bytes();
   for (const Value& value : row) {
     row_size += value.get_heap_size();
@@ -27,7 +27,7 @@ void RowBuffer::append_row(std::span<const Value> row, const StatementContext& c
   rows_.emplace_back(row.begin(), row.end());
 }
 
-void RowBuffer::clear() {
+void PortalRows::clear() {
   if (byte_count_ > 0) {
     pool_->used_byte_count -= std::exchange(byte_count_, 0);
     rows_ = decltype(rows_)();

@@ -22,12 +22,12 @@ inline constexpr std::size_t max_portal_count = 10'000;
 using FormatList = absl::InlinedVector<ValueFormat, 16>;
 
 // Materialized rows, counted against the statement's memory limit and the node's query memory.
-class RowBuffer {
+class PortalRows {
  public:
-  RowBuffer() = default;
-  RowBuffer(const RowBuffer&) = delete;
-  RowBuffer& operator=(const RowBuffer&) = delete;
-  ~RowBuffer() { clear(); }
+  PortalRows() = default;
+  PortalRows(const PortalRows&) = delete;
+  PortalRows& operator=(const PortalRows&) = delete;
+  ~PortalRows() { clear(); }
 
   // Throws 53200.
   void append_row(std::span<const Value> row, const StatementContext& context);
@@ -70,7 +70,7 @@ struct Portal {
   bool is_holdable = false;
   // A holdable cursor whose transaction has committed.
   bool is_held = false;
-  RowBuffer rows;
+  PortalRows rows;
   // Describes `rows` for SHOW and FETCH, which have no plan of their own.
   std::shared_ptr<const Plan> rows_plan;
 };

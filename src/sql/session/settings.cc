@@ -116,12 +116,6 @@ bool is_custom_name(std::string_view name) {
 
 }  // namespace
 
-std::string convert_to_lower_case(std::string_view text) {
-  std::string result(text);
-  absl::AsciiStrToLower(&result);
-  return result;
-}
-
 const SettingDefinition* find_setting_definition(std::string_view name) {
   static const auto definitions_by_name = [] {
     std::map<std::string, const SettingDefinition*, std::less<>> result;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "sql/types/text.h"
 #include "sql/types/time_zone.h"
 #include "sql/types/type.h"
 
@@ -88,7 +89,6 @@ struct SettingDefinition {
 [[nodiscard]] std::span<const SettingDefinition> get_setting_definitions();
 // `name` is in lower case, here and below. Null for a custom or unknown setting.
 [[nodiscard]] const SettingDefinition* find_setting_definition(std::string_view name);
-[[nodiscard]] std::string convert_to_lower_case(std::string_view text);
 
 // Validates a client's `value` and returns its canonical text. A name with a dot, outside the
 // namespace quorate, is a custom setting. Throws 42704, 22023, 55P02 or 0A000.
