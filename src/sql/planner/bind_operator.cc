@@ -241,18 +241,28 @@ ExpressionPtr Binder::bind_between(const PgQuery__AExpr& operation) {
   const NodeList bounds = get_list_items(*operation.rexpr);
   const bool is_negated = operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN ||
                           operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM;
-  const auto bind_range = [&](const Node& lower, const Node& upper) {
-    return make_junction(is_negated ? ExpressionKind::logical_or : ExpressionKind::logical_and,
-                         {bind_comparison(is_negated ? "<" : ">=", *operation.lexpr, lower),
-                          bind_comparison(is_negated ? ">" : "<=", *operation.lexpr, upper)});
+  const ExpressionPtr subject = bind_expression(*operation.lexpr);
+  const ExpressionList limits = bind_expressions(bounds);
+  const auto compare_with = [&](std::string_view name, std::size_t index) {
+    if (is_row_syntax(*operation.lexpr) && is_row_syntax(*bounds[index])) {
+      return make_row_comparison(name, subject->arguments, limits[index]->arguments);
+    }
+    // The first comparison may have given a parameter its type.
+    const bool has_new_type = subject->kind == ExpressionKind::parameter && !untyped_parameters_.contains(subject);
+    return make_operator(name, {has_new_type ? bind_expression(*operation.lexpr) : subject, limits[index]});
   };
-  ExpressionPtr range = bind_range(*bounds[0], *bounds[1]);
+  const auto bind_range = [&](std::size_t lower, std::size_t upper) {
+    return make_junction(is_negated ? ExpressionKind::logical_or : ExpressionKind::logical_and,
+                         {compare_with(is_negated ? "<" : ">=", lower),
+                          compare_with(is_negated ? ">" : "<=", upper)});
+  };
+  ExpressionPtr range = bind_range(0, 1);
   if (operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN ||
       operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN) {
     return range;
   }
   return make_junction(is_negated ? ExpressionKind::logical_and : ExpressionKind::logical_or,
-                       {range, bind_range(*bounds[1], *bounds[0])});
+                       {range, bind_range(1, 0)});
 }
 
 ExpressionPtr Binder::bind_null_if(const PgQuery__AExpr& operation) {
