@@ -236,7 +236,7 @@ void GroupMember::resign(std::string_view reason) {
   proposed_nodes_.reset();
   closer_node_time_.reset();
   higher_promise_time_.reset();
-  replaceable_time_.reset();
+  stall_time_.reset();
   eligible_time_.reset();
 }
 

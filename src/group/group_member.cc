@@ -61,6 +61,8 @@ void GroupMember::handle_tick() {
   update_reachability();
   if (current_time_ >= next_record_time_) {
     next_record_time_ = current_time_ + options_.peer_record_interval;
+    // Only a write reveals a stalled disk, and a sequencer without a quorum orders nothing.
+    is_state_dirty_ |= role_ == Role::sequencer;
     for (const auto& [node, peer] : peers_) {
       is_state_dirty_ |=
           std::exchange(state_.peer_records[node], peer.get_record()) != peer.get_record();
@@ -200,8 +202,10 @@ void GroupMember::update_own_status() {
       .service = service_status_,
       .successor = successor_,
   };
+  // Just after a pause, reachability is out of date, and would make a minority serve clients.
   own_status_.has_quorum =
-      role_ == Role::sequencer && log_.contains({state_.promised_epoch, stable_sequence_number_}) &&
+      role_ == Role::sequencer && current_time_ >= suspicion_start_time_ &&
+      log_.contains({state_.promised_epoch, stable_sequence_number_}) &&
       has_voter_quorum(log_.get_latest_view(), [&](const MemberStatus& status) {
         return status.promised_epoch == state_.promised_epoch && !status.is_disk_stalled;
       });
@@ -221,6 +225,7 @@ void GroupMember::send_heartbeats() {
   if (current_time_ < next_heartbeat_time_ || durable_incarnation_ != state_.incarnation) {
     return;
   }
+  update_reachability();
   update_own_status();
   next_heartbeat_time_ = current_time_ + options_.heartbeat_interval;
   ++heartbeat_counter_;

@@ -249,7 +249,7 @@ class GroupMember {
   MonotonicTime handover_deadline_;
   std::optional<MonotonicTime> closer_node_time_;
   std::optional<MonotonicTime> higher_promise_time_;
-  std::optional<MonotonicTime> replaceable_time_;
+  std::optional<MonotonicTime> stall_time_;
 };
 
 }  // namespace quorate

@@ -34,12 +34,12 @@ void GroupMember::evaluate_sequencer() {
     return;
   }
   // A handover needs a synced successor, which may need entries that only this disk would supply.
-  const bool is_replaceable =
-      is_disk_stalled() && has_voter_quorum(log_.get_latest_view(), [](const MemberStatus& status) {
-        return !status.is_disk_stalled;
-      });
-  if (has_persisted(is_replaceable, 2 * options_.election_timeout, current_time_,
-                    replaceable_time_)) {
+  // Other nodes may also form a quorum that this one cannot see.
+  const bool is_replaceable = has_voter_quorum(
+      log_.get_latest_view(), [](const MemberStatus& status) { return !status.is_disk_stalled; });
+  if (has_persisted(is_disk_stalled(),
+                    is_replaceable ? 2 * options_.election_timeout : options_.quorum_loss_timeout,
+                    current_time_, stall_time_)) {
     resign("its disk is stalled");
     return;
   }

@@ -24,6 +24,7 @@ void FaultInjector::freeze() {
   environment_.network.set_conditions({});
   for (const auto& node : nodes_) {
     operator_.set_restart_time(node->get_index(), Duration::max());
+    node->extend_disk_hang();
   }
 }
 

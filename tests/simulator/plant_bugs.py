@@ -22,22 +22,30 @@ def generate_cmake() -> str:
     )
 
 
+def apply_bug(source: str, name: str, bug: dict[str, str | list[str]]) -> str | None:
+    """Returns None unless each original text occurs exactly once."""
+    originals, mutations = (
+        [text] if isinstance(text, str) else text for text in (bug["original"], bug["mutated"])
+    )
+    for original, mutated in zip(originals, mutations, strict=True):
+        pattern = r"\s*".join(map(re.escape, "".join(original.split())))
+        parts = re.split(pattern, source)
+        if len(parts) != 2:
+            return None
+        source = mutated.replace("PLANTED", name).join(parts)
+    return f'static const bool {name} = quorate::simulation::register_bug("{name}");\n' + source
+
+
 def mutate_source(file: str) -> str:
     source = (DIRECTORY.parent.parent / "src" / file).read_text()
-    preamble = '#include "planted_bug.h"\n'
     for name, bug in BUGS.items():
-        if bug["file"] != file:
-            continue
-        pattern = r"\s*".join(map(re.escape, "".join(bug["original"].split())))
-        matches = list(re.finditer(pattern, source))
-        if len(matches) != 1:
-            # Only this bug's test fails, so that editing the source never breaks the build.
-            print(f"warning: {name} matches {len(matches)} times in {file}", file=sys.stderr)
-            continue
-        preamble += f'static const bool {name} = quorate::simulation::register_bug("{name}");\n'
-        start, end = matches[0].span()
-        source = source[:start] + bug["mutated"].replace("PLANTED", name) + source[end:]
-    return preamble + source
+        if bug["file"] == file:
+            mutated_source = apply_bug(source, name, bug)
+            # Only this bug's test fails, so that editing the source does not break the build.
+            if mutated_source is None:
+                print(f"warning: {name} does not match {file}", file=sys.stderr)
+            source = mutated_source or source
+    return '#include "planted_bug.h"\n' + source
 
 
 if __name__ == "__main__":

@@ -193,6 +193,12 @@ void SimulatedNode::set_disk_hung(bool is_hung) {
   update_blocked_threads();
 }
 
+void SimulatedNode::extend_disk_hang() {
+  constexpr std::uint64_t apply_thread_bit = 2;
+  hung_threads_ = (hung_threads_ & ~apply_thread_bit) != 0 ? ~0U : hung_threads_;
+  update_blocked_threads();
+}
+
 void SimulatedNode::set_disk_full(bool is_full) {
   is_disk_full_ = is_full;
   SimulatedFileSystem& directory = *disk_.log_directory;

@@ -129,11 +129,13 @@ class Simulation {
 
   void wait_for_commits(std::string_view goal, NodeSet nodes, bool requires_each_node) {
     const Duration start_time = scheduler_.get_time();
-    bool has_updated_files = false;
+    bool has_intervened = false;
     wait_until(goal, [&] {
-      // A node that missed a configuration change may know none of the current nodes.
-      if (scheduler_.get_time() > start_time + 10s && !std::exchange(has_updated_files, true)) {
+      // A node that missed a configuration change may know none of the current nodes, and the
+      // smallest transfer limits allow less throughput than the load needs.
+      if (scheduler_.get_time() > start_time + 10s && !std::exchange(has_intervened, true)) {
         operator_.update_configuration_files();
+        workload_.stop_load();
       }
       bool is_complete = true;
       for (const std::size_t index : list_node_indexes(nodes & operator_.get_configured_nodes())) {

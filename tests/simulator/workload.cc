@@ -14,7 +14,7 @@ void Workload::start() {
 }
 
 void Workload::submit_requests() {
-  if (is_stopped_) {
+  if (is_stopped_ || !has_load_) {
     return;
   }
   Random& random = environment_.scheduler.get_random();

@@ -16,6 +16,8 @@ class Workload {
       : environment_(environment), nodes_(nodes) {}
 
   void start();
+  // Submits only probes from now on.
+  void stop_load() { has_load_ = false; }
   // Submits no more requests.
   void stop() { is_stopped_ = true; }
 
@@ -49,6 +51,7 @@ class Workload {
 
   Environment environment_;
   const NodeList& nodes_;
+  bool has_load_ = true;
   bool is_stopped_ = false;
   std::uint64_t next_request_id_ = 0;
   std::map<std::uint64_t, PendingRequest> pending_requests_;
