@@ -84,6 +84,8 @@ void bind_execute_command(SessionState& session, Portal& portal) {
   portal.has_failed = true;
   run_with_snapshot(session, target->is_writing, [&] {
     environment.revalidate_statement(target);
+    // An argument may call set_config(), which must not replace the snapshot.
+    session.transaction.has_used_snapshot = true;
     portal.parameters.clear();
     for (std::size_t index = 0; index < command.n_params; ++index) {
       const StandaloneExpression argument =

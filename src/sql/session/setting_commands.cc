@@ -167,9 +167,7 @@ void set_setting(SessionState& session, std::string_view setting_name,
   const std::string canonical_value = normalize_setting(
       name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
   if (name == "role" || name == "session_authorization") {
-    run_with_catalog(session, {}, [&] {
-      (name == "role" ? set_role : set_session_authorization)(session, canonical_value, is_local);
-    });
+    (name == "role" ? set_role : set_session_authorization)(session, canonical_value, is_local);
     return;
   }
   const std::shared_ptr<const Settings> previous = session.environment.share_settings();
@@ -217,7 +215,13 @@ std::string run_set_command(SessionState& session, const PgQuery__VariableSetStm
   }
   switch (command.kind) {
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
-      set_setting(session, name, join_arguments(command), is_local);
+      if (const std::string key = convert_to_lower_case(name);
+          key == "role" || key == "session_authorization") {
+        run_with_catalog(session, {},
+                         [&] { set_setting(session, name, join_arguments(command), is_local); });
+      } else {
+        set_setting(session, name, join_arguments(command), is_local);
+      }
       return "SET";
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_DEFAULT:
       set_setting(session, name, std::nullopt, is_local);

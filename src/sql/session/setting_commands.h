@@ -14,7 +14,8 @@ struct PgQuery__VariableShowStmt;
 
 namespace quorate::sql {
 
-// Validates and changes one setting, named in any case. Nullopt resets it.
+// Validates and changes one setting, named in any case. Nullopt resets it. Roles are looked up in
+// the catalog that the session last loaded.
 void set_setting(SessionState& session, std::string_view name,
                  std::optional<std::string_view> value, bool is_local);
 // Makes `role` the session's role, with no SET ROLE in effect.
