@@ -80,8 +80,10 @@ def test_pgbench(node: Node, mode: str) -> None:
     output = run_client(node, "pgbench", "-M", mode, "-c4", "-t50", "--max-tries=10000", *scripts)
     assert "actually processed: 200/200" in output
     [totals] = node.execute_sql("""
-        SELECT (SELECT sum(abalance) FROM pgbench_accounts), (SELECT sum(delta) FROM pgbench_history),
-               (SELECT sum(tbalance) FROM pgbench_tellers), (SELECT sum(bbalance) FROM pgbench_branches)
+        SELECT (SELECT sum(abalance) FROM pgbench_accounts),
+               (SELECT sum(delta) FROM pgbench_history),
+               (SELECT sum(tbalance) FROM pgbench_tellers),
+               (SELECT sum(bbalance) FROM pgbench_branches)
     """)
     assert len(set(totals)) == 1
 
