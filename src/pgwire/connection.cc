@@ -61,8 +61,6 @@ void Connection::process_input() {
       has_fiber_ = false;
       return;
     }
-  } catch (const FatalError& fatal) {
-    fatal_error_ = std::make_unique<SqlError>(fatal.error);
   } catch (const SqlError& error) {
     fatal_error_ = std::make_unique<SqlError>(error);
   } catch (const sql::ConnectionClosedError&) {

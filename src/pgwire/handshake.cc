@@ -26,11 +26,16 @@ constexpr std::int32_t authentication_sasl_final = 12;
 // Splits at white space that no backslash precedes.
 std::vector<std::string> split_arguments(std::string_view text) {
   std::vector<std::string> arguments(1);
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    if (absl::ascii_isspace(static_cast<unsigned char>(text[index]))) {
+  bool is_escaped = false;
+  for (const char character : text) {
+    if (std::exchange(is_escaped, false)) {
+      arguments.back().push_back(character);
+    } else if (character == '\\') {
+      is_escaped = true;
+    } else if (absl::ascii_isspace(static_cast<unsigned char>(character))) {
       arguments.emplace_back();
-    } else if (text[index] != '\\' || ++index < text.size()) {
-      arguments.back().push_back(text[index]);
+    } else {
+      arguments.back().push_back(character);
     }
   }
   std::erase(arguments, "");

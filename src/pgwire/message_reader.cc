@@ -93,7 +93,8 @@ void MessageReader::resize_buffer(std::size_t capacity) {
     auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
     // Wraps around when the buffer shrinks.
     const std::size_t growth = get_counted_size(capacity) - get_counted_size(capacity_);
-    if (growth != 0 && (large_buffer_size_ += growth) > max_total_large_buffer_size &&
+    if (growth != 0 &&
+        large_buffer_size_.fetch_add(growth) + growth > max_total_large_buffer_size &&
         capacity > capacity_) {
       large_buffer_size_ -= growth;
       throw FatalError(sql::SqlState::out_of_memory,

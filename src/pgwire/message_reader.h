@@ -19,13 +19,10 @@ inline constexpr std::size_t max_small_message_size = 10'000;
 // The input buffers above 1 MiB of all of a server's connections together.
 inline constexpr std::size_t max_total_large_buffer_size = std::size_t{1} << 30U;
 
-// The client is sent `error` with severity FATAL, and the connection ends.
-struct FatalError : std::exception {
-  explicit FatalError(sql::SqlError fatal_error) : error(std::move(fatal_error)) {}
-  FatalError(sql::SqlState sqlstate, std::string message) : error(sqlstate, std::move(message)) {}
-  [[nodiscard]] const char* what() const noexcept override { return error.what(); }
-
-  sql::SqlError error;
+// The client is sent this error with severity FATAL, and the connection ends.
+struct FatalError : sql::SqlError {
+  using SqlError::SqlError;
+  explicit FatalError(SqlError error) : SqlError(std::move(error)) {}
 };
 
 struct Message {

@@ -53,7 +53,7 @@ absl::StatusOr<int> open_listener(const SqlServerOptions& options) {
       !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 6) ||
       bind(descriptor, address->ai_addr, address->ai_addrlen) != 0 ||
       listen(descriptor, listen_backlog) != 0) {
-    const absl::Status error = make_error(std::generic_category().message(errno));
+    absl::Status error = make_error(std::generic_category().message(errno));
     close(descriptor);
     return error;
   }

@@ -123,12 +123,8 @@ void fuzz_handshake(sql::Engine& engine, FuzzedDataProvider& input) {
   MessageReader reader(stream, large_buffer_size);
   ProtocolChannel channel(stream, reader);
   Handshake handshake(engine, stream, reader, channel, {.is_same_host = true});
-  try {
-    QUORATE_ASSERT(handshake.process_input() != HandshakeResult::authenticated,
-                   "authenticated without the password");
-  } catch (const sql::SqlError& error) {
-    throw FatalError(error);
-  }
+  QUORATE_ASSERT(handshake.process_input() != HandshakeResult::authenticated,
+                 "authenticated without the password");
 }
 
 }  // namespace
@@ -144,7 +140,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     } else {
       pgwire::fuzz_session(node.engine, input);
     }
-  } catch (const pgwire::FatalError& error) {
+  } catch (const sql::SqlError& error) {
     spdlog::trace("refused: {}", error.what());
   } catch (const sql::ConnectionClosedError& error) {
     spdlog::trace("closed: {}", error.what());

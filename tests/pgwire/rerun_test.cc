@@ -149,6 +149,7 @@ TEST_F(RerunTest, ConcurrentIncrementsReturnEveryValueOnce) {
   std::vector<std::string> expected;
   {
     std::vector<std::jthread> threads;
+    threads.reserve(thread_count);
     for (int thread_index = 0; thread_index < thread_count; ++thread_index) {
       threads.emplace_back([&, thread_index] {
         TestClient own_client(node.engine);

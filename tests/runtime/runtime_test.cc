@@ -1,3 +1,4 @@
+#include <atomic>
 #include <numeric>
 #include <stdexcept>
 #include <vector>
@@ -84,7 +85,7 @@ TYPED_TEST(ExecutorTest, TimedWaitReportsTimeoutAndSignal) {
 }
 
 TYPED_TEST(ExecutorTest, TimeSliceLetsOtherTasksRun) {
-  bool has_other_task_run = false;
+  std::atomic<bool> has_other_task_run = false;
   OneShotEvent done;
   spawn_fiber(this->loop, [&] {
     EXPECT_LT(get_remaining_stack_size(), fiber_stack_size);

@@ -16,7 +16,7 @@ void PortalRows::append_row(std::span<const Value> row, const StatementContext& 
   }
   pool_ = context.memory_pool;
   byte_count_ += row_size;
-  if ((pool_->used_byte_count += row_size) > pool_->capacity ||
+  if (pool_->used_byte_count.fetch_add(row_size) + row_size > pool_->capacity ||
       byte_count_ > context.memory_limit) {
     throw SqlError(SqlState::out_of_memory, "out of memory for the rows of a cursor")
         .with_detail(fmt::format("quorate.statement_memory_limit is {} bytes, and all queries "
