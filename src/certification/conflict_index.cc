@@ -123,9 +123,13 @@ Verdict make_conflict_verdict(const RecordedKey& recorded) {
   return {VerdictKind::conflict, std::string(recorded.get_key()), recorded.last_write};
 }
 
-void validate_key(std::string_view key) {
-  if (!is_valid_key(key)) {
-    throw DecodeError(fmt::format("mutation has an invalid key of {} bytes", key.size()));
+void validate_mutation(const Mutation& mutation) {
+  if (!is_valid_key(mutation.key)) {
+    throw DecodeError(fmt::format("mutation has an invalid key of {} bytes", mutation.key.size()));
+  }
+  if (mutation.kind == MutationKind::discard_range &&
+      (mutation.value <= mutation.key || mutation.value > key_space_end)) {
+    throw DecodeError("discard_range mutation has an invalid end key");
   }
 }
 
@@ -173,24 +177,39 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
   }
 
   ConflictSearch search(state_->generations, state_->filter, header.snapshot_sequence_number);
-  for (const Mutation& mutation : MutationReader(mutations)) {
-    validate_key(mutation.key);
-    if (mutation.kind == MutationKind::discard_range) {
-      if (mutation.value <= mutation.key || mutation.value > key_space_end) {
-        throw DecodeError("discard_range mutation has an invalid end key");
-      }
-    } else if (const auto* conflict =
-                   search.find_key_conflict(mutation.key, &RecordedKey::last_write)) {
+  std::vector<std::string_view> merged_keys;
+  while (!reads.is_at_end()) {
+    const CertifiedRead read = decode_read(reads);
+    const RecordedKey* conflict = nullptr;
+    switch (read.kind) {
+      case ReadKind::key:
+        conflict = search.find_key_conflict(read.key, &RecordedKey::last_write);
+        break;
+      case ReadKind::existence:
+        conflict = search.find_key_conflict(read.key, &RecordedKey::last_removal);
+        break;
+      case ReadKind::range:
+        conflict = search.find_range_conflict({read.key, read.range_end});
+        break;
+      case ReadKind::merged:
+        merged_keys.push_back(read.key);
+        conflict =
+            ConflictSearch(state_->generations, state_->filter,
+                           std::max(read.merge_sequence_number, header.snapshot_sequence_number))
+                .find_key_conflict(read.key, &RecordedKey::last_write);
+        break;
+    }
+    if (conflict != nullptr) {
       return make_conflict_verdict(*conflict);
     }
   }
-  while (!reads.is_at_end()) {
-    const CertifiedRead read = decode_read(reads);
-    const auto change =
-        read.kind == ReadKind::existence ? &RecordedKey::last_removal : &RecordedKey::last_write;
-    if (const auto* conflict = read.kind == ReadKind::range
-                                   ? search.find_range_conflict({read.key, read.range_end})
-                                   : search.find_key_conflict(read.key, change)) {
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    validate_mutation(mutation);
+    if (mutation.kind == MutationKind::discard_range ||
+        std::ranges::find(merged_keys, mutation.key) != merged_keys.end()) {
+      continue;
+    }
+    if (const auto* conflict = search.find_key_conflict(mutation.key, &RecordedKey::last_write)) {
       return make_conflict_verdict(*conflict);
     }
   }

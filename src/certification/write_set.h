@@ -31,12 +31,14 @@ enum class ReadKind : std::uint8_t {
   key,        // conflicts with any write of `key`
   existence,  // conflicts only with a removal of `key`
   range,      // conflicts with any write in [key, range_end)
+  merged,     // `key` is written, but conflicts only with writes after merge_sequence_number
 };
 
 struct CertifiedRead {
   ReadKind kind = ReadKind::key;
   std::string_view key;
   std::string_view range_end;
+  SequenceNumber merge_sequence_number;
 };
 
 [[nodiscard]] std::string begin_read_set(const ReadSetHeader& header);

@@ -39,7 +39,8 @@ class ReadSet {
 
  private:
   [[nodiscard]] bool is_covered_by_write(const CertifiedRead& read) const {
-    return read.kind != ReadKind::range && writes_.get_latest_writes().contains(read.key);
+    return read.kind != ReadKind::range && writes_.get_latest_writes().contains(read.key) &&
+           !writes_.is_merged(read.key);
   }
 
   const WriteBuffer& writes_;

@@ -8,19 +8,26 @@
 
 #include "replication/submission.h"
 #include "runtime/worker_thread.h"
+#include "transaction/commit_channel.h"
 #include "transaction/tail_overlay.h"
 #include "transaction/transaction_manager.h"
 #include "transaction/write_buffer.h"
 
 namespace quorate {
 
+// The first byte of a forwarded request.
+enum class RequestKind : std::uint8_t {
+  execution,  // for ForwardedRequestExecutor::execute()
+  merge,      // a MergeRequest; the result is empty, or the Verdict that rejected it
+};
+
+// The origin's side. Waits. An oversized request is declined at once.
+Outcome forward_request(CommitChannel& channel, RequestKind kind, std::string request);
+
 // Executes forwarded requests on the sequencer, one at a time and in arrival order, each on the
 // result of all commits ordered before it. Thread-safe.
 class RerunWorker {
  public:
-  static constexpr std::size_t max_request_size = std::size_t{1} << 20U;
-  static constexpr std::size_t max_result_size = std::size_t{1} << 20U;
-
   explicit RerunWorker(TransactionManager::State& manager);
 
   // Does not block. Declines the requests if the queue is full.
@@ -30,7 +37,7 @@ class RerunWorker {
   void stop();
 
  private:
-  enum class Progress : std::uint8_t { ordered, deferred, declined };
+  enum class Progress : std::uint8_t { ordered, deferred, declined, overtaken };
   struct QueuedRequest {
     std::shared_ptr<OrderingService> service;
     ForwardedRequest request;
@@ -40,6 +47,10 @@ class RerunWorker {
 
   void process_request(const QueuedRequest& queued);
   [[nodiscard]] Progress order_request(const QueuedRequest& queued);
+  [[nodiscard]] Progress order_execution(const QueuedRequest& queued, std::string_view request,
+                                         std::shared_ptr<const Snapshot> snapshot);
+  [[nodiscard]] Progress order_merge(const QueuedRequest& queued, std::string_view request,
+                                     const Snapshot& snapshot);
   [[nodiscard]] bool defer_if_reserved(const QueuedRequest& queued, const WriteBuffer& writes);
 
   TransactionManager::State& manager_;

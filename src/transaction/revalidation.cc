@@ -59,10 +59,14 @@ class Validator {
     }
   }
 
-  void validate_writes(const WriteBuffer::LatestWrites& writes) const {
+  void validate_writes(const WriteBuffer& buffer) const {
+    const WriteBuffer::LatestWrites& writes = buffer.get_latest_writes();
     SequentialReader original_reader(original_);
     SequentialReader later_reader(later_);
     for (const auto& [key, write] : writes) {
+      if (buffer.is_merged(key)) {
+        continue;
+      }
       if (writes.size() < min_sequential_key_count) {
         validate_read({.key = key});
         continue;
@@ -114,7 +118,7 @@ void revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot&
     validator.throw_conflict({}, {});
   }
   reads.visit_reads([&](const CertifiedRead& read) { validator.validate_read(read); });
-  validator.validate_writes(writes.get_latest_writes());
+  validator.validate_writes(writes);
 }
 
 }  // namespace quorate

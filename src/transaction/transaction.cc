@@ -5,6 +5,8 @@
 #include "common/assert.h"
 #include "storage/overlay_iterator.h"
 #include "transaction/limits.h"
+#include "transaction/merge_request.h"
+#include "transaction/rerun_worker.h"
 #include "transaction/reservations.h"
 #include "transaction/revalidation.h"
 #include "transaction/snapshot_reads.h"
@@ -22,6 +24,9 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
                             ReadMode mode) {
   state.count_operation();
   if (const auto* write = state.writes.find(key, state.get_visible_position(mode.visibility))) {
+    if (mode.intent != ReadIntent::existence && state.writes.is_merged(key)) {
+      state.reads.add({.key = key});
+    }
     const StoredRow row = write->get_row();
     if (value != nullptr) {
       value->assign(row.value);
@@ -37,10 +42,11 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
   return version;
 }
 
-void add_write(Transaction::State& state, const Mutation& mutation) {
+void add_write(Transaction::State& state, const Mutation& mutation,
+               std::string_view increment = {}) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   state.count_operation();
-  state.writes.add(mutation);
+  state.writes.add(mutation, increment);
 }
 
 // Returns the sequence number at which the transaction's reads still hold.
@@ -55,13 +61,28 @@ SequenceNumber revalidate_at_latest_snapshot(Transaction::State& state) {
   return latest->get_sequence_number();
 }
 
+Outcome submit_write_set(Transaction::State& state, WriteSet write_set) {
+  CommitChannel& channel = *state.manager.channel;
+  if (state.writes.get_merged_keys().empty()) {
+    return wait_for_outcome([&](OutcomeCallback callback) {
+      channel.submit_write_set(std::move(write_set), std::move(callback));
+    });
+  }
+  Outcome outcome = forward_request(channel, RequestKind::merge,
+                                    encode(make_merge_request(std::move(write_set), state.writes)));
+  if (outcome.kind == OutcomeKind::committed && !outcome.result.empty()) {
+    outcome.verdict = decode<Verdict>(std::string_view(outcome.result));
+    outcome.kind = outcome.verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
+                                                                 : OutcomeKind::snapshot_too_old;
+  }
+  return outcome;
+}
+
 SequenceNumber submit_until_decided(Transaction::State& state) {
   const SequenceNumber snapshot_sequence_number = state.snapshot->get_sequence_number();
   WriteSet write_set = state.make_write_set();
   for (int submission_count = 0; submission_count < max_submission_count; ++submission_count) {
-    Outcome outcome = wait_for_outcome([&](OutcomeCallback callback) {
-      state.manager.channel->submit_write_set(std::move(write_set), std::move(callback));
-    });
+    Outcome outcome = submit_write_set(state, std::move(write_set));
     throw_if_unavailable(outcome.kind);
     if (outcome.kind == OutcomeKind::committed) {
       return outcome.sequence_number;
@@ -70,8 +91,13 @@ SequenceNumber submit_until_decided(Transaction::State& state) {
       throw ConflictError(std::move(outcome.verdict.conflicting_key),
                           outcome.verdict.winning_sequence_number, snapshot_sequence_number);
     }
-    write_set.mutations = state.writes.encode_mutations();
-    write_set.read_set = state.reads.encode(revalidate_at_latest_snapshot(state));
+    if (outcome.kind == OutcomeKind::declined) {
+      state.writes.stop_merging();
+      write_set = state.make_write_set();
+    } else {
+      write_set = {state.reads.encode(revalidate_at_latest_snapshot(state)),
+                   state.writes.encode_mutations()};
+    }
   }
   throw ConflictError({}, {}, snapshot_sequence_number);
 }
@@ -183,6 +209,15 @@ void Transaction::certify_range(KeyRange range) {
 
 void Transaction::put(std::string_view key, std::string_view value, WallTime expiry) {
   add_write(*state_, {MutationKind::put, key, value, expiry});
+}
+
+void Transaction::put_increment(std::string_view key, std::string_view value,
+                                std::string_view increment) {
+  // Only a serializable transaction records every read that could have observed the row.
+  const bool is_mergeable =
+      state_->isolation_level == IsolationLevel::serializable && !state_->is_forwarded;
+  add_write(*state_, {MutationKind::put, key, value},
+            is_mergeable ? increment : std::string_view());
 }
 
 void Transaction::remove(std::string_view key) {

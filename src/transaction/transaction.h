@@ -107,6 +107,10 @@ class Transaction {
 
   // Written keys are certified at every level. Both arguments are copied.
   void put(std::string_view key, std::string_view value, WallTime expiry = no_expiry);
+  // As put(), where `value` results from applying `increment` to the row. If the transaction is
+  // serializable and reads the key only with ReadIntent::existence, concurrent writes of the row do
+  // not conflict: ForwardedRequestExecutor::apply_increment() then recomputes it on the sequencer.
+  void put_increment(std::string_view key, std::string_view value, std::string_view increment);
   void remove(std::string_view key);
   // Removes `range` at commit, after all other writes, in constant time. For dropped tables and
   // indexes: the caller ensures, through a certified schema key, that no later transaction uses the

@@ -71,14 +71,9 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
 }
 
 std::optional<std::string> TransactionManager::forward_to_sequencer(std::string request) {
-  if (request.size() > RerunWorker::max_request_size) {
-    return std::nullopt;
-  }
   ++state_->forwarded_count;
   const MonotonicTime submission_time = SystemClock().get_monotonic_time();
-  Outcome outcome = wait_for_outcome([&](OutcomeCallback callback) {
-    state_->channel->submit_forwarded_request(std::move(request), std::move(callback));
-  });
+  Outcome outcome = forward_request(*state_->channel, RequestKind::execution, std::move(request));
   throw_if_unavailable(outcome.kind);
   if (outcome.kind != OutcomeKind::committed) {
     state_->contention.record_decline(state_->storage.get_snapshot()->get_timestamp());

@@ -50,6 +50,9 @@ class ForwardedRequestExecutor {
   // request that needs another commit is declined.
   virtual std::optional<std::string> execute(Transaction& transaction,
                                              std::string_view request) = 0;
+  // Applies an `increment` of Transaction::put_increment() to a row's value. False makes the
+  // transaction's increments ordinary writes.
+  virtual bool apply_increment(std::string& value, std::string_view increment) = 0;
 };
 
 // Inclusive. One more bucket holds the longer waits.

@@ -74,6 +74,9 @@ WriteBuffer::WriteBuffer()
     : latest_writes_(*new(arena_.allocate(sizeof(LatestWrites))) LatestWrites(&arena_)) {}
 
 std::string_view WriteBuffer::copy_bytes(std::string_view bytes) {
+  if (bytes.empty()) {
+    return {};
+  }
   auto* copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
   std::ranges::copy(bytes, copy);
   return {copy, bytes.size()};
@@ -89,7 +92,7 @@ void WriteBuffer::count_write(const Write& write, int sign) {
   discard_count_ += write.mutation.kind == MutationKind::discard_range ? sign : 0;
 }
 
-void WriteBuffer::add(Mutation mutation) {
+void WriteBuffer::add(Mutation mutation, std::string_view increment) {
   if (!is_valid_key(mutation.key)) {
     throw TransactionLimitError(fmt::format("key size {} is outside the range of 1 to {} bytes",
                                             mutation.key.size(), max_key_size));
@@ -104,14 +107,23 @@ void WriteBuffer::add(Mutation mutation) {
         fmt::format("transaction's writes use more than the limit of {} MiB of memory",
                     max_write_buffer_size >> 20U));
   }
-  allocated_size_ += size + sizeof(Write) + map_node_size;
+  allocated_size_ += size + increment.size() + sizeof(Write) + map_node_size;
 
   mutation.key = copy_bytes(mutation.key);
   mutation.value = copy_bytes(mutation.value);
-  auto* write = new (arena_.allocate(sizeof(Write), alignof(Write)))
-      Write{.mutation = mutation, .position = next_position_++, .previous_write = last_write_};
+  auto* write =
+      new (arena_.allocate(sizeof(Write), alignof(Write))) Write{.mutation = mutation,
+                                                                 .increment = copy_bytes(increment),
+                                                                 .position = next_position_++,
+                                                                 .previous_write = last_write_};
   if (mutation.kind != MutationKind::discard_range) {
-    write->previous_version = std::exchange(latest_writes_[mutation.key], write);
+    const auto [latest, is_new_key] = latest_writes_.try_emplace(mutation.key);
+    write->previous_version = std::exchange(latest->second, write);
+    if (increment.empty()) {
+      std::erase(merged_keys_, mutation.key);
+    } else if (is_new_key && merged_keys_.size() < max_merged_key_count) {
+      merged_keys_.push_back(mutation.key);
+    }
   }
   last_write_ = write;
   count_write(*write, 1);

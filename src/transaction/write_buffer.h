@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -8,6 +9,7 @@
 #include <memory_resource>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "storage/snapshot.h"
 #include "transaction/transaction.h"
@@ -19,6 +21,8 @@ class WriteBuffer {
  public:
   struct Write {
     Mutation mutation;
+    // See Transaction::put_increment(). Empty for other writes.
+    std::string_view increment;
     // Positions are not reused after a rollback.
     std::uint32_t position = 0;
     const Write* previous_version = nullptr;
@@ -37,7 +41,7 @@ class WriteBuffer {
   WriteBuffer();
 
   // Copies the mutation's bytes. Throws TransactionLimitError.
-  void add(Mutation mutation);
+  void add(Mutation mutation, std::string_view increment = {});
   void roll_back_to(WritePosition position);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
 
@@ -46,6 +50,16 @@ class WriteBuffer {
   [[nodiscard]] const Write* find(std::string_view key, WritePosition position) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   WritePosition position) const;
+
+  // The keys that have only ever been incremented. Their increments may all be rolled back.
+  [[nodiscard]] const std::vector<std::string_view>& get_merged_keys() const {
+    return merged_keys_;
+  }
+  [[nodiscard]] bool is_merged(std::string_view key) const {
+    return std::ranges::find(merged_keys_, key) != merged_keys_.end();
+  }
+  // Turns all increments so far into ordinary writes.
+  void stop_merging() { merged_keys_.clear(); }
 
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
@@ -63,6 +77,7 @@ class WriteBuffer {
   std::pmr::monotonic_buffer_resource arena_{initial_block_.data(), initial_block_.size()};
   // Lives in the arena and is never destroyed, which would visit every node.
   LatestWrites& latest_writes_;
+  std::vector<std::string_view> merged_keys_;
   const Write* last_write_ = nullptr;
   std::uint32_t next_position_ = 0;
   std::int64_t catalog_write_count_ = 0;

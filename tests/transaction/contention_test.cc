@@ -1,4 +1,5 @@
 #include <atomic>
+#include <functional>
 #include <set>
 #include <thread>
 
@@ -35,6 +36,10 @@ class IncrementExecutor final : public ForwardedRequestExecutor {
       return "reported as an SQL error";
     }
     return std::to_string(count);
+  }
+  bool apply_increment(std::string& value, std::string_view increment) override {
+    value += increment;
+    return increment != "!";
   }
 };
 
@@ -127,6 +132,96 @@ TEST_F(ContentionTest, LongTransactionCommitsAgainstContinuousIncrements) {
   }
   EXPECT_GT(manager.get_statistics().reservation_count, 0U);
   EXPECT_EQ(retry_state.reservation_id, 0U);
+}
+
+// The executor's increment appends to the value.
+class MergeTest : public testing::TestWithParam<bool> {
+ protected:
+  MergeTest() {
+    manager.set_forwarded_request_executor(&executor);
+    commit_put("a", "0");
+  }
+  void commit_put(std::string_view key, std::string_view value) {
+    Transaction transaction = manager.begin();
+    transaction.put(key, value);
+    transaction.commit();
+  }
+  static void append_text(Transaction& transaction, const std::string& text) {
+    std::string value;
+    transaction.begin_statement();
+    ASSERT_TRUE(transaction.get("a", value, {ReadIntent::existence}));
+    transaction.put_increment("a", value + text, text);
+    transaction.begin_statement();
+  }
+  // Returns the value after a concurrent write of "a" and then the commit of `transaction`.
+  std::string commit_after_concurrent_write(Transaction& transaction) {
+    commit_put("a", "1");
+    for (int index = 0; GetParam() && index < 200; ++index) {
+      commit_put(fmt::format("~{}", index), "");
+    }
+    try {
+      transaction.commit();
+    } catch (const ConflictError& conflict) {
+      return "conflict on " + conflict.key;
+    }
+    std::string value;
+    return manager.begin().get("a", value) ? value : "absent";
+  }
+
+  IncrementExecutor executor;
+  LocalDatabase database{GetParam() ? 4096U : 64U << 20U};
+  TransactionManager& manager = database.get_transaction_manager();
+};
+
+INSTANTIATE_TEST_SUITE_P(IndexAndRevalidation, MergeTest, testing::Bool());
+
+TEST_P(MergeTest, UnobservedIncrementsApplyInOrderToTheLatestRow) {
+  Transaction transaction = manager.begin();
+  append_text(transaction, "x");
+  const WritePosition savepoint = transaction.create_savepoint();
+  append_text(transaction, "?");
+  transaction.roll_back_to(savepoint);
+  append_text(transaction, "y");
+  transaction.put("b", "1");
+  EXPECT_EQ(commit_after_concurrent_write(transaction), "1xy");
+  EXPECT_TRUE(manager.begin().contains("b"));
+}
+
+TEST_P(MergeTest, ObservedOverwrittenOrFailingIncrementsConflict) {
+  using Step = std::function<void(Transaction&)>;
+  const Step increment = [](Transaction& transaction) { append_text(transaction, "x"); };
+  const Step read = [](Transaction& transaction) { EXPECT_TRUE(transaction.contains("a")); };
+  const Step scan = [](Transaction& transaction) {
+    EXPECT_TRUE(transaction.scan_prefix("a").next());
+  };
+  const Step write = [](Transaction& transaction) { transaction.put("a", "2"); };
+  const Step fail = [](Transaction& transaction) { append_text(transaction, "!"); };
+  for (const auto& [first, second] : {std::pair{read, increment},
+                                      {increment, read},
+                                      {scan, increment},
+                                      {increment, scan},
+                                      {write, increment},
+                                      {increment, write},
+                                      {increment, fail}}) {
+    Transaction transaction = manager.begin();
+    first(transaction);
+    second(transaction);
+    EXPECT_EQ(commit_after_concurrent_write(transaction), "conflict on a");
+  }
+}
+
+TEST_P(MergeTest, OtherKeysAreStillCertified) {
+  Transaction transaction = manager.begin();
+  append_text(transaction, "x");
+  transaction.put("b", "1");
+  commit_put("b", "2");
+  EXPECT_EQ(commit_after_concurrent_write(transaction), "conflict on b");
+}
+
+TEST_P(MergeTest, SnapshotIsolationDoesNotMerge) {
+  Transaction transaction = manager.begin({.isolation_level = IsolationLevel::snapshot});
+  append_text(transaction, "x");
+  EXPECT_EQ(commit_after_concurrent_write(transaction), "conflict on a");
 }
 
 TEST(ReservationTableTest, OverlappingReservationsAreActiveInOrder) {

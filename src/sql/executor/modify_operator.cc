@@ -1,3 +1,4 @@
+#include "sql/executor/increment_writer.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/row_writer.h"
@@ -20,12 +21,17 @@ class ModifyOperator final : public Operator {
         old_row_(frame.slots + modify_.old_row_slot, modify_.table->columns.size()),
         new_row_(frame.slots + modify_.new_row_slot, old_row_.size()),
         is_top_level_(&node == plan_instance.get_body().root.get()),
-        may_repeat_rows_(!yields_each_row_once(*node.children[0]) ||
-                         std::ranges::any_of(plan_instance.get_body().common_tables,
-                                             &CommonTable::is_writing)) {}
+        may_repeat_rows_(
+            !yields_each_row_once(*node.children[0]) ||
+            std::ranges::any_of(plan_instance.get_body().common_tables, &CommonTable::is_writing)),
+        increment_writer_(IncrementWriter::create(plan_instance.get_body(), node)) {}
 
   void open() override {
     instance.add_row_writer(writer_.emplace(*modify_.write_plan, instance.get_context()));
+    if (increment_writer_) {
+      instance.scan_intent =
+          instance.get_context().merges_increments ? ReadIntent::existence : ReadIntent::plain;
+    }
     input_.open();
   }
 
@@ -73,10 +79,25 @@ class ModifyOperator final : public Operator {
       writer_->delete_row(old_row_);
       return true;
     }
+    if (instance.scan_intent == ReadIntent::existence && merge_increment(action)) {
+      return true;
+    }
     compute_row(action, new_row_, old_row_);
     compute_generated_columns();
     writer_->update_row(old_row_, new_row_);
     return true;
+  }
+
+  bool merge_increment(const ModifyAction& action) {
+    Transaction& transaction = *instance.get_context().transaction;
+    try {
+      compute_row(action, new_row_, old_row_);
+    } catch (const SqlError&) {
+      // An overflow reveals something about the row.
+      lock_row(transaction, *modify_.table, old_row_);
+      throw;
+    }
+    return increment_writer_->write_row(transaction, old_row_, new_row_);
   }
 
   bool insert_row() {
@@ -138,6 +159,7 @@ class ModifyOperator final : public Operator {
   bool is_top_level_;
   // The statement may reach a row that it has already changed.
   bool may_repeat_rows_;
+  std::optional<IncrementWriter> increment_writer_;
   std::optional<RowWriter> writer_;
   std::vector<Value> updated_values_;
 };

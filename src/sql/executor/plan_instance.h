@@ -69,6 +69,7 @@ class PlanInstance {
 
   Frame frame;
   MemoryAccount memory;
+  ReadIntent scan_intent = ReadIntent::plain;
   // Rows read from storage, with seeks weighted by their cost.
   std::uint64_t storage_work = 0;
   // Rows that the top-level statement has changed.

@@ -127,7 +127,8 @@ class IndexScanOperator final : public Operator {
                   .lower = make_bound(scan_.lower_bound, lower_bound_),
                   .upper = make_bound(scan_.upper_bound, upper_bound_),
                   .excludes_nulls = scan_.excludes_nulls},
-                 scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward);
+                 scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward,
+                 {.intent = instance.scan_intent});
     instance.storage_work += seek_work;
     has_range_ = true;
   }

@@ -39,6 +39,8 @@ struct StatementContext {
   std::span<const std::string> search_path;
   // A writing plan then fails with 25006.
   bool is_read_only = false;
+  // quorate.merge_increments.
+  bool merges_increments = false;
   // Bytes that one statement may materialize.
   std::size_t memory_limit = std::size_t{256} << 20U;
   // Optional.

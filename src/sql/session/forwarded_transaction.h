@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/executor/increment_writer.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/transaction_manager.h"
 
@@ -82,6 +83,9 @@ class ForwardedTransactionExecutor final : public ForwardedRequestExecutor {
   explicit ForwardedTransactionExecutor(Engine::State& engine) : engine_(engine) {}
 
   std::optional<std::string> execute(Transaction& transaction, std::string_view request) override;
+  bool apply_increment(std::string& value, std::string_view increment) override {
+    return apply_stored_increment(value, increment);
+  }
 
  private:
   void adopt_session(ForwardedTransaction& request);

@@ -55,6 +55,7 @@ void SessionTransaction::open_snapshot(SnapshotRequest request) {
     is_snapshot_fresh_ = request.is_fresh;
   }
   environment_.get_context().is_read_only = is_read_only();
+  environment_.get_context().merges_increments = environment_.get_settings().merges_increments;
   environment_.attach_transaction(*snapshot_);
 }
 

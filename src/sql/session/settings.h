@@ -45,6 +45,7 @@ struct Settings {
   bool is_linearizable = false;
   bool retries_implicit_transactions = true;
   bool allows_stale_reads = false;
+  bool merges_increments = false;
   bool sends_notices = true;
   bool sends_warnings = true;
 

@@ -33,6 +33,8 @@ class RowEncoder {
 
   // Assigns the stored value of `row`.
   void encode_value(std::string& value, std::span<const Value> row) const;
+  // The columns of the stored value, in order.
+  [[nodiscard]] const std::vector<ColumnIndex>& get_value_columns() const { return value_columns_; }
 
  private:
   // All columns but those that the key restores.
