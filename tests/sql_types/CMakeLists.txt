@@ -1,0 +1,2 @@
+quorate_add_tests(quorate_sql)
+quorate_add_fuzzer(value_fuzzer quorate_sql)
