@@ -5,7 +5,6 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/table/row_codec.h"
-#include "sql/table/sequences.h"
 
 namespace quorate::sql {
 namespace {
@@ -20,6 +19,11 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
     if (replacement == nullptr ||
         std::ranges::count(replacement->indexes, index.storage_id, &Index::storage_id) == 0) {
       discard_prefix(transaction, make_storage_prefix(index.storage_id));
+    }
+  }
+  for (const Oid oid : relation.list_pending_oids()) {
+    if (replacement == nullptr || std::ranges::count(replacement->list_pending_oids(), oid) == 0) {
+      discard_prefix(transaction, make_progress_key(oid));
     }
   }
   if (relation.sequence && (replacement == nullptr ||

@@ -19,6 +19,16 @@ std::string make_descriptor_key(Oid oid) {
   return key;
 }
 
+std::string make_sequence_counter_key(const SequenceOptions& sequence) {
+  std::string key = "\x01s";
+  Encoder(key).write_fixed(sequence.counter_id);
+  return key;
+}
+
+std::string make_progress_key(Oid pending_oid) {
+  return "\x01p" + encode(pending_oid);
+}
+
 std::uint64_t generate_random_id() {
   thread_local absl::BitGen generator;
   return absl::Uniform<std::uint64_t>(absl::IntervalClosed, generator, 1, UINT64_MAX);

@@ -17,6 +17,9 @@ using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
 
 // The key of a descriptor. A transaction that uses a relation certifies the relation's key.
 [[nodiscard]] std::string make_descriptor_key(Oid oid);
+// Both are outside the catalog's prefix, because writing them is not a schema change.
+[[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);
+[[nodiscard]] std::string make_progress_key(Oid pending_oid);
 // A nonzero value for CatalogHeader::version and SequenceOptions::counter_id.
 [[nodiscard]] std::uint64_t generate_random_id();
 

@@ -48,6 +48,28 @@ const Constraint* Relation::find_constraint_of_index(Oid index_oid) const {
   });
 }
 
+std::vector<Oid> Relation::list_pending_oids() const {
+  std::vector<Oid> oids;
+  for (const Index& index : indexes) {
+    if (!index.is_ready) {
+      oids.push_back(index.oid);
+    }
+  }
+  for (const Constraint& constraint : constraints) {
+    if (constraint.pending_validation != PendingValidation::none) {
+      oids.push_back(constraint.oid);
+    }
+  }
+  return oids;
+}
+
+bool Relation::reads_column(Oid relation_oid, ColumnIndex column) const {
+  return std::ranges::any_of(view_dependencies, [&](const ViewDependency& dependency) {
+    return dependency.relation_oid == relation_oid &&
+           std::ranges::count(dependency.read_columns, column) != 0;
+  });
+}
+
 std::string_view Relation::get_kind_name() const {
   switch (kind) {
     case RelationKind::view:

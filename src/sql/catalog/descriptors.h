@@ -139,7 +139,10 @@ struct Index {
   }
 };
 
-enum class ConstraintKind : std::uint8_t { primary_key, unique, check, foreign_key };
+// not_null exists only until an online SET NOT NULL completes.
+enum class ConstraintKind : std::uint8_t { primary_key, unique, check, foreign_key, not_null };
+// What an online validation that fails does to its constraint.
+enum class PendingValidation : std::uint8_t { none, drop_on_failure, keep_on_failure };
 enum class ReferentialAction : std::uint8_t { no_action, restrict, cascade, set_null, set_default };
 
 struct Constraint {
@@ -159,6 +162,7 @@ struct Constraint {
   bool is_initially_deferred = false;
   // False if only new writes are known to satisfy it.
   bool is_validated = true;
+  PendingValidation pending_validation = PendingValidation::none;
   std::string comment;
 
   [[nodiscard]] bool has_own_index() const {
@@ -167,7 +171,7 @@ struct Constraint {
   void serialize(auto& archive) {
     archive(oid, name, kind, columns, index_oid, check_expression, referenced_table_oid,
             referenced_columns, update_action, delete_action, is_match_full, is_deferrable,
-            is_initially_deferred, is_validated, comment);
+            is_initially_deferred, is_validated, pending_validation, comment);
   }
 };
 
@@ -255,6 +259,10 @@ struct Relation {
   [[nodiscard]] const Constraint* find_primary_key() const;
   // The primary or unique constraint that the index enforces.
   [[nodiscard]] const Constraint* find_constraint_of_index(Oid index_oid) const;
+  // The indexes and constraints whose online build or validation has not finished.
+  [[nodiscard]] std::vector<Oid> list_pending_oids() const;
+  // Whether this view reads the column of another relation.
+  [[nodiscard]] bool reads_column(Oid relation_oid, ColumnIndex column) const;
   // "table", "view" or "sequence", for messages.
   [[nodiscard]] std::string_view get_kind_name() const;
   [[nodiscard]] const Index& get_clustered_index() const { return indexes.front(); }

@@ -36,7 +36,6 @@ void SchemaSession::run_deferred_checks() {
   if (deferred_checks_.empty()) {
     return;
   }
-  replace_catalog(service_.get_catalog(*context_.transaction));
   for (const auto& check : deferred_checks_) {
     check(context_);
   }

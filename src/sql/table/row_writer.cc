@@ -47,6 +47,14 @@ std::int64_t generate_row_id(WallTime current_time) {
   return row_id;
 }
 
+bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
+  return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
+    return (constraint.kind == ConstraintKind::primary_key ||
+            constraint.kind == ConstraintKind::not_null) &&
+           std::ranges::count(constraint.columns, column) != 0;
+  });
+}
+
 [[noreturn]] void throw_duplicate_key(const Relation& table, const Index& index,
                                       std::span<const Value> row, StatementContext& context) {
   throw_violation(
@@ -73,7 +81,7 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
   for (const ColumnIndex column : list_all_columns(table)) {
     if (table.columns[column].is_row_id) {
       plan.row_id_column = column;
-    } else if (table.columns[column].is_not_null) {
+    } else if (table.columns[column].is_not_null || is_becoming_not_null(table, column)) {
       plan.not_null_columns.push_back(column);
     }
   }

@@ -15,7 +15,6 @@
 namespace quorate::sql {
 namespace {
 
-constexpr char counter_key_prefix = '\x01';
 // A block that is exhausted sooner than this is followed by a larger one, so a busy sequence waits
 // for a commit rarely and a quiet one leaves no gaps.
 constexpr Duration target_block_lifetime = std::chrono::seconds(10);
@@ -150,12 +149,6 @@ Value set_value(const FunctionCall& call) {
 }
 
 }  // namespace
-
-std::string make_sequence_counter_key(const SequenceOptions& sequence) {
-  std::string key(1, counter_key_prefix);
-  Encoder(key).write_fixed(sequence.counter_id);
-  return key;
-}
 
 std::optional<std::int64_t> read_last_sequence_value(const SequenceOptions& sequence,
                                                      StatementContext& context) {

@@ -17,7 +17,6 @@ namespace quorate::sql {
 
 class FunctionRegistry;
 
-[[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);
 // The last value that any node has reserved or setval has set; nullopt if there is none.
 [[nodiscard]] std::optional<std::int64_t> read_last_sequence_value(const SequenceOptions& sequence,
                                                                    StatementContext& context);

@@ -1,0 +1,151 @@
+#include "sql/catalog/definition_text.h"
+
+#include <vector>
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+// Qualified only if the search path does not find it.
+std::string format_visible_name(Oid oid, const StatementContext& context) {
+  return format_value(Value::from_integer(oid), types::regclass, *context.evaluation);
+}
+
+// Whether the parenthesis that starts `text` closes at its end.
+bool is_parenthesized(std::string_view text) {
+  int depth = 0;
+  char open_quote = '\0';
+  for (std::size_t offset = 0; offset < text.size() && text[0] == '('; ++offset) {
+    const char byte = text[offset];
+    if (open_quote != '\0') {
+      open_quote = byte == open_quote ? '\0' : open_quote;
+    } else if (byte == '\'' || byte == '"') {
+      open_quote = byte;
+    } else if (byte == '(') {
+      ++depth;
+    } else if (byte == ')' && --depth == 0) {
+      return offset + 1 == text.size();
+    }
+  }
+  return false;
+}
+
+std::string format_foreign_key(const Relation& table, const Constraint& constraint,
+                               const StatementContext& context) {
+  const Relation& parent = context.catalog->get_relation(constraint.referenced_table_oid);
+  std::string text = fmt::format("FOREIGN KEY ({}) REFERENCES {}({}){}",
+                                 quote_column_names(table, constraint.columns),
+                                 format_visible_name(parent.oid, context),
+                                 quote_column_names(parent, constraint.referenced_columns),
+                                 constraint.is_match_full ? " MATCH FULL" : "");
+  if (constraint.update_action != ReferentialAction::no_action) {
+    text += fmt::format(" ON UPDATE {}", get_action_keywords(constraint.update_action));
+  }
+  if (constraint.delete_action != ReferentialAction::no_action) {
+    text += fmt::format(" ON DELETE {}", get_action_keywords(constraint.delete_action));
+  }
+  text += constraint.is_deferrable ? " DEFERRABLE" : "";
+  text += constraint.is_initially_deferred ? " INITIALLY DEFERRED" : "";
+  return text;
+}
+
+}  // namespace
+
+std::string format_stored_regclass(Oid oid) {
+  return fmt::format("'{}'::regclass", oid);
+}
+
+std::string quote_relation_name(const Catalog& catalog, const Relation& relation) {
+  return quote_identifier(catalog.get_schema(relation.schema_oid).name) + "." +
+         quote_identifier(relation.name);
+}
+
+std::string quote_column_names(const Relation& table, std::span<const ColumnIndex> columns) {
+  std::vector<std::string> names;
+  for (const ColumnIndex column : columns) {
+    names.push_back(quote_identifier(table.columns[column].name));
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string format_expression(std::string_view stored_text, const StatementContext& context,
+                              bool is_pretty) {
+  static const RE2 regclass_pattern(R"((?s)(.*?)'(\d+)'::regclass)");
+  if (is_pretty && is_parenthesized(stored_text)) {
+    stored_text = stored_text.substr(1, stored_text.size() - 2);
+  }
+  re2::StringPiece remaining(stored_text.data(), stored_text.size());
+  std::string text;
+  std::string prefix;
+  Oid oid = 0;
+  while (RE2::Consume(&remaining, regclass_pattern, &prefix, &oid)) {
+    text += fmt::format("{}{}::regclass", prefix, quote_literal(format_visible_name(oid, context)));
+  }
+  return text.append(remaining.data(), remaining.size());
+}
+
+std::string format_index_key(const Relation& table, const IndexKey& key,
+                             const StatementContext& context, bool is_pretty) {
+  static const RE2 call_pattern(R"([a-z_0-9]+\([^:]*\))");
+  if (key.column) {
+    return quote_identifier(table.columns[*key.column].name);
+  }
+  const std::string text = format_expression(key.expression, context, is_pretty);
+  return RE2::FullMatch(key.expression, call_pattern) ? text : fmt::format("({})", text);
+}
+
+std::string format_index_definition(const Relation& table, const Index& index,
+                                    const StatementContext& context, bool is_pretty) {
+  std::vector<std::string> keys;
+  for (const IndexKey& key : index.keys) {
+    const std::string_view nulls_order = key.order.nulls_first ? " NULLS FIRST" : " NULLS LAST";
+    keys.push_back(
+        fmt::format("{}{}{}", format_index_key(table, key, context, is_pretty),
+                    key.order.is_descending ? " DESC" : "",
+                    key.order.nulls_first != key.order.is_descending ? nulls_order : ""));
+  }
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
+                     index.is_unique ? "UNIQUE " : "", quote_identifier(index.name),
+                     is_pretty ? format_visible_name(table.oid, context)
+                               : quote_relation_name(*context.catalog, table),
+                     fmt::join(keys, ", "), index.has_distinct_nulls ? "" : " NULLS NOT DISTINCT",
+                     index.predicate.empty() ? "" : " WHERE ",
+                     format_expression(index.predicate, context, is_pretty));
+}
+
+std::string format_constraint_definition(const Relation& table, const Constraint& constraint,
+                                         const StatementContext& context, bool is_pretty) {
+  const std::string_view suffix = constraint.is_validated ? "" : " NOT VALID";
+  switch (constraint.kind) {
+    case ConstraintKind::primary_key:
+      return fmt::format("PRIMARY KEY ({})", quote_column_names(table, constraint.columns));
+    case ConstraintKind::unique:
+      return fmt::format(
+          "UNIQUE {}({})",
+          table.find_index(constraint.index_oid)->has_distinct_nulls ? "" : "NULLS NOT DISTINCT ",
+          quote_column_names(table, constraint.columns));
+    case ConstraintKind::foreign_key:
+      return fmt::format("{}{}", format_foreign_key(table, constraint, context), suffix);
+    default:
+      return fmt::format("CHECK ({}){}",
+                         format_expression(constraint.check_expression, context, is_pretty),
+                         suffix);
+  }
+}
+
+std::string format_view_definition(const Relation& view, const StatementContext& context) {
+  return fmt::format(" {};", format_expression(view.view_query, context));
+}
+
+std::string_view get_action_keywords(ReferentialAction action) {
+  constexpr std::string_view keywords[] = {"NO ACTION", "RESTRICT", "CASCADE", "SET NULL",
+                                           "SET DEFAULT"};
+  return keywords[static_cast<std::size_t>(action)];
+}
+
+}  // namespace quorate::sql

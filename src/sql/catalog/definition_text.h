@@ -1,0 +1,39 @@
+#pragma once
+
+// Prints descriptors as the SQL that pg_catalog's functions return.
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/catalog/catalog.h"
+#include "sql/executor/statement_context.h"
+
+namespace quorate::sql {
+
+// How stored text refers to a relation, so that the reference survives a rename.
+[[nodiscard]] std::string format_stored_regclass(Oid oid);
+
+// Always schema-qualified.
+[[nodiscard]] std::string quote_relation_name(const Catalog& catalog, const Relation& relation);
+// Separated by commas.
+[[nodiscard]] std::string quote_column_names(const Relation& table,
+                                             std::span<const ColumnIndex> columns);
+
+// Stored text with names in place of OIDs. `is_pretty` omits the outermost parentheses.
+[[nodiscard]] std::string format_expression(std::string_view stored_text,
+                                            const StatementContext& context,
+                                            bool is_pretty = false);
+[[nodiscard]] std::string format_index_key(const Relation& table, const IndexKey& key,
+                                           const StatementContext& context, bool is_pretty);
+[[nodiscard]] std::string format_index_definition(const Relation& table, const Index& index,
+                                                  const StatementContext& context, bool is_pretty);
+[[nodiscard]] std::string format_constraint_definition(const Relation& table,
+                                                       const Constraint& constraint,
+                                                       const StatementContext& context,
+                                                       bool is_pretty);
+[[nodiscard]] std::string format_view_definition(const Relation& view,
+                                                 const StatementContext& context);
+[[nodiscard]] std::string_view get_action_keywords(ReferentialAction action);
+
+}  // namespace quorate::sql

@@ -1,0 +1,219 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/catalog/definition_text.h"
+#include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/stored_text.h"
+#include "sql/ddl/table_elements.h"
+#include "sql/planner/standalone_expression.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+std::optional<Type> find_serial_type(const PgQuery__TypeName& type_name) {
+  const std::string_view name = type_name.n_names == 1 ? get_string(*type_name.names[0]) : "";
+  if (name == "smallserial" || name == "serial2") {
+    return types::int2;
+  }
+  if (name == "serial" || name == "serial4") {
+    return types::int4;
+  }
+  return name == "bigserial" || name == "serial8" ? std::optional(types::int8) : std::nullopt;
+}
+
+std::string make_generation_text(DdlContext& ddl, const Relation& table, ColumnIndex column,
+                                 const Node& expression) {
+  const StandaloneExpression bound =
+      bind_standalone_expression(expression, ddl.context,
+                                 {.table = &table,
+                                  .target_type = table.columns[column].type,
+                                  .clause_name = "column generation expressions",
+                                  .source_text = ddl.source_text});
+  for (const ColumnIndex source : bound.column_positions) {
+    if (source == column || table.columns[source].generation == ColumnGeneration::stored) {
+      throw_sql_error(SqlState::invalid_object_definition,
+                      "cannot use generated column \"{}\" in column generation expression",
+                      table.columns[source].name);
+    }
+  }
+  if (bound.volatility != Volatility::immutable) {
+    throw_sql_error(SqlState::invalid_object_definition, "generation expression is not immutable");
+  }
+  return make_stored_text(expression, ddl.context);
+}
+
+void apply_constraint_attribute(std::vector<ConstraintClause>& clauses, PgQuery__ConstrType type) {
+  if (clauses.empty() || clauses.back().syntax->contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
+    throw_sql_error(SqlState::syntax_error, "misplaced DEFERRABLE or INITIALLY clause");
+  }
+  ConstraintClause& clause = clauses.back();
+  clause.is_initially_deferred |= type == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED;
+  clause.is_deferrable |=
+      clause.is_initially_deferred || type == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE;
+}
+
+}  // namespace
+
+void require_default_collation(NodeList collation_name) {
+  const std::string_view name = collation_name.empty() ? "C" : get_string(*collation_name.back());
+  if (name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic") {
+    throw_unsupported(fmt::format("collation \"{}\"", name));
+  }
+}
+
+bool is_generated_from(const Relation& table, ColumnIndex column, ColumnIndex source,
+                       StatementContext& context) {
+  return table.columns[column].generation == ColumnGeneration::stored &&
+         std::ranges::count(bind_standalone_expression(table.columns[column].default_expression,
+                                                       context, {.table = &table})
+                                .column_positions,
+                            source) != 0;
+}
+
+Type resolve_column_type(const PgQuery__ColumnDef& definition, const StatementContext& context) {
+  if (definition.coll_clause != nullptr) {
+    require_default_collation(QUORATE_NODES(*definition.coll_clause, collname));
+  }
+  const std::optional<Type> serial_type = find_serial_type(*definition.type_name);
+  if (serial_type && definition.type_name->n_array_bounds > 0) {
+    throw_unsupported("an array of serial");
+  }
+  return serial_type ? *serial_type : resolve_type_name(*definition.type_name, context);
+}
+
+ColumnIndex append_column(Relation& relation, Column column) {
+  constexpr std::array system_names = {"tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"};
+  if (relation.find_column(column.name)) {
+    throw_sql_error(SqlState::duplicate_column, "column \"{}\" specified more than once",
+                    column.name);
+  }
+  if (relation.kind == RelationKind::table && std::ranges::count(system_names, column.name) != 0) {
+    throw_sql_error(SqlState::duplicate_column,
+                    "column name \"{}\" conflicts with a system column name", column.name);
+  }
+  const TypeCategory category = get_type_category(column.type);
+  if (category == TypeCategory::pseudo || category == TypeCategory::unknown) {
+    throw_sql_error(SqlState::invalid_table_definition, "column \"{}\" has pseudo-type {}",
+                    column.name, format_type(column.type));
+  }
+  if (relation.columns.size() >= max_column_count) {
+    throw_sql_error(SqlState::too_many_columns, "tables can have at most {} columns",
+                    max_column_count);
+  }
+  relation.columns.push_back(std::move(column));
+  return static_cast<ColumnIndex>(relation.columns.size() - 1);
+}
+
+std::string make_default_text(DdlContext& ddl, const Column& column, const Node& expression) {
+  visit_nodes(expression, [](const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot use column reference in DEFAULT expression");
+    }
+    return node.node_case != PG_QUERY__NODE__NODE_SUB_LINK;
+  });
+  std::ignore = bind_standalone_expression(expression, ddl.context,
+                                           {.target_type = column.type,
+                                            .clause_name = "DEFAULT expressions",
+                                            .source_text = ddl.source_text});
+  if (expression.node_case == PG_QUERY__NODE__NODE_A_CONST) {
+    if (expression.a_const->isnull != 0) {
+      return {};
+    }
+    // A literal such as 'now' is converted once, and is shown with its type.
+    if (expression.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL) {
+      const EvaluationContext& evaluation = *ddl.context.evaluation;
+      const Type type = column.type.drop_typmod();
+      const std::string literal = quote_literal(format_value(
+          parse_text_value(expression.a_const->sval->sval, type, evaluation), type, evaluation));
+      return type.oid >= first_user_oid || type.is(types::bpchar) || is_array_type(type)
+                 ? literal
+                 : fmt::format("{}::{}", literal, format_type(type));
+    }
+  }
+  return make_stored_text(expression, ddl.context);
+}
+
+ColumnGeneration get_identity_generation(char generated_when) {
+  return generated_when == 'a' ? ColumnGeneration::identity_always
+                               : ColumnGeneration::identity_by_default;
+}
+
+void attach_sequence(DdlContext& ddl, Oid table_oid, ColumnIndex column,
+                     ColumnGeneration generation, NodeList sequence_options) {
+  const Oid sequence_oid =
+      create_column_sequence(ddl, ddl.catalog.get_relation(table_oid), column, sequence_options);
+  ddl.editor.edit_relation(table_oid, [&](Relation& table) {
+    table.columns[column].is_not_null = true;
+    table.columns[column].generation = generation;
+    table.columns[column].default_expression =
+        fmt::format("nextval({})", format_stored_regclass(sequence_oid));
+  });
+}
+
+std::vector<ConstraintClause> define_column(DdlContext& ddl, Oid table_oid,
+                                            const PgQuery__ColumnDef& definition) {
+  const Relation& table = ddl.catalog.get_relation(table_oid);
+  const ColumnIndex index = resolve_column(table, definition.colname);
+  Column column = table.columns[index];
+  std::vector<ConstraintClause> clauses;
+  bool has_sequence = find_serial_type(*definition.type_name).has_value();
+  NodeList sequence_options;
+  bool is_declared_nullable = false;
+  int default_count = has_sequence ? 1 : 0;
+  for (const Node* node : QUORATE_NODES(definition, constraints)) {
+    const PgQuery__Constraint& syntax = *node->constraint;
+    switch (syntax.contype) {
+      case PG_QUERY__CONSTR_TYPE__CONSTR_NULL:
+        is_declared_nullable = true;
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL:
+        column.is_not_null = true;
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
+        ++default_count;
+        column.default_expression = make_default_text(ddl, column, *syntax.raw_expr);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
+        ++default_count;
+        has_sequence = true;
+        sequence_options = QUORATE_NODES(syntax, options);
+        column.generation = get_identity_generation(*syntax.generated_when);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
+        ++default_count;
+        column.generation = ColumnGeneration::stored;
+        column.default_expression = make_generation_text(ddl, table, index, *syntax.raw_expr);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE:
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE:
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED:
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_IMMEDIATE:
+        apply_constraint_attribute(clauses, syntax.contype);
+        break;
+      default:
+        clauses.push_back({.syntax = &syntax, .column_names = {column.name}});
+    }
+  }
+  if (default_count > 1) {
+    throw_sql_error(SqlState::syntax_error,
+                    R"(multiple default values specified for column "{}" of table "{}")",
+                    column.name, table.name);
+  }
+  if (is_declared_nullable && (column.is_not_null || has_sequence)) {
+    throw_sql_error(SqlState::syntax_error,
+                    R"(conflicting NULL/NOT NULL declarations for column "{}" of table "{}")",
+                    column.name, table.name);
+  }
+  if (column.is_not_null || default_count > 0) {
+    ddl.editor.edit_relation(table_oid, [&](Relation& edited) { edited.columns[index] = column; });
+  }
+  if (has_sequence) {
+    attach_sequence(ddl, table_oid, index, column.generation, sequence_options);
+  }
+  return clauses;
+}
+
+}  // namespace quorate::sql

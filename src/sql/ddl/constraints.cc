@@ -1,0 +1,294 @@
+#include <algorithm>
+
+#include "sql/catalog/privileges.h"
+#include "sql/ddl/online_change.h"
+#include "sql/ddl/stored_text.h"
+#include "sql/ddl/table_elements.h"
+#include "sql/planner/standalone_expression.h"
+
+namespace quorate::sql {
+namespace {
+
+std::vector<ColumnIndex> resolve_key_columns(const Relation& table,
+                                             std::span<const std::string> names,
+                                             std::string_view usage) {
+  if (names.size() > max_index_key_count) {
+    throw_sql_error(SqlState::too_many_columns, "cannot use more than {} columns in a key",
+                    max_index_key_count);
+  }
+  std::vector<ColumnIndex> columns;
+  for (const std::string& name : names) {
+    const std::optional<ColumnIndex> column = table.find_column(name);
+    if (!column) {
+      throw_sql_error(SqlState::undefined_column, "column \"{}\" {} does not exist", name, usage);
+    }
+    if (std::ranges::count(columns, *column) != 0) {
+      throw_sql_error(SqlState::duplicate_column, "column \"{}\" appears twice in a key", name);
+    }
+    columns.push_back(*column);
+  }
+  return columns;
+}
+
+std::string choose_constraint_name(DdlContext& ddl, const Relation& table,
+                                   const PgQuery__Constraint& syntax,
+                                   std::span<const std::string> column_names,
+                                   std::string_view suffix) {
+  if (*syntax.conname == '\0') {
+    return ddl.choose_name(table, column_names, suffix);
+  }
+  require_unused_constraint_name(table, syntax.conname);
+  return syntax.conname;
+}
+
+void adopt_index(DdlContext& ddl, const Relation& table, const PgQuery__Constraint& syntax,
+                 Constraint constraint) {
+  const Oid index_oid = ddl.catalog.find_class_oid(table.schema_oid, syntax.indexname);
+  const Index* index = index_oid != 0 ? table.find_index(index_oid) : nullptr;
+  if (index == nullptr) {
+    throw_sql_error(SqlState::undefined_object, "index \"{}\" does not exist", syntax.indexname);
+  }
+  if (!index->is_ready || table.find_constraint_of_index(index_oid) != nullptr) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                    "index \"{}\" is not valid or is already associated with a constraint",
+                    index->name);
+  }
+  for (const IndexKey& key : index->keys) {
+    if (!index->is_unique || !index->predicate.empty() || !key.column || key.order != KeyOrder{}) {
+      throw_sql_error(SqlState::wrong_object_type,
+                      "\"{}\" is not a unique index on columns in their default order",
+                      index->name);
+    }
+    constraint.columns.push_back(*key.column);
+  }
+  constraint.name = *syntax.conname != '\0' ? syntax.conname : index->name;
+  constraint.index_oid = index_oid;
+  require_unused_constraint_name(table, constraint.name);
+  if (constraint.name != index->name) {
+    ddl.require_unused_class_name(table.schema_oid, constraint.name);
+  }
+  ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
+    std::ranges::find(edited.indexes, index_oid, &Index::oid)->name = constraint.name;
+    edited.constraints.push_back(constraint);
+  });
+  ddl.allows_online_change = false;
+  for (const ColumnIndex column : constraint.columns) {
+    if (constraint.kind == ConstraintKind::primary_key && !table.columns[column].is_not_null) {
+      add_checked_constraint(ddl, table.oid,
+                             {.kind = ConstraintKind::not_null, .columns = {column}}, false);
+    }
+  }
+}
+
+void add_key_constraint(DdlContext& ddl, const Relation& table, const ConstraintClause& clause) {
+  const PgQuery__Constraint& syntax = *clause.syntax;
+  const bool is_primary = syntax.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
+  if (clause.is_deferrable) {
+    throw_unsupported("a deferrable primary key or unique constraint");
+  }
+  if (syntax.n_including > 0) {
+    throw_unsupported("INCLUDE");
+  }
+  require_default_storage(syntax.indexspace, "", "");
+  for (const Node* option : QUORATE_NODES(syntax, options)) {
+    require_ignorable_option(*option->def_elem);
+  }
+  if (is_primary && table.find_primary_key() != nullptr) {
+    throw_sql_error(SqlState::invalid_table_definition,
+                    "multiple primary keys for table \"{}\" are not allowed", table.name);
+  }
+  Constraint constraint{.oid = ddl.editor.allocate_oid(),
+                        .kind = is_primary ? ConstraintKind::primary_key : ConstraintKind::unique};
+  if (*syntax.indexname != '\0') {
+    adopt_index(ddl, table, syntax, std::move(constraint));
+    return;
+  }
+  constraint.columns = resolve_key_columns(table, clause.column_names, "named in key");
+  if (*syntax.conname != '\0') {
+    ddl.require_unused_class_name(table.schema_oid, syntax.conname);
+  }
+  constraint.name = is_primary
+                        ? choose_constraint_name(ddl, table, syntax, {}, "pkey")
+                        : choose_constraint_name(ddl, table, syntax, clause.column_names, "key");
+  Index index{.name = constraint.name,
+              .is_unique = true,
+              .has_distinct_nulls = syntax.nulls_not_distinct == 0};
+  for (const ColumnIndex column : constraint.columns) {
+    index.keys.push_back(make_column_key(table, column, ddl.context));
+  }
+  add_index(ddl, table.oid, std::move(index), std::move(constraint));
+}
+
+void add_check_constraint(DdlContext& ddl, const Relation& table,
+                          const PgQuery__Constraint& syntax) {
+  const StandaloneExpression bound = bind_standalone_expression(*syntax.raw_expr, ddl.context,
+                                                                {.table = &table,
+                                                                 .target_type = types::boolean,
+                                                                 .clause_name = "check constraints",
+                                                                 .source_text = ddl.source_text});
+  std::vector<std::string> column_names;
+  if (bound.column_positions.size() == 1) {
+    column_names.push_back(table.columns[bound.column_positions[0]].name);
+  }
+  add_checked_constraint(ddl, table.oid,
+                         {.name = choose_constraint_name(ddl, table, syntax, column_names, "check"),
+                          .kind = ConstraintKind::check,
+                          .columns = bound.column_positions,
+                          .check_expression = make_stored_text(*syntax.raw_expr, ddl.context)},
+                         syntax.skip_validation != 0);
+}
+
+ReferentialAction get_referential_action(char code) {
+  switch (code) {
+    case 'r':
+      return ReferentialAction::restrict;
+    case 'c':
+      return ReferentialAction::cascade;
+    case 'n':
+      return ReferentialAction::set_null;
+    case 'd':
+      return ReferentialAction::set_default;
+    default:
+      return ReferentialAction::no_action;
+  }
+}
+
+const Index& find_referenced_index(const Relation& parent, std::span<const ColumnIndex> columns) {
+  for (const Index& index : parent.indexes) {
+    if (index.is_unique && index.is_ready && index.predicate.empty() &&
+        std::ranges::is_permutation(index.keys, columns, {}, &IndexKey::column,
+                                    [](ColumnIndex column) { return std::optional(column); })) {
+      return index;
+    }
+  }
+  throw_sql_error(SqlState::invalid_foreign_key,
+                  "there is no unique constraint matching given keys for referenced table \"{}\"",
+                  parent.name);
+}
+
+void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintClause& clause) {
+  constexpr std::string_view usage = "referenced in foreign key constraint";
+  const PgQuery__Constraint& syntax = *clause.syntax;
+  const Relation& parent =
+      ddl.catalog.resolve_relation(get_name(*syntax.pktable), ddl.context.search_path);
+  require_relation_kind(parent, RelationKind::table);
+  require_privilege(ddl.catalog, ddl.context.role_oid, parent, Privilege::references);
+  if (parent.expiry) {
+    throw_unsupported("a foreign key to a table with row expiry");
+  }
+  if (syntax.n_fk_del_set_cols > 0) {
+    throw_unsupported("a column list in ON DELETE SET NULL or SET DEFAULT");
+  }
+  Constraint constraint{
+      .name = choose_constraint_name(ddl, table, syntax, clause.column_names, "fkey"),
+      .kind = ConstraintKind::foreign_key,
+      .columns = resolve_key_columns(table, clause.column_names, usage),
+      .referenced_table_oid = parent.oid,
+      .referenced_columns =
+          resolve_key_columns(parent, get_strings(QUORATE_NODES(syntax, pk_attrs)), usage),
+      .update_action = get_referential_action(*syntax.fk_upd_action),
+      .delete_action = get_referential_action(*syntax.fk_del_action),
+      .is_match_full = *syntax.fk_matchtype == 'f',
+      .is_deferrable = clause.is_deferrable,
+      .is_initially_deferred = clause.is_initially_deferred};
+  if (constraint.referenced_columns.empty()) {
+    if (parent.find_primary_key() == nullptr) {
+      throw_sql_error(SqlState::undefined_object,
+                      "there is no primary key for referenced table \"{}\"", parent.name);
+    }
+    constraint.referenced_columns = parent.find_primary_key()->columns;
+  }
+  constraint.index_oid = find_referenced_index(parent, constraint.referenced_columns).oid;
+  if (constraint.columns.size() != constraint.referenced_columns.size()) {
+    throw_sql_error(SqlState::invalid_foreign_key,
+                    "number of referencing and referenced columns for foreign key disagree");
+  }
+  require_compatible_key_types(table, parent, constraint, ddl.context);
+  const bool assigns_columns = constraint.update_action >= ReferentialAction::cascade ||
+                               constraint.delete_action > ReferentialAction::cascade;
+  for (const ColumnIndex column : constraint.columns) {
+    if (assigns_columns && table.columns[column].generation == ColumnGeneration::stored) {
+      throw_sql_error(SqlState::syntax_error,
+                      "invalid action for foreign key constraint containing generated column");
+    }
+  }
+  // Rewriting the parent's descriptor aborts its writers that do not know the constraint yet.
+  ddl.editor.edit_relation(parent.oid, [&](Relation& edited) {
+    if (std::ranges::count(edited.referencing_table_oids, table.oid) == 0) {
+      edited.referencing_table_oids.push_back(table.oid);
+    }
+  });
+  add_checked_constraint(ddl, table.oid, std::move(constraint), syntax.skip_validation != 0);
+}
+
+}  // namespace
+
+ConstraintClause make_table_constraint_clause(const PgQuery__Constraint& syntax) {
+  return {.syntax = &syntax,
+          .column_names = get_strings(syntax.n_fk_attrs > 0 ? QUORATE_NODES(syntax, fk_attrs)
+                                                            : QUORATE_NODES(syntax, keys)),
+          .is_deferrable = syntax.deferrable != 0,
+          .is_initially_deferred = syntax.initdeferred != 0};
+}
+
+void require_unused_constraint_name(const Relation& table, std::string_view name) {
+  if (table.find_constraint(name) != nullptr) {
+    throw_sql_error(SqlState::duplicate_object,
+                    R"(constraint "{}" for relation "{}" already exists)", name, table.name);
+  }
+}
+
+void require_compatible_key_types(const Relation& child, const Relation& parent,
+                                  const Constraint& constraint, const StatementContext& context) {
+  const auto is_text = [](Type type) { return type.is(types::text) || type.is(types::varchar); };
+  for (std::size_t index = 0; index < constraint.columns.size(); ++index) {
+    const Column& column = child.columns[constraint.columns[index]];
+    const Column& referenced = parent.columns[constraint.referenced_columns[index]];
+    if (column.type.is(referenced.type) ||
+        (is_integer_type(column.type) && is_integer_type(referenced.type)) ||
+        (is_text(column.type) && is_text(referenced.type))) {
+      continue;
+    }
+    const std::string type_names = fmt::format(
+        "{} and {}", format_type(column.type.drop_typmod(), context.evaluation->catalog),
+        format_type(referenced.type.drop_typmod(), context.evaluation->catalog));
+    if (find_cast(column.type, referenced.type, CastContext::implicit)) {
+      throw_unsupported("a foreign key between columns of types " + type_names);
+    }
+    throw SqlError(
+        SqlState::datatype_mismatch,
+        fmt::format("foreign key constraint \"{}\" cannot be implemented", constraint.name))
+        .with_detail(fmt::format(R"(Key columns "{}" and "{}" are of incompatible types: {}.)",
+                                 column.name, referenced.name, type_names));
+  }
+}
+
+void add_checked_constraint(DdlContext& ddl, Oid table_oid, Constraint constraint,
+                            bool skips_validation) {
+  constraint.oid = ddl.editor.allocate_oid();
+  constraint.is_validated = false;
+  constraint.pending_validation =
+      skips_validation ? PendingValidation::none : PendingValidation::drop_on_failure;
+  ddl.editor.edit_relation(table_oid,
+                           [&](Relation& table) { table.constraints.push_back(constraint); });
+  if (!skips_validation) {
+    complete_pending_change(ddl, table_oid, constraint.oid);
+  }
+}
+
+void add_constraint(DdlContext& ddl, Oid table_oid, const ConstraintClause& clause) {
+  const Relation& table = ddl.catalog.get_relation(table_oid);
+  switch (clause.syntax->contype) {
+    case PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY:
+    case PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE:
+      return add_key_constraint(ddl, table, clause);
+    case PG_QUERY__CONSTR_TYPE__CONSTR_CHECK:
+      return add_check_constraint(ddl, table, *clause.syntax);
+    case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
+      return add_foreign_key(ddl, table, clause);
+    default:
+      throw_unsupported("an exclusion constraint");
+  }
+}
+
+}  // namespace quorate::sql

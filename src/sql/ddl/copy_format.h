@@ -1,0 +1,81 @@
+#pragma once
+
+// COPY's text and CSV formats, independent of tables and connections.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace quorate::sql {
+
+// A longer input record is refused with 54000.
+inline constexpr std::size_t max_copy_record_size = std::size_t{256} << 20U;
+
+struct CopyFormat {
+  bool is_csv = false;
+  char delimiter = '\t';
+  std::string null_marker = "\\N";
+  char quote = '"';
+  char escape = '"';
+};
+
+struct CopyField {
+  // Without quotes and escapes.
+  std::string_view text;
+  // Whether the input, before unescaping, was the null marker.
+  bool is_null = false;
+};
+
+// Splits a stream of arbitrary chunks into records and fields. Throws SqlError on malformed input.
+class CopyReader {
+ public:
+  // Returns the next chunk, or nullopt at the end. It is not called after that.
+  using ChunkSource = std::function<std::optional<std::string_view>()>;
+
+  CopyReader(CopyFormat format, ChunkSource read_chunk)
+      : format_(std::move(format)), read_chunk_(std::move(read_chunk)) {}
+
+  // Returns false at the end of the data, having consumed the whole stream.
+  [[nodiscard]] bool read_record();
+  // Both are valid until the next call of read_record(). Returns at most `max_field_count` fields.
+  [[nodiscard]] const std::vector<CopyField>& split_fields(std::size_t max_field_count);
+  [[nodiscard]] std::string_view get_record() const { return record_; }
+  // One-based; the last line of the current record.
+  [[nodiscard]] std::uint64_t get_line_number() const { return line_number_; }
+
+ private:
+  enum class LineEnding : std::uint8_t { unknown, line_feed, carriage_return, both };
+
+  // Makes the byte at `offset` from the record's start available, or returns false at the end.
+  bool require_byte(std::size_t offset) {
+    return record_start_ + offset < buffer_.size() || read_more(offset);
+  }
+  [[nodiscard]] char get_byte(std::size_t offset) const { return buffer_[record_start_ + offset]; }
+  bool read_more(std::size_t offset);
+  bool is_end_marker(std::size_t offset);
+  std::size_t consume_line_ending(std::size_t offset);
+  CopyField read_text_field(std::size_t& offset);
+  CopyField read_csv_field(std::size_t& offset);
+
+  CopyFormat format_;
+  ChunkSource read_chunk_;
+  std::string buffer_;
+  std::size_t record_start_ = 0;
+  bool is_stream_finished_ = false;
+  bool is_data_finished_ = false;
+  LineEnding line_ending_ = LineEnding::unknown;
+  std::uint64_t line_number_ = 0;
+  std::string_view record_;
+  std::string unescaped_;
+  std::vector<CopyField> fields_;
+};
+
+// Appends a value that is not NULL. `forces_quotes` applies to CSV only.
+void append_copy_field(std::string& line, std::string_view text, const CopyFormat& format,
+                       bool forces_quotes);
+
+}  // namespace quorate::sql

@@ -1,0 +1,269 @@
+#include <algorithm>
+
+#include "sql/catalog/privileges.h"
+#include "sql/ddl/existing_rows.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_elements.h"
+#include "sql/executor/execution.h"
+#include "sql/table/row_writer.h"
+#include "sql/table/sequences.h"
+
+namespace quorate::sql {
+namespace {
+
+// The bits of TableLikeClause::options, in PostgreSQL 15.
+constexpr std::uint32_t like_comments = 1U << 0U;
+constexpr std::uint32_t like_constraints = 1U << 2U;
+constexpr std::uint32_t like_defaults = 1U << 3U;
+constexpr std::uint32_t like_generated = 1U << 4U;
+constexpr std::uint32_t like_identity = 1U << 5U;
+constexpr std::uint32_t like_indexes = 1U << 6U;
+
+// Adds a table's columns and clauses in PostgreSQL's order, which decides the generated names.
+class TableCreator {
+ public:
+  TableCreator(DdlContext& ddl, Relation table) : ddl_(ddl), table_(std::move(table)) {}
+
+  void create_from_elements(NodeList elements) {
+    for (const Node* element : elements) {
+      if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
+        append_column(table_, {.name = element->column_def->colname,
+                               .type = resolve_column_type(*element->column_def, ddl_.context)});
+      } else if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
+        copy_columns(*element->table_like_clause);
+      }
+    }
+    ddl_.editor.put_descriptor(table_);
+    for (const Node* element : elements) {
+      if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
+        std::ranges::move(define_column(ddl_, table_.oid, *element->column_def),
+                          std::back_inserter(clauses_));
+      } else if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
+        clauses_.push_back(make_table_constraint_clause(*element->constraint));
+      }
+    }
+    remove_redundant_unique_clauses();
+    add_constraints(PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY);
+    copy_indexes(true);
+    if (get_table().indexes.empty()) {
+      ddl_.editor.edit_relation(table_.oid, [&](Relation& table) {
+        add_row_id(table);
+        table.indexes[0].storage_id = ddl_.editor.allocate_storage_id();
+      });
+    }
+    add_constraints(PG_QUERY__CONSTR_TYPE__CONSTR_CHECK);
+    add_constraints(PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE);
+    add_constraints(PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION);
+    copy_indexes(false);
+    copy_checks_and_identity();
+    add_constraints(PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN);
+    // NOT VALID has no effect on an empty table.
+    ddl_.editor.edit_relation(table_.oid, [](Relation& table) {
+      for (Constraint& constraint : table.constraints) {
+        constraint.is_validated = true;
+      }
+    });
+  }
+
+ private:
+  struct LikeSource {
+    const Relation* relation;
+    std::uint32_t options;
+  };
+
+  [[nodiscard]] const Relation& get_table() const { return ddl_.catalog.get_relation(table_.oid); }
+
+  [[nodiscard]] ColumnIndex map_column(const Relation& source, ColumnIndex column) const {
+    return resolve_column(table_, source.columns[column].name);
+  }
+
+  [[nodiscard]] Constraint copy_constraint(const Relation& source, Constraint constraint) const {
+    for (ColumnIndex& column : constraint.columns) {
+      column = map_column(source, column);
+    }
+    constraint.comment.clear();
+    return constraint;
+  }
+
+  void add_constraints(PgQuery__ConstrType type) {
+    for (const ConstraintClause& clause : clauses_) {
+      if (clause.syntax->contype == type) {
+        add_constraint(ddl_, table_.oid, clause);
+      }
+    }
+  }
+
+  void remove_redundant_unique_clauses() {
+    for (std::size_t index = clauses_.size(); index-- > 0;) {
+      const ConstraintClause& clause = clauses_[index];
+      const auto is_equivalent = [&](const ConstraintClause& other) {
+        return other.column_names == clause.column_names &&
+               other.syntax->nulls_not_distinct == clause.syntax->nulls_not_distinct &&
+               (other.syntax->contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY ||
+                (other.syntax->contype == clause.syntax->contype && &other < &clause));
+      };
+      if (clause.syntax->contype == PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE &&
+          *clause.syntax->conname == '\0' && !clause.is_deferrable &&
+          std::ranges::any_of(clauses_, is_equivalent)) {
+        clauses_.erase(clauses_.begin() + static_cast<std::ptrdiff_t>(index));
+      }
+    }
+  }
+
+  void copy_columns(const PgQuery__TableLikeClause& like) {
+    const Relation& source =
+        ddl_.catalog.resolve_relation(get_name(*like.relation), ddl_.context.search_path);
+    require_privilege(ddl_.catalog, ddl_.context.role_oid, source, Privilege::select);
+    like_sources_.push_back({&source, like.options});
+    for (const Column& original : source.columns) {
+      if (!original.is_visible()) {
+        continue;
+      }
+      Column column{
+          .name = original.name, .type = original.type, .is_not_null = original.is_not_null};
+      const bool is_generated = original.generation == ColumnGeneration::stored;
+      if (!original.is_identity() &&
+          (like.options & (is_generated ? like_generated : like_defaults)) != 0) {
+        column.generation = original.generation;
+        column.default_expression = original.default_expression;
+      }
+      if ((like.options & like_comments) != 0) {
+        column.comment = original.comment;
+      }
+      append_column(table_, std::move(column));
+    }
+  }
+
+  void copy_indexes(bool copies_primary_key) {
+    for (const auto& [source, options] : like_sources_) {
+      for (Index index : source->indexes) {
+        const Constraint* original = source->find_constraint_of_index(index.oid);
+        const bool is_primary =
+            original != nullptr && original->kind == ConstraintKind::primary_key;
+        if ((options & like_indexes) == 0 || index.oid == 0 || is_primary != copies_primary_key) {
+          continue;
+        }
+        if (is_primary && get_table().find_primary_key() != nullptr) {
+          throw_sql_error(SqlState::invalid_table_definition,
+                          "multiple primary keys for table \"{}\" are not allowed", table_.name);
+        }
+        std::vector<std::string> names;
+        for (IndexKey& key : index.keys) {
+          names.push_back(key.column ? source->columns[*key.column].name : "expr");
+          key.column = key.column ? std::optional(map_column(*source, *key.column)) : std::nullopt;
+        }
+        index.name = is_primary ? ddl_.choose_name(table_, {}, "pkey")
+                                : ddl_.choose_name(table_, names, original ? "key" : "idx");
+        index.comment.clear();
+        std::optional<Constraint> constraint;
+        if (original != nullptr) {
+          constraint = copy_constraint(*source, *original);
+          constraint->oid = ddl_.editor.allocate_oid();
+          constraint->name = index.name;
+        }
+        add_index(ddl_, table_.oid, std::move(index), std::move(constraint));
+      }
+    }
+  }
+
+  void copy_checks_and_identity() {
+    for (const auto& [source, options] : like_sources_) {
+      for (const Constraint& constraint : source->constraints) {
+        if ((options & like_constraints) != 0 && constraint.kind == ConstraintKind::check) {
+          require_unused_constraint_name(get_table(), constraint.name);
+          add_checked_constraint(ddl_, table_.oid, copy_constraint(*source, constraint), false);
+        }
+      }
+      for (const Relation* sequence : ddl_.list_owned_sequences(source->oid)) {
+        const Column& original = source->columns[sequence->sequence->owning_column];
+        if ((options & like_identity) == 0 || !original.is_identity()) {
+          continue;
+        }
+        const ColumnIndex column = resolve_column(table_, original.name);
+        attach_sequence(ddl_, table_.oid, column, original.generation, {});
+        ddl_.editor.edit_relation(ddl_.list_owned_sequences(table_.oid, column)[0]->oid,
+                                  [&](Relation& copy) {
+                                    copy.sequence = sequence->sequence;
+                                    copy.sequence->owning_table_oid = table_.oid;
+                                    copy.sequence->owning_column = column;
+                                    restart_sequence(*copy.sequence, copy.sequence->start, false);
+                                  });
+      }
+    }
+  }
+
+  DdlContext& ddl_;
+  // The table as first stored, with its columns only.
+  Relation table_;
+  std::vector<ConstraintClause> clauses_;
+  std::vector<LikeSource> like_sources_;
+};
+
+void require_no_commit_action(PgQuery__OnCommitAction action) {
+  if (action > PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
+    throw_sql_error(SqlState::invalid_table_definition,
+                    "ON COMMIT can only be used on temporary tables");
+  }
+}
+
+}  // namespace
+
+void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement) {
+  if (statement.partspec != nullptr || statement.partbound != nullptr) {
+    throw_unsupported("table partitioning");
+  }
+  if (statement.n_inh_relations > 0) {
+    throw_unsupported("table inheritance");
+  }
+  if (statement.of_typename != nullptr) {
+    throw_unsupported("a typed table");
+  }
+  require_default_storage(statement.tablespacename, statement.access_method, "heap");
+  std::optional<Relation> table =
+      ddl.make_relation(*statement.relation, RelationKind::table, statement.if_not_exists != 0);
+  if (table) {
+    require_no_commit_action(statement.oncommit);
+    TableCreator(ddl, *table).create_from_elements(QUORATE_NODES(statement, table_elts));
+    set_table_options(ddl, table->oid, QUORATE_NODES(statement, options), false);
+  }
+}
+
+std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__IntoClause& into,
+                                             const Node& query, bool if_not_exists) {
+  if (query.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
+    throw_unsupported("CREATE TABLE AS EXECUTE");
+  }
+  require_default_storage(into.table_space_name, into.access_method, "heap");
+  const std::shared_ptr<const Plan> plan =
+      create_plan(query, ddl.context, {.allows_parameters = false, .source_text = ddl.source_text});
+  std::optional<Relation> table = ddl.make_relation(*into.rel, RelationKind::table, if_not_exists);
+  if (!table) {
+    return std::nullopt;
+  }
+  require_no_commit_action(into.on_commit);
+  const std::vector<std::string> names = get_strings(QUORATE_NODES(into, col_names));
+  if (names.size() > plan->columns.size()) {
+    throw_sql_error(SqlState::syntax_error, "too many column names were specified");
+  }
+  for (std::size_t index = 0; index < plan->columns.size(); ++index) {
+    append_column(*table, {.name = index < names.size() ? names[index] : plan->columns[index].name,
+                           .type = plan->columns[index].type});
+  }
+  TableCreator(ddl, *table).create_from_elements({});
+  set_table_options(ddl, table->oid, QUORATE_NODES(into, options), false);
+  if (into.skip_data != 0) {
+    return std::nullopt;
+  }
+  const Relation& created = ddl.catalog.get_relation(table->oid);
+  const std::shared_ptr<const WritePlan> write_plan = create_write_plan(created, ddl.context);
+  RowWriter writer(*write_plan, ddl.context);
+  Execution execution(plan, {}, ddl.context);
+  Row row(created.columns.size());
+  while (execution.next()) {
+    std::ranges::copy(execution.get_row(), row.begin());
+    writer.insert_row(row);
+  }
+  return execution.get_row_count();
+}
+
+}  // namespace quorate::sql

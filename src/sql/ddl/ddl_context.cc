@@ -1,0 +1,298 @@
+#include "sql/ddl/ddl_context.h"
+
+#include <algorithm>
+#include <set>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+
+#include "sql/catalog/privileges.h"
+#include "sql/types/text.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t max_name_size = 63;
+
+void require_current_database(std::string_view name) {
+  if (!name.empty() && name != database_name) {
+    throw_unsupported("a reference to another database");
+  }
+}
+
+std::string_view truncate_at_character(std::string_view text, std::size_t size) {
+  while (size > 0 && size < text.size() && (static_cast<unsigned char>(text[size]) >> 6U) == 2) {
+    --size;
+  }
+  return text.substr(0, size);
+}
+
+std::string join_name(std::string_view first, std::string_view second, std::string_view suffix) {
+  const std::size_t available_size = max_name_size - suffix.size() - (second.empty() ? 1 : 2);
+  std::size_t first_size = first.size();
+  std::size_t second_size = second.size();
+  while (first_size + second_size > available_size) {
+    --(first_size > second_size ? first_size : second_size);
+  }
+  return fmt::format("{}{}{}_{}", truncate_at_character(first, first_size),
+                     second.empty() ? "" : "_", truncate_at_character(second, second_size), suffix);
+}
+
+bool is_system_schema(Oid schema_oid) {
+  return schema_oid < first_user_oid && schema_oid != public_schema_oid;
+}
+
+}  // namespace
+
+QualifiedName get_name(const PgQuery__RangeVar& range) {
+  require_current_database(range.catalogname);
+  return {range.schemaname, range.relname};
+}
+
+QualifiedName get_name(NodeList name_parts) {
+  if (name_parts.size() > 3) {
+    throw_sql_error(SqlState::syntax_error, "improper qualified name (too many dotted names): {}",
+                    absl::StrJoin(get_strings(name_parts), "."));
+  }
+  require_current_database(name_parts.size() == 3 ? get_string(*name_parts[0]) : "");
+  return {name_parts.size() > 1 ? get_string(*name_parts[name_parts.size() - 2]) : "",
+          get_string(*name_parts.back())};
+}
+
+std::string get_option_text(const PgQuery__DefElem& option) {
+  if (!is_present(option.arg)) {
+    return {};
+  }
+  switch (option.arg->node_case) {
+    case PG_QUERY__NODE__NODE_INTEGER:
+      return std::to_string(option.arg->integer->ival);
+    case PG_QUERY__NODE__NODE_FLOAT:
+      return option.arg->float_->fval;
+    case PG_QUERY__NODE__NODE_BOOLEAN:
+      return option.arg->boolean->boolval != 0 ? "true" : "false";
+    case PG_QUERY__NODE__NODE_TYPE_NAME:
+      return absl::StrJoin(get_strings(QUORATE_NODES(*option.arg->type_name, names)), ".");
+    default:
+      return std::string(get_string(*option.arg));
+  }
+}
+
+std::int64_t get_option_integer(const PgQuery__DefElem& option, const StatementContext& context) {
+  return parse_text_value(get_option_text(option), types::int8, *context.evaluation).get_integer();
+}
+
+bool get_option_boolean(const PgQuery__DefElem& option) {
+  const std::string text = absl::AsciiStrToLower(get_option_text(option));
+  if (text.empty() || text == "true" || text == "on" || text == "1") {
+    return true;
+  }
+  if (text != "false" && text != "off" && text != "0") {
+    throw_sql_error(SqlState::syntax_error, "{} requires a Boolean value", option.defname);
+  }
+  return false;
+}
+
+void require_distinct_options(NodeList options) {
+  std::set<std::string_view> names;
+  for (const Node* option : options) {
+    if (!names.insert(option->def_elem->defname).second) {
+      throw_sql_error(SqlState::syntax_error, "conflicting or redundant options");
+    }
+  }
+}
+
+ColumnIndex resolve_column(const Relation& relation, std::string_view name) {
+  const std::optional<ColumnIndex> column = relation.find_column(name);
+  if (!column) {
+    throw_sql_error(SqlState::undefined_column, R"(column "{}" of relation "{}" does not exist)",
+                    name, relation.name);
+  }
+  return *column;
+}
+
+void require_relation_kind(const Relation& relation, RelationKind kind) {
+  if (relation.kind != kind) {
+    throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not a {}", relation.name,
+                    Relation{.kind = kind}.get_kind_name());
+  }
+}
+
+DdlContext::DdlContext(StatementContext& statement_context, UtilityClient& client,
+                       std::string_view statement_source_text, bool is_only_statement)
+    : context(statement_context),
+      editor(statement_context),
+      catalog(editor.get_catalog()),
+      source_text(statement_source_text),
+      allows_online_change(is_only_statement && !context.transaction->has_writes()),
+      client_(client) {}
+
+void DdlContext::send_notice(std::string message, SqlState sqlstate) {
+  client_.send_notice(SqlError(sqlstate, std::move(message)));
+}
+
+void DdlContext::report_unless_skipped(bool is_skipped, SqlState sqlstate, std::string message) {
+  if (!is_skipped) {
+    throw SqlError(sqlstate, std::move(message));
+  }
+  send_notice(message + ", skipping",
+              message.ends_with("already exists") ? sqlstate : SqlState::successful_completion);
+}
+
+const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) const {
+  const Schema* schema = schema_name.empty() ? nullptr : &catalog.resolve_schema(schema_name);
+  for (const std::string& name : context.search_path) {
+    schema = schema != nullptr ? schema : catalog.find_schema(name);
+  }
+  if (schema == nullptr) {
+    throw_sql_error(SqlState::invalid_schema_name, "no schema has been selected to create in");
+  }
+  if (is_system_schema(schema->oid)) {
+    throw_sql_error(SqlState::insufficient_privilege,
+                    "permission denied to create objects in system schema \"{}\"", schema->name);
+  }
+  require_privilege(catalog, context.role_oid, *schema, Privilege::create);
+  return *schema;
+}
+
+std::optional<Relation> DdlContext::make_relation(const PgQuery__RangeVar& range, RelationKind kind,
+                                                  bool if_not_exists) {
+  if (*range.relpersistence == 't' || std::string_view(range.schemaname) == "pg_temp") {
+    throw_unsupported("a temporary relation");
+  }
+  if (*range.relpersistence == 'u') {
+    throw_unsupported("an unlogged relation");
+  }
+  const QualifiedName name = get_name(range);
+  const Schema& schema = resolve_creation_schema(name.schema);
+  if (catalog.find_class_oid(schema.oid, name.name) != 0) {
+    report_unless_skipped(if_not_exists, SqlState::duplicate_table,
+                          fmt::format("relation \"{}\" already exists", name.name));
+    return std::nullopt;
+  }
+  if (catalog.find_enum({schema.name, name.name}, {}) != nullptr) {
+    throw_sql_error(SqlState::duplicate_object, "type \"{}\" already exists", name.name);
+  }
+  return Relation{.oid = editor.allocate_oid(),
+                  .schema_oid = schema.oid,
+                  .name = std::string(name.name),
+                  .kind = kind,
+                  .access = {.owner = context.role_oid}};
+}
+
+void DdlContext::require_unused_class_name(Oid schema_oid, std::string_view name) const {
+  if (catalog.find_class_oid(schema_oid, name) != 0) {
+    throw_sql_error(SqlState::duplicate_table, "relation \"{}\" already exists", name);
+  }
+}
+
+const Relation* DdlContext::find_owned_relation(QualifiedName name, bool if_exists) {
+  if (if_exists && catalog.find_class_oid(name, context.search_path) == 0) {
+    send_notice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
+    return nullptr;
+  }
+  if (!name.schema.empty()) {
+    std::ignore = catalog.resolve_schema(name.schema);
+  }
+  const Relation& relation = catalog.resolve_relation(name, context.search_path);
+  require_owner(relation);
+  return &relation;
+}
+
+const Relation& DdlContext::resolve_owned_table(const PgQuery__RangeVar& range) {
+  const Relation& table = *find_owned_relation(get_name(range), false);
+  require_relation_kind(table, RelationKind::table);
+  return table;
+}
+
+const EnumDescriptor& DdlContext::resolve_owned_enum(NodeList name_parts) const {
+  const QualifiedName name = get_name(name_parts);
+  const EnumDescriptor* enumeration = catalog.find_enum(name, context.search_path);
+  if (enumeration == nullptr) {
+    throw_sql_error(SqlState::undefined_object, "type \"{}\" does not exist", name.to_string());
+  }
+  require_ownership(catalog, context.role_oid, enumeration->access, "type", enumeration->name);
+  return *enumeration;
+}
+
+const Schema& DdlContext::resolve_owned_schema(std::string_view name) const {
+  const Schema& schema = catalog.resolve_schema(name);
+  if (is_system_schema(schema.oid)) {
+    throw_sql_error(SqlState::insufficient_privilege,
+                    "permission denied: \"{}\" is a system schema", name);
+  }
+  require_ownership(catalog, context.role_oid, schema.access, "schema", name);
+  return schema;
+}
+
+void DdlContext::require_owner(const Relation& relation) const {
+  if (relation.kind == RelationKind::virtual_table) {
+    throw_sql_error(SqlState::insufficient_privilege,
+                    "permission denied: \"{}\" is a system catalog", relation.name);
+  }
+  require_ownership(catalog, context.role_oid, relation.access, relation.get_kind_name(),
+                    relation.name);
+}
+
+Oid DdlContext::resolve_role(const PgQuery__RoleSpec& role, bool allows_public) const {
+  switch (role.roletype) {
+    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING:
+      return catalog.resolve_role(role.rolename).oid;
+    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC:
+      return allows_public ? public_role_oid : catalog.resolve_role("public").oid;
+    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER:
+      throw_unsupported("SESSION_USER as a role name");
+    default:
+      return context.role_oid;
+  }
+}
+
+std::string DdlContext::choose_name(const Relation& table,
+                                    std::span<const std::string> column_names,
+                                    std::string_view suffix) const {
+  const std::string joined_columns = absl::StrJoin(column_names, "_");
+  for (int number = 0;; ++number) {
+    std::string name =
+        join_name(table.name, joined_columns,
+                  number == 0 ? std::string(suffix) : fmt::format("{}{}", suffix, number));
+    const bool is_used = catalog.find_class_oid(table.schema_oid, name) != 0 ||
+                         std::ranges::any_of(catalog.get_relations(), [&](const auto& entry) {
+                           return entry.second->schema_oid == table.schema_oid &&
+                                  entry.second->find_constraint(name) != nullptr;
+                         });
+    if (!is_used) {
+      return name;
+    }
+  }
+}
+
+std::vector<const Relation*> DdlContext::list_user_relations() const {
+  std::vector<const Relation*> relations;
+  for (const auto& [oid, relation] : catalog.get_relations()) {
+    if (relation->kind != RelationKind::virtual_table) {
+      relations.push_back(relation.get());
+    }
+  }
+  return relations;
+}
+
+std::vector<const Relation*> DdlContext::list_dependent_views(Oid relation_oid) const {
+  std::vector<const Relation*> views = list_user_relations();
+  std::erase_if(views, [&](const Relation* view) {
+    return std::ranges::count(view->view_dependencies, relation_oid,
+                              &ViewDependency::relation_oid) == 0;
+  });
+  return views;
+}
+
+std::vector<const Relation*> DdlContext::list_owned_sequences(
+    Oid table_oid, std::optional<ColumnIndex> column) const {
+  std::vector<const Relation*> sequences = list_user_relations();
+  std::erase_if(sequences, [&](const Relation* relation) {
+    return !relation->sequence || relation->sequence->owning_table_oid != table_oid ||
+           (column && relation->sequence->owning_column != *column);
+  });
+  return sequences;
+}
+
+}  // namespace quorate::sql

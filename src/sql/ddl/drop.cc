@@ -1,0 +1,333 @@
+#include "sql/ddl/drop.h"
+
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+
+#include "sql/ddl/existing_rows.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/stored_text.h"
+#include "sql/ddl/table_elements.h"
+#include "sql/table/index_entry.h"
+
+namespace quorate::sql {
+namespace {
+
+std::string describe_relation(const Relation& relation) {
+  return fmt::format("{} {}", relation.get_kind_name(), relation.name);
+}
+
+std::string describe_column(const Relation& relation, ColumnIndex column) {
+  return fmt::format("column {} of {}", relation.columns[column].name, describe_relation(relation));
+}
+
+// Keeps a view's column alias list, which is positional, aligned with the remaining columns.
+void remove_column_aliases(DdlContext& ddl, const Relation& table, ColumnIndex column) {
+  const auto position =
+      std::ranges::count_if(std::span(table.columns).first(column), &Column::is_visible);
+  rewrite_view_references(ddl, table, [&](SyntaxTree& tree, PgQuery__RangeVar& range) {
+    if (range.alias != nullptr && std::cmp_less(position, range.alias->n_colnames)) {
+      std::vector<std::string> names = get_strings(QUORATE_NODES(*range.alias, colnames));
+      names.erase(names.begin() + position);
+      tree.assign_strings(range.alias->colnames, range.alias->n_colnames, names);
+    }
+  });
+}
+
+// Returns zero, after a notice, if there is no such relation or index and IF EXISTS is set.
+Oid resolve_dropped_class(DdlContext& ddl, const PgQuery__DropStmt& statement, const Node& object) {
+  const QualifiedName name = get_name(get_list_items(object));
+  if (statement.missing_ok == 0 && !name.schema.empty()) {
+    std::ignore = ddl.catalog.resolve_schema(name.schema);
+  }
+  const Oid oid = ddl.catalog.find_class_oid(name, ddl.context.search_path);
+  const bool is_index = statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
+  const std::string kind_name = absl::AsciiStrToLower(get_object_type_name(statement.remove_type));
+  if (oid == 0) {
+    ddl.report_unless_skipped(statement.missing_ok != 0,
+                              is_index ? SqlState::undefined_object : SqlState::undefined_table,
+                              fmt::format("{} \"{}\" does not exist", kind_name, name.name));
+    return 0;
+  }
+  const Relation* relation =
+      is_index ? ddl.catalog.find_table_of_index(oid) : ddl.catalog.find_relation(oid);
+  if (relation == nullptr || (!is_index && relation->get_kind_name() != kind_name)) {
+    throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not {} {}", name.name,
+                    is_index ? "an" : "a", kind_name);
+  }
+  ddl.require_owner(*relation);
+  return oid;
+}
+
+[[noreturn]] void throw_required_by(std::string_view dropped, std::string_view owner) {
+  throw SqlError(SqlState::dependent_objects_still_exist,
+                 fmt::format("cannot drop {} because {} requires it", dropped, owner))
+      .with_hint(fmt::format("You can drop {} instead.", owner));
+}
+
+void drop_named_index(DdlContext& ddl, ObjectDropper& dropper, Oid index_oid) {
+  const Relation& table = *ddl.catalog.find_table_of_index(index_oid);
+  if (const Constraint* constraint = table.find_constraint_of_index(index_oid)) {
+    throw_required_by("index " + constraint->name,
+                      fmt::format("constraint {} on table {}", constraint->name, table.name));
+  }
+  dropper.drop_index(table.oid, index_oid);
+}
+
+}  // namespace
+
+void erase_index(Relation& table, Oid index_oid) {
+  std::erase_if(table.indexes, [&](const Index& index) { return index.oid == index_oid; });
+  std::erase_if(table.constraints, [&](const Constraint& constraint) {
+    return constraint.has_own_index() && constraint.index_oid == index_oid;
+  });
+}
+
+void erase_constraint(CatalogEditor& editor, Oid table_oid, Oid constraint_oid) {
+  const Oid parent_oid = editor.get_catalog()
+                             .get_relation(table_oid)
+                             .find_constraint(constraint_oid)
+                             ->referenced_table_oid;
+  const Relation& table = editor.edit_relation(table_oid, [&](Relation& edited) {
+    std::erase_if(edited.constraints,
+                  [&](const Constraint& constraint) { return constraint.oid == constraint_oid; });
+  });
+  if (parent_oid != 0) {
+    editor.edit_relation(parent_oid, [&](Relation& parent) {
+      if (std::ranges::count(table.constraints, parent_oid, &Constraint::referenced_table_oid) ==
+          0) {
+        std::erase(parent.referencing_table_oids, table_oid);
+      }
+    });
+  }
+}
+
+void ObjectDropper::require_cascade(std::string_view dropped, std::string_view dependent) {
+  if (!is_cascade_) {
+    throw SqlError(SqlState::dependent_objects_still_exist,
+                   fmt::format("cannot drop {} because other objects depend on it", dropped))
+        .with_detail(fmt::format("{} depends on {}", dependent, dropped))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.");
+  }
+  ddl_.send_notice(fmt::format("drop cascades to {}", dependent));
+}
+
+void ObjectDropper::drop_relations(const std::set<Oid>& relation_oids) {
+  target_oids_.insert(relation_oids.begin(), relation_oids.end());
+  for (const Oid oid : relation_oids) {
+    drop_relation(oid);
+  }
+}
+
+void ObjectDropper::drop_relation(Oid relation_oid) {
+  const Relation* relation = ddl_.catalog.find_relation(relation_oid);
+  if (relation == nullptr) {
+    return;
+  }
+  target_oids_.insert(relation_oid);
+  const std::string description = describe_relation(*relation);
+  for (const Relation* view : ddl_.list_dependent_views(relation_oid)) {
+    if (!target_oids_.contains(view->oid)) {
+      require_cascade(description, describe_relation(*view));
+      drop_relation(view->oid);
+    }
+  }
+  if (relation->sequence) {
+    drop_sequence_uses(*relation, description);
+  }
+  drop_incoming_foreign_keys(relation_oid, 0, description);
+  for (const Constraint& constraint : ddl_.catalog.get_relation(relation_oid).constraints) {
+    if (constraint.kind == ConstraintKind::foreign_key) {
+      erase_constraint(ddl_.editor, relation_oid, constraint.oid);
+    }
+  }
+  for (const Relation* sequence : ddl_.list_owned_sequences(relation_oid)) {
+    drop_relation(sequence->oid);
+  }
+  ddl_.editor.remove_descriptor(relation_oid);
+}
+
+void ObjectDropper::drop_sequence_uses(const Relation& sequence, std::string_view description) {
+  for (const Relation* table : ddl_.list_user_relations()) {
+    for (const ColumnIndex column : list_all_columns(*table)) {
+      if (target_oids_.contains(table->oid) ||
+          !mentions_relation(table->columns[column].default_expression, sequence.oid)) {
+        continue;
+      }
+      if (table->columns[column].is_identity()) {
+        throw_required_by(description, describe_column(*table, column));
+      }
+      require_cascade(description, "default value for " + describe_column(*table, column));
+      ddl_.editor.edit_relation(
+          table->oid, [&](Relation& edited) { edited.columns[column].default_expression.clear(); });
+    }
+  }
+}
+
+void ObjectDropper::drop_incoming_foreign_keys(Oid table_oid, Oid index_oid,
+                                               std::string_view description) {
+  for (const Oid child_oid : ddl_.catalog.get_relation(table_oid).referencing_table_oids) {
+    const Relation& child = ddl_.catalog.get_relation(child_oid);
+    for (const Constraint& constraint : child.constraints) {
+      if (constraint.referenced_table_oid != table_oid ||
+          (index_oid != 0 && constraint.index_oid != index_oid)) {
+        continue;
+      }
+      if (!target_oids_.contains(child_oid)) {
+        require_cascade(description,
+                        fmt::format("constraint {} on table {}", constraint.name, child.name));
+      }
+      erase_constraint(ddl_.editor, child_oid, constraint.oid);
+    }
+  }
+}
+
+void ObjectDropper::drop_index(Oid table_oid, Oid index_oid) {
+  drop_incoming_foreign_keys(
+      table_oid, index_oid,
+      "index " + ddl_.catalog.get_relation(table_oid).find_index(index_oid)->name);
+  const Relation& table = ddl_.catalog.get_relation(table_oid);
+  Relation new_table = table;
+  erase_index(new_table, index_oid);
+  if (table.get_clustered_index().oid == index_oid) {
+    add_row_id(new_table);
+    rewrite_table(ddl_.editor, ddl_.context, table, std::move(new_table), [](std::span<Value>) {});
+  } else {
+    ddl_.editor.put_descriptor(std::move(new_table));
+  }
+}
+
+void ObjectDropper::drop_constraint(Oid table_oid, Oid constraint_oid) {
+  const Constraint* constraint =
+      ddl_.catalog.get_relation(table_oid).find_constraint(constraint_oid);
+  if (constraint != nullptr && constraint->has_own_index()) {
+    drop_index(table_oid, constraint->index_oid);
+  } else if (constraint != nullptr) {
+    erase_constraint(ddl_.editor, table_oid, constraint_oid);
+  }
+}
+
+void ObjectDropper::drop_column(Oid table_oid, ColumnIndex column) {
+  const Relation& table = ddl_.catalog.get_relation(table_oid);
+  const std::string description = describe_column(table, column);
+  if (table.expiry && table.expiry->column == column) {
+    throw_required_by(description, "option ttl_column of table " + table.name);
+  }
+  for (const Relation* view : ddl_.list_dependent_views(table_oid)) {
+    if (view->reads_column(table_oid, column) && ddl_.catalog.find_relation(view->oid) != nullptr) {
+      require_cascade(description, describe_relation(*view));
+      drop_relation(view->oid);
+    }
+  }
+  for (const ColumnIndex other : list_all_columns(table)) {
+    if (is_generated_from(table, other, column, ddl_.context)) {
+      require_cascade(description, describe_column(table, other));
+      drop_column(table_oid, other);
+    }
+  }
+  for (const Constraint& constraint : table.constraints) {
+    if (!constraint.has_own_index() && std::ranges::count(constraint.columns, column) != 0) {
+      drop_constraint(table_oid, constraint.oid);
+    }
+  }
+  for (const Index& index : table.indexes) {
+    if (ddl_.catalog.find_table_of_index(index.oid) != nullptr &&
+        std::ranges::count(IndexEntryEncoder(table, index, ddl_.context).get_columns(), column) !=
+            0) {
+      drop_index(table_oid, index.oid);
+    }
+  }
+  remove_column_aliases(ddl_, ddl_.catalog.get_relation(table_oid), column);
+  ddl_.editor.edit_relation(table_oid, [&](Relation& edited) {
+    edited.columns[column] = {.type = types::int8, .is_dropped = true};
+  });
+  for (const Relation* sequence : ddl_.list_owned_sequences(table_oid, column)) {
+    drop_relation(sequence->oid);
+  }
+}
+
+void ObjectDropper::drop_enum(const EnumDescriptor& enumeration) {
+  const std::string description = "type " + enumeration.name;
+  for (const Relation* listed : ddl_.list_user_relations()) {
+    for (const ColumnIndex column : list_all_columns(*listed)) {
+      const Relation* relation = ddl_.catalog.find_relation(listed->oid);
+      const Oid type_oid = relation != nullptr ? relation->columns[column].type.oid : 0;
+      if (type_oid != enumeration.oid && type_oid != enumeration.oid + 1) {
+        continue;
+      }
+      require_cascade(description, describe_column(*relation, column));
+      if (relation->kind == RelationKind::view) {
+        drop_relation(relation->oid);
+      } else {
+        drop_column(relation->oid, column);
+      }
+    }
+  }
+  ddl_.editor.remove_descriptor(enumeration.oid);
+  if (const Relation* relation = find_unbindable_relation(ddl_)) {
+    throw_required_by(description, "an expression in " + describe_relation(*relation));
+  }
+}
+
+void ObjectDropper::drop_schema(const Schema& schema) {
+  const std::string description = "schema " + schema.name;
+  std::set<Oid> relation_oids;
+  for (const Relation* relation : ddl_.list_user_relations()) {
+    if (relation->schema_oid == schema.oid) {
+      require_cascade(description, describe_relation(*relation));
+      relation_oids.insert(relation->oid);
+    }
+  }
+  drop_relations(relation_oids);
+  const DescriptorMap<EnumDescriptor> enums = ddl_.catalog.get_enums();
+  for (const auto& [oid, enumeration] : enums) {
+    if (enumeration->schema_oid == schema.oid) {
+      require_cascade(description, "type " + enumeration->name);
+      drop_enum(*enumeration);
+    }
+  }
+  ddl_.editor.remove_descriptor(schema.oid);
+}
+
+void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
+  ObjectDropper dropper(ddl, statement.behavior);
+  const bool if_exists = statement.missing_ok != 0;
+  std::set<Oid> relation_oids;
+  for (const Node* object : QUORATE_NODES(statement, objects)) {
+    switch (statement.remove_type) {
+      case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+      case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
+      case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+        relation_oids.insert(resolve_dropped_class(ddl, statement, *object));
+        break;
+      case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
+        if (const Oid index_oid = resolve_dropped_class(ddl, statement, *object)) {
+          drop_named_index(ddl, dropper, index_oid);
+        }
+        break;
+      case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE: {
+        const NodeList name_parts = QUORATE_NODES(*object->type_name, names);
+        const QualifiedName name = get_name(name_parts);
+        if (if_exists && ddl.catalog.find_enum(name, ddl.context.search_path) == nullptr) {
+          ddl.send_notice(fmt::format("type \"{}\" does not exist, skipping", name.to_string()));
+        } else {
+          dropper.drop_enum(ddl.resolve_owned_enum(name_parts));
+        }
+        break;
+      }
+      case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
+        if (if_exists && ddl.catalog.find_schema(get_string(*object)) == nullptr) {
+          ddl.send_notice(
+              fmt::format("schema \"{}\" does not exist, skipping", get_string(*object)));
+        } else {
+          dropper.drop_schema(ddl.resolve_owned_schema(get_string(*object)));
+        }
+        break;
+      default:
+        throw_unsupported("DROP " + get_object_type_name(statement.remove_type));
+    }
+  }
+  dropper.drop_relations(relation_oids);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "sql/ddl/ddl_context.h"
+
+namespace quorate::sql {
+
+// Neither handles dependent objects. erase_index() also erases the index's constraint.
+void erase_index(Relation& table, Oid index_oid);
+void erase_constraint(CatalogEditor& editor, Oid table_oid, Oid constraint_oid);
+
+// Drops objects with what belongs to them. An object that merely depends on one is dropped too
+// under CASCADE, and otherwise causes 2BP01. The caller checks ownership.
+class ObjectDropper {
+ public:
+  ObjectDropper(DdlContext& ddl, PgQuery__DropBehavior behavior)
+      : ddl_(ddl), is_cascade_(is_cascade(behavior)) {}
+
+  // The relations may depend on each other.
+  void drop_relations(const std::set<Oid>& relation_oids);
+  void drop_index(Oid table_oid, Oid index_oid);
+  void drop_constraint(Oid table_oid, Oid constraint_oid);
+  void drop_column(Oid table_oid, ColumnIndex column);
+  void drop_enum(const EnumDescriptor& enumeration);
+  void drop_schema(const Schema& schema);
+
+ private:
+  void drop_relation(Oid relation_oid);
+  void drop_sequence_uses(const Relation& sequence, std::string_view description);
+  // Of one index, or of the whole table if `index_oid` is 0.
+  void drop_incoming_foreign_keys(Oid table_oid, Oid index_oid, std::string_view description);
+  void require_cascade(std::string_view dropped, std::string_view dependent);
+
+  DdlContext& ddl_;
+  bool is_cascade_;
+  // The relations that the statement names or is in the middle of dropping.
+  std::set<Oid> target_oids_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,215 @@
+#include "sql/ddl/existing_rows.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "sql/catalog/schema_session.h"
+#include "sql/table/foreign_keys.h"
+#include "sql/table/index_entry.h"
+#include "sql/table/row_writer.h"
+#include "sql/table/violations.h"
+
+namespace quorate::sql {
+namespace {
+
+using RowVisitor = absl::FunctionRef<void(Row& row, const Cursor& cursor)>;
+
+ReadMode get_read_mode(const ScanStep& step) {
+  return {step.is_online ? ReadIntent::uncertified : ReadIntent::certified, Visibility::latest};
+}
+
+std::optional<std::string> scan_rows(StatementContext& context, const Relation& table,
+                                     std::span<const ColumnIndex> needed_columns,
+                                     const ScanStep& step, RowVisitor visitor) {
+  const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
+  // A start key from before a TRUNCATE or rewrite has another prefix.
+  const std::string& start_key = step.start_key.starts_with(prefix) ? step.start_key : prefix;
+  Cursor cursor = context.transaction->scan({start_key, get_prefix_end(prefix)},
+                                            ScanDirection::forward, get_read_mode(step));
+  const RowDecoder decoder(table, needed_columns);
+  Row row(table.columns.size());
+  for (std::size_t row_count = 0; cursor.next(); ++row_count) {
+    if (row_count == step.max_row_count) {
+      return std::string(cursor.get_key());
+    }
+    context.check_interrupts();
+    decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
+    visitor(row, cursor);
+  }
+  return std::nullopt;
+}
+
+void require_not_null(StatementContext& context, const Relation& table,
+                      std::span<const ColumnIndex> columns, const Row& row) {
+  for (const ColumnIndex column : columns) {
+    if (row[column].is_null()) {
+      const std::string& name = table.columns[column].name;
+      throw_violation(
+          context, table,
+          {.sqlstate = SqlState::not_null_violation,
+           .message = fmt::format(R"(column "{}" of relation "{}" contains null values)", name,
+                                  table.name),
+           .column_name = name});
+    }
+  }
+}
+
+std::optional<std::string> build_index(StatementContext& context, const Relation& table,
+                                       const Index& index, const ScanStep& step) {
+  const IndexEntryEncoder encoder(table, index, context);
+  const Constraint* primary_key = table.find_primary_key();
+  const bool is_primary = primary_key != nullptr && primary_key->index_oid == index.oid;
+  std::string entry_key;
+  std::string entry_value;
+  return scan_rows(
+      context, table, encoder.get_columns(), step, [&](Row& row, const Cursor& cursor) {
+        if (is_primary) {
+          require_not_null(context, table, primary_key->columns, row);
+        }
+        const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
+        const EntryKind kind =
+            encoder.encode_key(entry_key, row, clustered_key, *context.evaluation);
+        if (kind == EntryKind::absent) {
+          return;
+        }
+        const bool exists = (kind == EntryKind::unique || step.skips_existing_entries) &&
+                            context.transaction->get(entry_key, entry_value,
+                                                     {ReadIntent::uncertified, Visibility::latest});
+        if (!exists) {
+          context.transaction->put(entry_key, get_entry_value(kind, clustered_key),
+                                   cursor.get_expiry());
+        } else if (entry_value != get_entry_value(kind, clustered_key)) {
+          throw_violation(
+              context, table,
+              {.sqlstate = SqlState::unique_violation,
+               .message = fmt::format("could not create unique index \"{}\"", index.name),
+               .detail = fmt::format("Key {} is duplicated.",
+                                     encoder.describe_key(row, *context.evaluation)),
+               .constraint_name = index.name});
+        }
+      });
+}
+
+std::optional<std::string> validate_constraint(StatementContext& context, const Relation& table,
+                                               const Constraint& constraint, const ScanStep& step) {
+  if (constraint.kind == ConstraintKind::not_null) {
+    return scan_rows(context, table, constraint.columns, step, [&](Row& row, const Cursor&) {
+      require_not_null(context, table, constraint.columns, row);
+    });
+  }
+  if (constraint.kind == ConstraintKind::foreign_key) {
+    const ForeignKey foreign_key(*context.catalog, table, constraint);
+    const ReadIntent intent = step.is_online ? ReadIntent::uncertified : ReadIntent::existence;
+    return scan_rows(context, table, constraint.columns, step, [&](Row& row, const Cursor&) {
+      if (!is_reference_satisfied(foreign_key, row, *context.transaction, intent)) {
+        throw_missing_parent(foreign_key, row, context);
+      }
+    });
+  }
+  const StandaloneExpression check = bind_standalone_expression(
+      constraint.check_expression, context, {.table = &table, .target_type = types::boolean});
+  return scan_rows(context, table, check.column_positions, step, [&](Row& row, const Cursor&) {
+    const Value result = check.evaluate(row, *context.evaluation);
+    if (!result.is_null() && !result.get_bool()) {
+      throw_violation(context, table,
+                      {.sqlstate = SqlState::check_violation,
+                       .message = fmt::format(
+                           R"(check constraint "{}" of relation "{}" is violated by some row)",
+                           constraint.name, table.name),
+                       .constraint_name = constraint.name});
+    }
+  });
+}
+
+}  // namespace
+
+std::optional<std::string> process_existing_rows(StatementContext& context, const Relation& table,
+                                                 Oid pending_oid, const ScanStep& step) {
+  const Index* index = table.find_index(pending_oid);
+  return index != nullptr
+             ? build_index(context, table, *index, step)
+             : validate_constraint(context, table, *table.find_constraint(pending_oid), step);
+}
+
+void mark_complete(Relation& table, Oid pending_oid) {
+  for (Index& index : table.indexes) {
+    index.is_ready |= index.oid == pending_oid;
+  }
+  for (Constraint& constraint : table.constraints) {
+    if (constraint.oid != pending_oid &&
+        !(constraint.has_own_index() && constraint.index_oid == pending_oid)) {
+      continue;
+    }
+    constraint.is_validated = true;
+    constraint.pending_validation = PendingValidation::none;
+    for (const ColumnIndex column : constraint.columns) {
+      table.columns[column].is_not_null |= constraint.kind == ConstraintKind::primary_key ||
+                                           constraint.kind == ConstraintKind::not_null;
+    }
+  }
+  std::erase_if(table.constraints, [](const Constraint& constraint) {
+    return constraint.kind == ConstraintKind::not_null && constraint.is_validated;
+  });
+}
+
+std::size_t measure_table(StatementContext& context, const Relation& table, std::size_t limit) {
+  Cursor cursor = context.transaction->scan_prefix(
+      make_storage_prefix(table.get_clustered_index().storage_id), ScanDirection::forward,
+      {ReadIntent::uncertified, Visibility::latest});
+  std::size_t byte_count = 0;
+  while (byte_count <= limit && cursor.next()) {
+    context.check_interrupts();
+    byte_count += cursor.get_key().size() + cursor.get_value().size();
+  }
+  return byte_count;
+}
+
+void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relation& old_table,
+                   Relation new_table, absl::FunctionRef<void(std::span<Value> row)> transform) {
+  SchemaSession::from_context(context).run_deferred_checks();
+  for (Index& index : new_table.indexes) {
+    index.storage_id = editor.allocate_storage_id();
+  }
+  for (Column& column : new_table.columns) {
+    column.missing_value.reset();
+  }
+  editor.put_descriptor(new_table);
+
+  new_table.referencing_table_oids.clear();
+  std::erase_if(new_table.constraints, [](const Constraint& constraint) {
+    return constraint.kind == ConstraintKind::foreign_key || !constraint.is_validated;
+  });
+  const std::shared_ptr<const WritePlan> plan = create_write_plan(new_table, context);
+  RowWriter writer(*plan, context);
+  Row new_row(new_table.columns.size());
+  scan_rows(context, old_table, list_all_columns(old_table), {}, [&](Row& row, const Cursor&) {
+    for (std::size_t column = 0; column < new_row.size(); ++column) {
+      const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;
+      new_row[column] = is_kept ? std::move(row[column]) : Value();
+    }
+    transform(new_row);
+    writer.insert_row(new_row);
+  });
+}
+
+void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,
+                            const Relation& table) {
+  Relation new_table = table;
+  const Oid index_oid = table.find_primary_key()->index_oid;
+  mark_complete(new_table, index_oid);
+  const ColumnIndex row_id_column = *table.get_clustered_index().keys[0].column;
+  new_table.columns[row_id_column] = {.type = types::int8, .is_dropped = true};
+  const auto primary_index = std::ranges::find(new_table.indexes, index_oid, &Index::oid);
+  new_table.indexes.front() = *primary_index;
+  new_table.indexes.erase(primary_index);
+  rewrite_table(editor, context, table, std::move(new_table), [](std::span<Value>) {});
+}
+
+void add_row_id(Relation& table) {
+  const auto column = static_cast<ColumnIndex>(table.columns.size());
+  table.columns.push_back({.type = types::int8, .is_not_null = true, .is_row_id = true});
+  table.indexes.insert(table.indexes.begin(),
+                       Index{.keys = {{.column = column, .type = types::int8}}, .is_unique = true});
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,52 @@
+#pragma once
+
+// The work that a schema change does on a table's existing rows. An index or constraint is first
+// added as pending, which makes every later write maintain or obey it. The scan then runs either
+// in the same transaction, or online in many small ones (online_change.h).
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/catalog/catalog_editor.h"
+#include "sql/table/row_codec.h"
+
+namespace quorate::sql {
+
+struct ScanStep {
+  // The first row key to process; empty for the start of the table.
+  std::string start_key;
+  std::size_t max_row_count = SIZE_MAX;
+  // An online step certifies no read: it conflicts only on the index entries that it writes.
+  bool is_online = false;
+  // Reads each entry before writing it, which avoids conflicts on rows that writers have indexed.
+  bool skips_existing_entries = false;
+};
+
+// Builds the pending index, or checks the pending constraint, for the rows of `step`. Returns the
+// key at which to continue, or nullopt at the end of the table. Throws SqlError on a violation.
+[[nodiscard]] std::optional<std::string> process_existing_rows(StatementContext& context,
+                                                               const Relation& table,
+                                                               Oid pending_oid,
+                                                               const ScanStep& step);
+void mark_complete(Relation& table, Oid pending_oid);
+
+// Counts the bytes of the table's rows, up to a little above `limit`, without certifying them.
+[[nodiscard]] std::size_t measure_table(StatementContext& context, const Relation& table,
+                                        std::size_t limit);
+
+// Stores `new_table` with new storage, and copies the rows of `old_table` to it. `transform`
+// receives each old row, extended with NULL for new columns. Checks no foreign key.
+void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relation& old_table,
+                   Relation new_table, absl::FunctionRef<void(std::span<Value> row)> transform);
+
+// Makes a primary key's index the clustered one, in place of the row identifier.
+void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,
+                            const Relation& table);
+// Adds a row identifier column and puts its index first. The caller assigns the storage.
+void add_row_id(Relation& table);
+
+}  // namespace quorate::sql

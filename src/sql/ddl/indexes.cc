@@ -1,0 +1,153 @@
+#include <algorithm>
+
+#include "sql/ddl/existing_rows.h"
+#include "sql/ddl/online_change.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/stored_text.h"
+#include "sql/ddl/table_elements.h"
+#include "sql/planner/standalone_expression.h"
+
+namespace quorate::sql {
+namespace {
+
+StandaloneExpression bind_immutable(DdlContext& ddl, const Relation& table, const Node& expression,
+                                    std::optional<Type> target_type, std::string_view clause_name) {
+  StandaloneExpression bound = bind_standalone_expression(expression, ddl.context,
+                                                          {.table = &table,
+                                                           .target_type = target_type,
+                                                           .clause_name = clause_name,
+                                                           .source_text = ddl.source_text});
+  if (bound.volatility != Volatility::immutable) {
+    throw_sql_error(SqlState::invalid_object_definition, "functions in {} must be marked IMMUTABLE",
+                    clause_name.substr(0, clause_name.size() - 1));
+  }
+  return bound;
+}
+
+IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__IndexElem& element) {
+  require_default_collation(QUORATE_NODES(element, collation));
+  // Under the "C" collation, the pattern operator classes order like the default ones.
+  if (element.n_opclass > 0) {
+    const std::string_view name = get_string(*QUORATE_NODES(element, opclass).back());
+    if (!name.ends_with("_pattern_ops")) {
+      throw_unsupported(fmt::format("operator class \"{}\"", name));
+    }
+  }
+  IndexKey key;
+  if (is_present(element.expr)) {
+    const StandaloneExpression bound =
+        bind_immutable(ddl, table, *element.expr, std::nullopt, "index expressions");
+    require_indexable_type(bound.type, ddl.context);
+    key.type = bound.type;
+    if (element.expr->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+        bound.column_positions.size() == 1) {
+      key.column = bound.column_positions[0];
+    } else {
+      key.expression = make_stored_text(*element.expr, ddl.context);
+    }
+  } else {
+    const std::optional<ColumnIndex> column = table.find_column(element.name);
+    if (!column) {
+      throw_sql_error(SqlState::undefined_column, "column \"{}\" does not exist", element.name);
+    }
+    key = make_column_key(table, *column, ddl.context);
+  }
+  key.order.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  key.order.nulls_first = element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST ||
+                          (key.order.is_descending &&
+                           element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST);
+  return key;
+}
+
+std::string choose_index_name(const DdlContext& ddl, const Relation& table, NodeList elements) {
+  std::vector<std::string> names;
+  for (const Node* node : elements) {
+    const PgQuery__IndexElem& element = *node->index_elem;
+    std::string base_name =
+        is_present(element.expr) ? derive_column_name(*element.expr) : element.name;
+    if (base_name == "?column?") {
+      base_name = "expr";
+    }
+    std::string name = base_name;
+    for (int number = 1; std::ranges::count(names, name) != 0; ++number) {
+      name = base_name + std::to_string(number);
+    }
+    names.push_back(std::move(name));
+  }
+  return ddl.choose_name(table, names, "idx");
+}
+
+}  // namespace
+
+void require_indexable_type(Type type, const StatementContext& context) {
+  if (!is_comparable_type(type)) {
+    throw_sql_error(SqlState::undefined_object,
+                    "data type {} has no default operator class for access method \"btree\"",
+                    format_type(type.drop_typmod(), context.evaluation->catalog));
+  }
+}
+
+IndexKey make_column_key(const Relation& table, ColumnIndex column,
+                         const StatementContext& context) {
+  require_indexable_type(table.columns[column].type, context);
+  return {.column = column, .type = table.columns[column].type};
+}
+
+void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constraint> constraint) {
+  const Oid index_oid = ddl.editor.allocate_oid();
+  index.oid = index_oid;
+  index.storage_id = ddl.editor.allocate_storage_id();
+  index.is_ready = false;
+  const Relation& table = ddl.editor.edit_relation(table_oid, [&](Relation& edited) {
+    edited.indexes.push_back(std::move(index));
+    if (constraint) {
+      constraint->index_oid = index_oid;
+      edited.constraints.push_back(std::move(*constraint));
+    }
+    if (edited.indexes.size() == 1) {
+      mark_complete(edited, index_oid);
+    }
+  });
+  if (table.indexes.size() > 1) {
+    complete_pending_change(ddl, table_oid, index_oid);
+  }
+}
+
+void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement) {
+  if (statement.concurrent != 0 && !ddl.allows_online_change) {
+    throw_sql_error(SqlState::active_sql_transaction,
+                    "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
+  }
+  const Relation& table = ddl.resolve_owned_table(*statement.relation);
+  require_default_storage(statement.table_space, statement.access_method, "btree");
+  if (statement.n_index_including_params > 0) {
+    throw_unsupported("INCLUDE");
+  }
+  for (const Node* option : QUORATE_NODES(statement, options)) {
+    require_ignorable_option(*option->def_elem);
+  }
+  const NodeList elements = QUORATE_NODES(statement, index_params);
+  if (elements.size() > max_index_key_count) {
+    throw_sql_error(SqlState::too_many_columns, "cannot use more than {} columns in an index",
+                    max_index_key_count);
+  }
+  Index index{.name = *statement.idxname != '\0' ? statement.idxname
+                                                 : choose_index_name(ddl, table, elements),
+              .is_unique = statement.unique != 0,
+              .has_distinct_nulls = statement.nulls_not_distinct == 0};
+  for (const Node* element : elements) {
+    index.keys.push_back(make_index_key(ddl, table, *element->index_elem));
+  }
+  if (is_present(statement.where_clause)) {
+    bind_immutable(ddl, table, *statement.where_clause, types::boolean, "index predicates");
+    index.predicate = make_stored_text(*statement.where_clause, ddl.context);
+  }
+  if (ddl.catalog.find_class_oid(table.schema_oid, index.name) != 0) {
+    ddl.report_unless_skipped(statement.if_not_exists != 0, SqlState::duplicate_table,
+                              fmt::format("relation \"{}\" already exists", index.name));
+    return;
+  }
+  add_index(ddl, table.oid, std::move(index), std::nullopt);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,59 @@
+#pragma once
+
+// One function per statement that changes the catalog.
+
+#include <cstdint>
+#include <optional>
+
+#include "sql/ddl/ddl_context.h"
+
+namespace quorate::sql {
+
+// create_table.cc
+void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement);
+// Returns the row count, or nullopt if the query was not run.
+std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__IntoClause& into,
+                                             const Node& query, bool if_not_exists);
+
+// indexes.cc
+void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement);
+
+// alter_table.cc
+void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement);
+
+// drop.cc
+void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement);
+
+// truncate.cc
+void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement);
+
+// views.cc
+void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement);
+
+// enums.cc
+void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement);
+void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement);
+
+// object_properties.cc
+void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement);
+void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement);
+void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statement);
+void change_object_owner(DdlContext& ddl, const PgQuery__AlterOwnerStmt& statement);
+void change_relation_owner(DdlContext& ddl, const Relation& relation,
+                           const PgQuery__RoleSpec& new_owner);
+void set_comment(DdlContext& ddl, const PgQuery__CommentStmt& statement);
+
+// roles.cc
+void create_role(DdlContext& ddl, const PgQuery__CreateRoleStmt& statement);
+void alter_role(DdlContext& ddl, const PgQuery__AlterRoleStmt& statement);
+void rename_role(DdlContext& ddl, std::string_view old_name, std::string_view new_name);
+void drop_roles(DdlContext& ddl, const PgQuery__DropRoleStmt& statement);
+void grant_roles(DdlContext& ddl, const PgQuery__GrantRoleStmt& statement);
+
+// grants.cc
+void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement);
+
+// utility.cc. The SQL keywords of an object type, such as "MATERIALIZED VIEW".
+[[nodiscard]] std::string get_object_type_name(PgQuery__ObjectType type);
+
+}  // namespace quorate::sql

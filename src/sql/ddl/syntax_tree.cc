@@ -1,0 +1,203 @@
+#include "sql/ddl/syntax_tree.h"
+
+#include <charconv>
+#include <cstring>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/parser/parser.h"
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+namespace {
+
+template <typename T>
+T& get_member(ProtobufCMessage& message, unsigned offset) {
+  return *reinterpret_cast<T*>(reinterpret_cast<char*>(&message) + offset);
+}
+
+std::string pack_node(const Node& node) {
+  std::string bytes(protobuf_c_message_get_packed_size(&node.base), '\0');
+  protobuf_c_message_pack(&node.base, reinterpret_cast<std::uint8_t*>(bytes.data()));
+  return bytes;
+}
+
+std::string pack_without_locations(const Node& node) {
+  SyntaxTree tree(node);
+  visit_all_messages(tree.get_root().base, [](ProtobufCMessage& message) {
+    const ProtobufCFieldDescriptor* field =
+        protobuf_c_message_descriptor_get_field_by_name(message.descriptor, "location");
+    if (field != nullptr && field->type == PROTOBUF_C_TYPE_INT32) {
+      get_member<std::int32_t>(message, field->offset) = 0;
+    }
+    // The choice between EXTRACT(a FROM b) and pg_catalog.extract('a', b) has no meaning.
+    if (auto* call = cast_message<PgQuery__FuncCall>(message, pg_query__func_call__descriptor)) {
+      call->funcformat = PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
+    }
+  });
+  return pack_node(tree.get_root());
+}
+
+bool needs_parentheses(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return node.a_expr->kind != PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF;
+    case PG_QUERY__NODE__NODE_BOOL_EXPR:
+    case PG_QUERY__NODE__NODE_NULL_TEST:
+    case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return true;
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return is_present(node.sub_link->testexpr);
+    case PG_QUERY__NODE__NODE_FUNC_CALL: {
+      const std::string_view name = get_string(*QUORATE_NODES(*node.func_call, funcname).back());
+      return node.func_call->funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX &&
+             (name == "timezone" || name == "overlaps");
+    }
+    default:
+      return false;
+  }
+}
+
+// Deparses each operator expression by itself, and puts a placeholder column in its position.
+class ParenthesizingPrinter {
+ public:
+  explicit ParenthesizingPrinter(const Node& root) : tree_(root) {}
+
+  std::string print_tree() {
+    Node& root = tree_.get_root();
+    visit_all_messages(root.base, [&](ProtobufCMessage& message) {
+      Node* node = cast_message<Node>(message, pg_query__node__descriptor);
+      if (node == nullptr) {
+        return;
+      }
+      if (needs_parentheses(*node)) {
+        replace_with_placeholder(*node, fmt::format("({})", deparse_expression(*node)));
+      } else if (node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION &&
+                 node->a_indirection->arg->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) {
+        Node& argument = *node->a_indirection->arg;
+        replace_with_placeholder(argument, fmt::format("({})", deparse_expression(argument)));
+        replace_with_placeholder(*node, deparse_expression(*node));
+      }
+    });
+    std::string output;
+    expand_placeholders(root.node_case == PG_QUERY__NODE__NODE_SELECT_STMT
+                            ? deparse_statement(root)
+                            : deparse_expression(root),
+                        output);
+    return output;
+  }
+
+ private:
+  void replace_with_placeholder(Node& node, std::string text) {
+    node = *tree_.make_expression(fmt::format("{}{}", placeholder_prefix_, texts_.size()));
+    texts_.push_back(std::move(text));
+  }
+
+  void expand_placeholders(std::string_view text, std::string& output) const {
+    for (std::size_t offset = 0; (offset = text.find(placeholder_prefix_)) != text.npos;) {
+      output.append(text.substr(0, offset));
+      text.remove_prefix(offset + placeholder_prefix_.size());
+      std::size_t index = 0;
+      text.remove_prefix(std::from_chars(text.data(), text.data() + text.size(), index).ptr -
+                         text.data());
+      expand_placeholders(texts_.at(index), output);
+    }
+    output.append(text);
+  }
+
+  SyntaxTree tree_;
+  const std::string placeholder_prefix_ = fmt::format("p{:x}_", generate_random_id());
+  std::vector<std::string> texts_;
+};
+
+}  // namespace
+
+void visit_child_messages(ProtobufCMessage& message,
+                          absl::FunctionRef<void(ProtobufCMessage&)> visitor) {
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(message.descriptor->fields, message.descriptor->n_fields)) {
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE) {
+      continue;
+    }
+    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+      for (ProtobufCMessage* child :
+           std::span(get_member<ProtobufCMessage**>(message, field.offset),
+                     get_member<std::size_t>(message, field.quantifier_offset))) {
+        visitor(*child);
+      }
+    } else if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) == 0 ||
+               get_member<std::uint32_t>(message, field.quantifier_offset) == field.id) {
+      if (auto* child = get_member<ProtobufCMessage*>(message, field.offset)) {
+        visitor(*child);
+      }
+    }
+  }
+}
+
+void visit_all_messages(ProtobufCMessage& message,
+                        absl::FunctionRef<void(ProtobufCMessage&)> visitor) {
+  visit_child_messages(message,
+                       [&](ProtobufCMessage& child) { visit_all_messages(child, visitor); });
+  visitor(message);
+}
+
+SyntaxTree::SyntaxTree(const Node& root) : root_(copy_node(root)) {}
+
+char* SyntaxTree::copy_string(std::string_view text) {
+  return strings_.emplace_back(text).data();
+}
+
+Node* SyntaxTree::copy_node(const Node& node) {
+  return const_cast<Node*>(
+      &arena_.unpack_message<Node>(pg_query__node__descriptor, pack_node(node)));
+}
+
+Node* SyntaxTree::make_expression(std::string_view text) {
+  return copy_node(*parse_expression(text).node);
+}
+
+void SyntaxTree::assign_strings(Node**& nodes, std::size_t& node_count,
+                                const std::vector<std::string>& values) {
+  std::vector<Node*>& list = node_lists_.emplace_back();
+  for (const std::string& value : values) {
+    PgQuery__String string = PG_QUERY__STRING__INIT;
+    string.sval = const_cast<char*>(value.c_str());
+    Node node = PG_QUERY__NODE__INIT;
+    node.node_case = PG_QUERY__NODE__NODE_STRING;
+    node.string = &string;
+    list.push_back(copy_node(node));
+  }
+  nodes = list.data();
+  node_count = list.size();
+}
+
+PgQuery__Alias& SyntaxTree::require_alias(PgQuery__RangeVar& range) {
+  if (range.alias == nullptr) {
+    const PgQuery__Alias alias = PG_QUERY__ALIAS__INIT;
+    range.alias = &aliases_.emplace_back(alias);
+    range.alias->aliasname = range.relname;
+  }
+  return *range.alias;
+}
+
+std::string SyntaxTree::print_text() const {
+  std::string text = ParenthesizingPrinter(*root_).print_tree();
+  bool is_faithful = false;
+  try {
+    const ParsedStatement reparsed = root_->node_case == PG_QUERY__NODE__NODE_SELECT_STMT
+                                         ? parse_statements(text).at(0)
+                                         : parse_expression(text);
+    is_faithful = pack_without_locations(*reparsed.node) == pack_without_locations(*root_);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::syntax_error) {
+      throw;
+    }
+  }
+  if (!is_faithful) {
+    throw make_unsupported_error("storing this syntax in the catalog")
+        .with_detail(fmt::format("It is printed as {}, which is not equivalent.", text));
+  }
+  return text;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,196 @@
+#include "sql/ddl/utility.h"
+
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include "sql/catalog/privileges.h"
+#include "sql/catalog/schema_session.h"
+#include "sql/ddl/copy.h"
+#include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/statements.h"
+#include "sql/table/row_codec.h"
+
+namespace quorate::sql {
+namespace {
+
+// The statement's leading keywords, such as "CREATE TRIGGER", derived from its node's name.
+std::string describe_statement(const Node& node) {
+  std::string_view name = get_node_name(node);
+  if (node.node_case == PG_QUERY__NODE__NODE_DEFINE_STMT) {
+    return "CREATE " + get_object_type_name(node.define_stmt->kind);
+  }
+  name = name.substr(0, name.rfind("Stmt"));
+  std::string words;
+  for (const char letter : name) {
+    words.append(absl::ascii_isupper(letter) && !words.empty() ? " " : "");
+    words.push_back(absl::ascii_toupper(letter));
+  }
+  return absl::StrReplaceAll(words,
+                             {{"TRIGGER", "TRIGGER"}, {"TRIG", "TRIGGER"}, {"DB", " DATABASE"}});
+}
+
+// Storage needs no maintenance and the planner keeps no statistics, so only the names are checked.
+std::string execute_vacuum(const PgQuery__VacuumStmt& statement, const StatementContext& context,
+                           const UtilityOptions& options) {
+  if (statement.is_vacuumcmd != 0 && !options.is_only_statement) {
+    throw_sql_error(SqlState::active_sql_transaction,
+                    "VACUUM cannot run inside a transaction block");
+  }
+  for (const Node* node : QUORATE_NODES(statement, rels)) {
+    const PgQuery__VacuumRelation& target = *node->vacuum_relation;
+    const Relation& table =
+        context.catalog->resolve_relation(get_name(*target.relation), context.search_path);
+    for (const Node* column : QUORATE_NODES(target, va_cols)) {
+      std::ignore = resolve_column(table, get_string(*column));
+    }
+  }
+  return statement.is_vacuumcmd != 0 ? "VACUUM" : "ANALYZE";
+}
+
+// Nothing blocks. A mode that would exclude writers certifies the whole table instead, so the
+// transaction commits only if no other has written to the table since its snapshot.
+void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& context,
+                 const UtilityOptions& options) {
+  constexpr int access_share_mode = 1;
+  constexpr int share_mode = 5;
+  if (options.is_only_statement) {
+    throw_sql_error(SqlState::no_active_sql_transaction,
+                    "LOCK TABLE can only be used in transaction blocks");
+  }
+  for (const Node* node : QUORATE_NODES(statement, relations)) {
+    const Relation& table =
+        context.catalog->resolve_relation(get_name(*node->range_var), context.search_path);
+    require_privilege(*context.catalog, context.role_oid, table,
+                      statement.mode == access_share_mode ? Privilege::select : Privilege::update);
+    context.transaction->certify_key(make_descriptor_key(table.oid));
+    if (statement.mode >= share_mode) {
+      require_relation_kind(table, RelationKind::table);
+      const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
+      context.transaction->certify_range({prefix, get_prefix_end(prefix)});
+    }
+  }
+}
+
+void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
+                           StatementContext& context) {
+  if (statement.n_constraints > 0) {
+    throw_unsupported("SET CONSTRAINTS with constraint names");
+  }
+  SchemaSession& session = SchemaSession::from_context(context);
+  session.defers_all_constraints = statement.deferred != 0;
+  if (statement.deferred == 0) {
+    session.run_deferred_checks();
+  }
+}
+
+class StatementRunner {
+ public:
+  StatementRunner(const ParsedStatement& statement, StatementContext& context,
+                  UtilityClient& client, const UtilityOptions& options)
+      : statement_(statement), context_(context), client_(client), options_(options) {}
+
+  std::string run_statement() {
+    const Node& node = *statement_.node;
+    switch (node.node_case) {
+      case PG_QUERY__NODE__NODE_COPY_STMT:
+        return fmt::format(
+            "COPY {}", execute_copy(*node.copy_stmt, statement_.source_text, context_, client_));
+      case PG_QUERY__NODE__NODE_VACUUM_STMT:
+        return execute_vacuum(*node.vacuum_stmt, context_, options_);
+      case PG_QUERY__NODE__NODE_LOCK_STMT:
+        lock_tables(*node.lock_stmt, context_, options_);
+        return "LOCK TABLE";
+      case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
+        set_constraint_timing(*node.constraints_set_stmt, context_);
+        return "SET CONSTRAINTS";
+      case PG_QUERY__NODE__NODE_CREATE_STMT:
+        return run_ddl("CREATE TABLE", create_table, *node.create_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT: {
+        const PgQuery__CreateTableAsStmt& create = *node.create_table_as_stmt;
+        if (create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
+          throw_unsupported("CREATE " + get_object_type_name(create.objtype));
+        }
+        return run_create_table_as(*create.into, *create.query, create.if_not_exists != 0);
+      }
+      case PG_QUERY__NODE__NODE_SELECT_STMT:
+        return run_select_into(node);
+      case PG_QUERY__NODE__NODE_INDEX_STMT:
+        return run_ddl("CREATE INDEX", create_index, *node.index_stmt);
+      case PG_QUERY__NODE__NODE_DROP_STMT:
+        return run_ddl("DROP " + get_object_type_name(node.drop_stmt->remove_type), drop_objects,
+                       *node.drop_stmt);
+      case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+        return run_ddl("TRUNCATE TABLE", truncate_tables, *node.truncate_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+        return run_ddl("CREATE SEQUENCE", create_sequence, *node.create_seq_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
+        return run_ddl("ALTER SEQUENCE", alter_sequence, *node.alter_seq_stmt);
+      default:
+        throw_unsupported(describe_statement(node));
+    }
+  }
+
+ private:
+  std::string run_ddl(std::string tag, auto execute, const auto& syntax) {
+    if (context_.is_read_only) {
+      throw_sql_error(SqlState::read_only_sql_transaction,
+                      "cannot execute {} in a read-only transaction", tag);
+    }
+    context_.transaction->begin_statement();
+    DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
+    try {
+      execute(ddl, syntax);
+    } catch (const SqlError&) {
+      // A lagging node must not report an object as missing or present on an old catalog.
+      context_.transaction->confirm_reads();
+      throw;
+    }
+    ddl.editor.finish();
+    return tag;
+  }
+
+  std::string run_create_table_as(const PgQuery__IntoClause& into, const Node& query,
+                                  bool if_not_exists) {
+    std::optional<std::uint64_t> row_count;
+    const std::string tag = run_ddl(
+        "CREATE TABLE AS",
+        [&](DdlContext& ddl, const Node& select) {
+          row_count = create_table_as(ddl, into, select, if_not_exists);
+        },
+        query);
+    return row_count ? fmt::format("SELECT {}", *row_count) : tag;
+  }
+
+  std::string run_select_into(Node node) {
+    PgQuery__SelectStmt select = *node.select_stmt;
+    const PgQuery__IntoClause* into = std::exchange(select.into_clause, nullptr);
+    if (into == nullptr) {
+      throw_unsupported("SELECT INTO with a set operation");
+    }
+    node.select_stmt = &select;
+    return run_create_table_as(*into, node, false);
+  }
+
+  const ParsedStatement& statement_;
+  StatementContext& context_;
+  UtilityClient& client_;
+  const UtilityOptions& options_;
+};
+
+}  // namespace
+
+std::string get_object_type_name(PgQuery__ObjectType type) {
+  const std::string_view name =
+      protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, type)->name;
+  return absl::StrReplaceAll(std::string(name),
+                             {{"OBJECT_", ""}, {"MATVIEW", "MATERIALIZED VIEW"}, {"_", " "}});
+}
+
+std::string execute_utility_statement(const ParsedStatement& statement, StatementContext& context,
+                                      UtilityClient& client, const UtilityOptions& options) {
+  return StatementRunner(statement, context, client, options).run_statement();
+}
+
+}  // namespace quorate::sql
