@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t max_retained_byte_count = 2 * CongestionWindow::max_byte_count;
 // Bounds the time for which one channel keeps the thread from other peers and from receiving.
-constexpr int max_block_count_per_call = 6;
+constexpr std::size_t max_byte_count_per_call = std::size_t{512} << 10U;
 
 static_assert(max_control_message_byte_count + max_fragment_header_byte_count <=
               max_block_byte_count);
@@ -70,8 +70,7 @@ void ControlSender::transmit_blocks(BlockTransmitter transmit_block) {
 
 void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmit_block) {
   std::size_t lost_index = 0;
-  for (int block_count = 0; block_count < max_block_count_per_call && now >= get_deadline();
-       ++block_count) {
+  for (std::size_t byte_count = 0; byte_count < max_byte_count_per_call && now >= get_deadline();) {
     const bool is_retransmission = lost_block_count_ > 0;
     if (is_retransmission) {
       while (blocks_[lost_index].state != BlockState::lost) {
@@ -85,6 +84,7 @@ void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmi
     const std::size_t index = is_retransmission ? lost_index : blocks_.size() - 1;
     Block& block = blocks_[index];
     block.send_time = now;
+    byte_count += block.bytes.size();
     set_state(block, BlockState::in_flight);
     window_.record_block(block.bytes.size(), in_flight_byte_count_, now);
     transmit_block({.block_number = first_block_number_ + index,

@@ -14,7 +14,8 @@ constexpr Duration min_round_duration = 15ms;
 // Two periods bound the error from clock drift to 2 ms at 100 parts per million.
 constexpr Duration base_delay_period = 10s;
 // Timers have a resolution of one millisecond.
-constexpr Duration max_burst_duration = 1100us;
+constexpr Duration min_burst_duration = 1100us;
+constexpr Duration overflow_memory = 2s;
 constexpr Duration max_block_duration = 400us;
 constexpr std::size_t min_full_block_shard_count = 12;
 // A queue this long delays reports enough to make the link look dead, and the pause that follows
@@ -51,7 +52,7 @@ void CongestionWindow::record_lost_block(MonotonicTime send_time) {
 }
 
 MonotonicTime CongestionWindow::get_release_time() const {
-  return pacing_time_ - max_burst_duration;
+  return pacing_time_ - (overflow_byte_count_ > 0 ? min_burst_duration : options_.max_burst_duration);
 }
 
 std::size_t CongestionWindow::get_max_block_byte_count() const {
@@ -114,6 +115,9 @@ Duration CongestionWindow::get_queue_delay(Duration delay) const {
 }
 
 void CongestionWindow::finish_round() {
+  if (round_.start_time >= overflow_expiry_time_) {
+    overflow_byte_count_ = 0;
+  }
   const Duration queue_delay = get_queue_delay(round_.min_delay);
   const bool has_heavy_loss =
       round_.lost_block_count >= min_congestion_lost_block_count ||
@@ -149,6 +153,7 @@ void CongestionWindow::finish_round() {
         static_cast<double>(std::min(byte_count_, round_.peak_in_flight_byte_count));
     byte_count_ = std::max(static_cast<std::size_t>(factor * used_byte_count), min_byte_count);
     overflow_byte_count_ = has_heavy_loss ? static_cast<std::size_t>(used_byte_count) : 0;
+    overflow_expiry_time_ = round_.start_time + overflow_memory;
     uncongested_round_count_ = 0;
   } else if (2 * round_.peak_in_flight_byte_count >= byte_count_) {
     const bool has_spare_capacity =

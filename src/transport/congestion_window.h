@@ -15,6 +15,8 @@ struct CongestionOptions {
   double fast_growth_factor = 2;
   // Windows per round trip that pacing allows. More shortens bursts; less spares shallow buffers.
   double pacing_gain = 1.5;
+  // Pacing lets this much time's worth leave at once, which also makes up for a late thread.
+  Duration max_burst_duration = std::chrono::milliseconds(12);
 };
 
 // Limits the bytes in flight on one channel, and paces them. It backs off on queueing delay and on
@@ -70,8 +72,10 @@ class CongestionWindow {
   Duration previous_base_delay_ = Duration::max();
   MonotonicTime base_period_end_;
   int uncongested_round_count_;
-  // The window at which a buffer last overflowed. Growth is slow until it is passed.
+  // The window at which a buffer recently overflowed, or zero. Until it is forgotten, bursts are
+  // short and growth up to it is slow.
   std::size_t overflow_byte_count_ = 0;
+  MonotonicTime overflow_expiry_time_;
   // Consecutive reductions that did not lower the delay below unreduced_delay_.
   int ineffective_reduction_count_ = 0;
   Duration unreduced_delay_{};

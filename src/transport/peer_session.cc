@@ -21,7 +21,7 @@ constexpr CongestionOptions stream_congestion{.initial_byte_count = std::size_t{
 constexpr CongestionOptions transfer_congestion{.initial_byte_count = std::size_t{512} << 10U,
                                                 .max_queue_delay = 3ms,
                                                 .fast_growth_factor = 1.25,
-                                                .pacing_gain = 1};
+                                                .pacing_gain = 1, .max_burst_duration = 3ms};
 
 std::size_t get_reliable_index(Channel channel) {
   return channel == Channel::stream ? 0 : 1;

@@ -1,6 +1,7 @@
 #include "transport/tls_connection.h"
 
 #include <array>
+#include <tuple>
 #include <vector>
 
 #include <absl/strings/escaping.h>
@@ -57,7 +58,7 @@ void TlsConnection::cancel_timeout() {
 void TlsConnection::close(absl::Status reason) {
   failure_.Update(std::move(reason));
   boost::system::error_code ignored;
-  stream_.next_layer().close(ignored);
+  std::ignore = stream_.next_layer().close(ignored);
 }
 
 asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
@@ -110,7 +111,7 @@ asio::awaitable<void> TlsConnection::connect_socket(std::string address) {
 asio::awaitable<Identity> TlsConnection::run_handshake(
     asio::ssl::stream_base::handshake_type type) {
   boost::system::error_code error;
-  stream_.next_layer().set_option(tcp::no_delay(true), error);
+  error = stream_.next_layer().set_option(tcp::no_delay(true), error);
   throw_if_failed(error);
   co_await stream_.async_handshake(type, store_error(error));
   throw_if_failed(error);
