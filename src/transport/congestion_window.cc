@@ -23,7 +23,7 @@ constexpr std::size_t min_full_block_shard_count = 12;
 constexpr Duration severe_queue_delay = 50ms;
 constexpr int max_severe_sample_count = 3;
 constexpr double congestion_loss_fraction = 0.1;
-constexpr std::uint64_t min_congestion_loss_count = 16;
+constexpr std::int64_t min_congestion_loss_count = 16;
 // Random loss rarely defeats the parity twice in a round; an overflowing buffer does.
 constexpr int min_congestion_lost_block_count = 2;
 constexpr double loss_reduction_factor = 0.7;
@@ -52,7 +52,8 @@ void CongestionWindow::record_lost_block(MonotonicTime send_time) {
 }
 
 MonotonicTime CongestionWindow::get_release_time() const {
-  return pacing_time_ - (overflow_byte_count_ > 0 ? min_burst_duration : options_.max_burst_duration);
+  return pacing_time_ -
+         (overflow_byte_count_ > 0 ? min_burst_duration : options_.max_burst_duration);
 }
 
 std::size_t CongestionWindow::get_max_block_byte_count() const {
@@ -125,6 +126,17 @@ void CongestionWindow::finish_round() {
        static_cast<double>(round_.lost_shard_count) >
            congestion_loss_fraction * static_cast<double>(round_.sent_shard_count));
   const bool has_long_queue = queue_delay > options_.max_queue_delay;
+  if (detect_foreign_delay(has_long_queue)) {
+    return;
+  }
+  if (has_heavy_loss || has_long_queue) {
+    reduce_window(queue_delay, has_heavy_loss);
+  } else {
+    increase_window(queue_delay);
+  }
+}
+
+bool CongestionWindow::detect_foreign_delay(bool has_long_queue) {
   if (!has_long_queue) {
     ineffective_reduction_count_ = 0;
   } else if (ineffective_reduction_count_ == 0 ||
@@ -132,40 +144,48 @@ void CongestionWindow::finish_round() {
     ineffective_reduction_count_ = 1;
     unreduced_delay_ = round_.min_delay;
   } else if (++ineffective_reduction_count_ > max_ineffective_reduction_count) {
-    // The delay is not this flow's doing: the path got longer, or other traffic fills the queue.
+    // The path got longer, or other traffic keeps the queue full.
     base_delay_ = previous_base_delay_ = round_.min_delay;
     ineffective_reduction_count_ = 0;
+    return true;
+  }
+  return false;
+}
+
+void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) {
+  // A flow that sent almost nothing did not cause the congestion and learned nothing about it.
+  if (round_.peak_in_flight_byte_count < min_byte_count) {
     return;
   }
+  // Keep the share of the round trip that remains once the queue is half its limit.
+  const double excess_share =
+      std::chrono::duration<double>(queue_delay - options_.max_queue_delay / 2) / round_trip_time_;
+  const double factor =
+      std::clamp(1 - excess_share, 0.5, has_heavy_loss ? loss_reduction_factor : 0.9);
+  const std::size_t used_byte_count = std::min(byte_count_, round_.peak_in_flight_byte_count);
+  // At most half per round: a flow with headroom rides out a single false alarm.
+  byte_count_ = std::max({static_cast<std::size_t>(factor * static_cast<double>(used_byte_count)),
+                          byte_count_ / 2, min_byte_count});
+  overflow_byte_count_ = has_heavy_loss ? used_byte_count : 0;
+  overflow_expiry_time_ = round_.start_time + overflow_memory;
+  uncongested_round_count_ = 0;
+}
 
-  if (has_heavy_loss || has_long_queue) {
-    // A flow that sent almost nothing did not cause the congestion and learned nothing about it.
-    if (round_.peak_in_flight_byte_count < min_byte_count) {
-      return;
-    }
-    // Keep the share of the round trip that remains once the queue is half its limit.
-    const double excess_share =
-        std::chrono::duration<double>(queue_delay - options_.max_queue_delay / 2) /
-        round_trip_time_;
-    const double factor =
-        std::clamp(1 - excess_share, 0.5, has_heavy_loss ? loss_reduction_factor : 0.9);
-    const auto used_byte_count =
-        static_cast<double>(std::min(byte_count_, round_.peak_in_flight_byte_count));
-    byte_count_ = std::max(static_cast<std::size_t>(factor * used_byte_count), min_byte_count);
-    overflow_byte_count_ = has_heavy_loss ? static_cast<std::size_t>(used_byte_count) : 0;
-    overflow_expiry_time_ = round_.start_time + overflow_memory;
-    uncongested_round_count_ = 0;
-  } else if (2 * round_.peak_in_flight_byte_count >= byte_count_) {
-    const bool has_spare_capacity =
-        queue_delay < options_.max_queue_delay / 4 && byte_count_ > overflow_byte_count_;
-    uncongested_round_count_ =
-        has_spare_capacity ? std::min(uncongested_round_count_ + 1, rounds_before_fast_growth) : 0;
-    const std::size_t increase = uncongested_round_count_ == rounds_before_fast_growth
-                                     ? static_cast<std::size_t>((options_.fast_growth_factor - 1) *
-                                                                static_cast<double>(byte_count_))
-                                     : byte_count_ / 16 + get_max_block_byte_count();
-    byte_count_ = std::min(byte_count_ + increase, max_byte_count);
+void CongestionWindow::increase_window(Duration queue_delay) {
+  // Beyond its initial size, a window grows only while at least half of it is in use.
+  if (2 * round_.peak_in_flight_byte_count < byte_count_ &&
+      byte_count_ >= options_.initial_byte_count) {
+    return;
   }
+  const bool has_spare_capacity =
+      queue_delay < options_.max_queue_delay / 4 && byte_count_ > overflow_byte_count_;
+  uncongested_round_count_ =
+      has_spare_capacity ? std::min(uncongested_round_count_ + 1, rounds_before_fast_growth) : 0;
+  const std::size_t increased_byte_count =
+      uncongested_round_count_ == rounds_before_fast_growth
+          ? static_cast<std::size_t>(options_.fast_growth_factor * static_cast<double>(byte_count_))
+          : byte_count_ + byte_count_ / 16 + get_max_block_byte_count();
+  byte_count_ = std::min(increased_byte_count, max_byte_count);
 }
 
 }  // namespace quorate

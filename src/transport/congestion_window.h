@@ -51,14 +51,19 @@ class CongestionWindow {
     MonotonicTime start_time;
     Duration min_delay = Duration::max();
     int severe_sample_count = 0;  // Consecutive samples above severe_queue_delay.
-    std::uint64_t sent_shard_count = 0;
-    std::uint64_t lost_shard_count = 0;
+    std::int64_t sent_shard_count = 0;
+    std::int64_t lost_shard_count = 0;
     int lost_block_count = 0;
     std::size_t peak_in_flight_byte_count = 0;
   };
 
   void update_base_delay(Duration delay, MonotonicTime now);
   void finish_round();
+  // Returns true if it has concluded that the queue is not this flow's, and has reset the base
+  // delay.
+  bool detect_foreign_delay(bool has_long_queue);
+  void reduce_window(Duration queue_delay, bool has_heavy_loss);
+  void increase_window(Duration queue_delay);
   [[nodiscard]] double get_pacing_bytes_per_microsecond() const;
   [[nodiscard]] Duration get_queue_delay(Duration delay) const;
 

@@ -38,7 +38,7 @@ void DatagramProtocol::enqueue_message(NodeId destination, Channel channel, Shar
 }
 
 void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packet,
-                                     MonotonicTime now) {
+                                     MonotonicTime arrival_time, MonotonicTime now) {
   Decoder decoder(packet);
   const PacketHeader header = read_packet_header(decoder);
   if (!sessions_.contains(previous_hop)) {
@@ -55,7 +55,8 @@ void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packe
   if (position == sessions_.end() || header.type == PacketType::probe) {
     return;
   }
-  if (std::optional<LinkState> link_state = position->second.handle_packet(header, decoder, now)) {
+  if (std::optional<LinkState> link_state =
+          position->second.handle_packet(header, decoder, arrival_time, now)) {
     routes_.record_link_state(header.source, *std::move(link_state), now);
   }
 }

@@ -20,8 +20,10 @@ class DatagramProtocol {
   void set_peers(const std::vector<PeerAddress>& peers, MonotonicTime now);
   // Queues the message for the next transmit_packets(). Ignores an unknown destination.
   void enqueue_message(NodeId destination, Channel channel, SharedBytes message, MonotonicTime now);
-  // `previous_hop` is the authenticated sender of the datagram. Throws DecodeError.
-  void handle_packet(NodeId previous_hop, std::string_view packet, MonotonicTime now);
+  // `previous_hop` is the authenticated sender of the datagram. Delays are measured to
+  // `arrival_time`, so a backlog in the socket does not count as congestion. Throws DecodeError.
+  void handle_packet(NodeId previous_hop, std::string_view packet, MonotonicTime arrival_time,
+                     MonotonicTime now);
   // Call after each burst of the calls above, and at the time that it returns.
   MonotonicTime transmit_packets(MonotonicTime now);
 

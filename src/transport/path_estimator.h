@@ -14,8 +14,9 @@ struct PathSample {
   // Includes the offset between the two clocks, so only differences are meaningful.
   Duration one_way_delay{};
   // Since the previous sample.
-  std::uint64_t sent_shard_count = 0;
-  std::uint64_t lost_shard_count = 0;
+  std::int64_t sent_shard_count = 0;
+  // Negative when reordered shards, counted as lost before, have arrived.
+  std::int64_t lost_shard_count = 0;
 };
 
 // Estimates the round-trip time and the loss rate of the route to one peer.
@@ -23,7 +24,8 @@ class PathEstimator {
  public:
   // Returns nothing for feedback on packets that precede the latest restart().
   std::optional<PathSample> handle_feedback(const Feedback& feedback,
-                                            MonotonicTime report_send_time, MonotonicTime now);
+                                            MonotonicTime report_send_time,
+                                            MonotonicTime report_arrival_time);
   // Call when the route changes or the peer restarts.
   void restart(MonotonicTime now);
   // Packets sent until now do not count as lost.

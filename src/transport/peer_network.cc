@@ -245,24 +245,23 @@ class UdpPeerNetwork final : public PeerNetwork,
     bool has_more_datagrams = true;
     for (int call_count = 0; has_more_datagrams && call_count < max_receive_call_count;
          ++call_count) {
-      // Read after the system call, so that no arrival time precedes the arrival.
-      std::optional<MonotonicTime> now;
-      has_more_datagrams = socket_->receive_datagrams([&](std::span<char> datagram) {
-        now = now ? now : get_current_time();
-        handle_datagram(datagram, *now);
-      });
+      const MonotonicTime now = get_current_time();
+      has_more_datagrams =
+          socket_->receive_datagrams([&](std::span<char> datagram, MonotonicTime arrival_time) {
+            handle_datagram(datagram, arrival_time, std::max(now, arrival_time));
+          });
       deliveries_->flush();
     }
   }
 
-  void handle_datagram(std::span<char> datagram, MonotonicTime now) {
+  void handle_datagram(std::span<char> datagram, MonotonicTime arrival_time, MonotonicTime now) {
     if (datagram.size() > max_datagram_byte_count) {
       return;
     }
     for (auto& [peer, link] : links_) {
       if (const std::optional<std::string_view> packet = link.keys.decrypt_datagram(datagram)) {
         try {
-          protocol_.handle_packet(peer, *packet, now);
+          protocol_.handle_packet(peer, *packet, arrival_time, now);
         } catch (const DecodeError& error) {
           record_error(link, fmt::format("malformed packet: {}", error.what()));
         }

@@ -21,7 +21,8 @@ constexpr CongestionOptions stream_congestion{.initial_byte_count = std::size_t{
 constexpr CongestionOptions transfer_congestion{.initial_byte_count = std::size_t{512} << 10U,
                                                 .max_queue_delay = 3ms,
                                                 .fast_growth_factor = 1.25,
-                                                .pacing_gain = 1, .max_burst_duration = 3ms};
+                                                .pacing_gain = 1,
+                                                .max_burst_duration = 3ms};
 
 std::size_t get_reliable_index(Channel channel) {
   return channel == Channel::stream ? 0 : 1;
@@ -52,7 +53,7 @@ void PeerSession::enqueue_message(Channel channel, SharedBytes message, Monotoni
 }
 
 std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, Decoder& body,
-                                                    MonotonicTime now) {
+                                                    MonotonicTime arrival_time, MonotonicTime now) {
   counters_.received_byte_count +=
       cipher_overhead_byte_count + packet_header_byte_count + body.get_remaining().size();
   if (!next_hop_ && now >= last_contact_time_ + unreachable_timeout) {
@@ -65,7 +66,7 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
   }
   if (header.send_time > inbound_.feedback.latest_send_time) {
     inbound_.feedback.latest_send_time = header.send_time;
-    inbound_.feedback.latest_arrival_time = now;
+    inbound_.feedback.latest_arrival_time = arrival_time;
   }
   if (header.type == PacketType::shard) {
     handle_shard(body);
@@ -80,7 +81,7 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
   inbound_.feedback.expected_shard_count = report.sent_shard_count;
   inbound_.feedback.received_shard_count = inbound_.shard_count;
   if (report.feedback.session_id == local_session_id_) {
-    handle_feedback(report.feedback, header.send_time, now);
+    handle_feedback(report.feedback, header.send_time, arrival_time, now);
   }
   return std::move(report.link_state);
 }
@@ -105,8 +106,9 @@ void PeerSession::handle_shard(Decoder& body) {
 }
 
 void PeerSession::handle_feedback(const Feedback& feedback, MonotonicTime report_time,
-                                  MonotonicTime now) {
-  const std::optional<PathSample> sample = path_.handle_feedback(feedback, report_time, now);
+                                  MonotonicTime arrival_time, MonotonicTime now) {
+  const std::optional<PathSample> sample =
+      path_.handle_feedback(feedback, report_time, arrival_time);
   const Duration round_trip_time = path_.get_round_trip_time().value_or(Duration::zero());
   // Reports follow the shards, so the loss of the last block shows without a timer of its own.
   const MonotonicTime loss_time =

@@ -42,7 +42,7 @@ class PeerSession {
   void enqueue_message(Channel channel, SharedBytes message, MonotonicTime now);
   // Handles a shard or a report, and returns a current report's link state. Throws DecodeError.
   std::optional<LinkState> handle_packet(const PacketHeader& header, Decoder& body,
-                                         MonotonicTime now);
+                                         MonotonicTime arrival_time, MonotonicTime now);
   // `next_hop` is none while the peer is unreachable.
   void set_next_hop(NodeId next_hop, MonotonicTime now);
   // Parity is sized for at least this probability of packet loss.
@@ -70,7 +70,8 @@ class PeerSession {
   };
 
   void handle_shard(Decoder& body);
-  void handle_feedback(const Feedback& feedback, MonotonicTime report_time, MonotonicTime now);
+  void handle_feedback(const Feedback& feedback, MonotonicTime report_time,
+                       MonotonicTime arrival_time, MonotonicTime now);
   void restart_path(MonotonicTime now);
   void transmit_block(Channel channel, const OutboundBlock& block, MonotonicTime now);
   Encoder begin_header(PacketType type, MonotonicTime now);

@@ -44,6 +44,7 @@ bool RouteTable::update_routes(MonotonicTime now) {
       link.relay_start_time = now;
     }
     if (!link.is_neighbor) {
+      link.neighbor_start_time = now;
       link.hold_down_end_time = now + std::min(now - link.relay_start_time, max_hold_down_time);
     }
     update_value(link.next_hop, choose_next_hop(peer, link, now));
@@ -83,7 +84,8 @@ NodeId RouteTable::choose_next_hop(NodeId peer, const Link& link, MonotonicTime 
   // A node in either end's site probably shares the failed link and has not noticed yet.
   NodeId relay;
   for (const auto& [candidate, candidate_link] : links_) {
-    if (can_relay(candidate, peer)) {
+    // When this node's own links come back, near peers confirm them before distant ones do.
+    if (now >= candidate_link.neighbor_start_time + link_timeout && can_relay(candidate, peer)) {
       relay = candidate;
       if (candidate_link.site != local_site_ && candidate_link.site != link.site) {
         break;

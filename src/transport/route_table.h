@@ -38,6 +38,7 @@ class RouteTable {
     LinkState advertisement;
     bool is_receiving = false;
     bool is_neighbor = false;
+    MonotonicTime neighbor_start_time;
     NodeId next_hop;
     MonotonicTime relay_start_time;
     // While relayed: when the route may become direct again, if the link stays up.

@@ -20,23 +20,37 @@ constexpr std::size_t max_run_byte_count = 65507;
 constexpr std::size_t max_run_segment_count = 64;
 constexpr std::size_t receive_slot_count = 32;
 constexpr std::size_t receive_slot_byte_count = 65536;
+// Timestamps use the wall clock, so this bounds the effect of setting it.
+constexpr Duration max_datagram_age = std::chrono::seconds(1);
 
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> bytes;
 };
 
 bool set_option(int descriptor, int level, int name, int value) {
   return ::setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
 }
 
-// The kernel gives the size only when it has merged several datagrams.
-std::size_t get_segment_byte_count(mmsghdr& message) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  int segment_byte_count = 0;
-  if (control != nullptr && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
-    std::memcpy(&segment_byte_count, CMSG_DATA(control), sizeof(segment_byte_count));
+struct ReceiveMetadata {
+  std::size_t segment_byte_count;
+  WallTime arrival_time;
+};
+
+// Starts from `metadata`: the kernel gives a segment size only when it has merged datagrams.
+ReceiveMetadata read_metadata(msghdr& header, ReceiveMetadata metadata) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      int byte_count = 0;
+      std::memcpy(&byte_count, CMSG_DATA(control), sizeof(byte_count));
+      metadata.segment_byte_count = byte_count;
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMP) {
+      timeval time{};
+      std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+      metadata.arrival_time = WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec));
+    }
   }
-  return segment_byte_count > 0 ? segment_byte_count : message.msg_len;
+  return metadata;
 }
 
 }  // namespace
@@ -55,7 +69,8 @@ absl::StatusOr<UdpSocket> UdpSocket::bind(const SocketAddress& address) {
       set_option(socket.get(), SOL_SOCKET, capped_option, socket_buffer_byte_count);
     }
   }
-  // Only an optimization, so a failure is ignored.
+  // Both are optimizations, so a failure is ignored.
+  set_option(socket.get(), SOL_SOCKET, SO_TIMESTAMP, 1);
   set_option(socket.get(), SOL_UDP, UDP_GRO, 1);
   return UdpSocket(std::move(socket));
 }
@@ -134,7 +149,7 @@ void UdpSocket::send_unsegmented(const SegmentRun& run) {
   }
 }
 
-bool UdpSocket::receive_datagrams(absl::FunctionRef<void(std::span<char>)> handler) {
+bool UdpSocket::receive_datagrams(DatagramHandler handler) {
   std::array<mmsghdr, receive_slot_count> messages;
   std::array<iovec, receive_slot_count> vectors;
   std::array<ControlBuffer, receive_slot_count> controls;
@@ -147,12 +162,18 @@ bool UdpSocket::receive_datagrams(absl::FunctionRef<void(std::span<char>)> handl
   }
   const int message_count =
       ::recvmmsg(descriptor_.get(), messages.data(), receive_slot_count, 0, nullptr);
+  // In this order, a preemption between the readings makes an arrival late, never early.
+  const WallTime wall_time = SystemClock().get_wall_time();
+  const MonotonicTime now = SystemClock().get_monotonic_time();
   for (int index = 0; index < message_count; ++index) {
-    const std::size_t segment_byte_count = get_segment_byte_count(messages[index]);
+    const ReceiveMetadata metadata =
+        read_metadata(messages[index].msg_hdr, {messages[index].msg_len, wall_time});
+    const MonotonicTime arrival_time =
+        now - std::clamp(wall_time - metadata.arrival_time, Duration::zero(), max_datagram_age);
     std::span<char> remaining(static_cast<char*>(vectors[index].iov_base), messages[index].msg_len);
     while (!remaining.empty()) {
-      const std::size_t byte_count = std::min(segment_byte_count, remaining.size());
-      handler(remaining.first(byte_count));
+      const std::size_t byte_count = std::min(metadata.segment_byte_count, remaining.size());
+      handler(remaining.first(byte_count), arrival_time);
       remaining = remaining.subspan(byte_count);
     }
   }

@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/file_descriptor.h"
+#include "common/time.h"
 #include "transport/socket_address.h"
 
 namespace quorate {
@@ -17,6 +18,10 @@ namespace quorate {
 // one destination and size cross the kernel as one buffer (UDP_SEGMENT, UDP_GRO). Not thread-safe.
 class UdpSocket {
  public:
+  // arrival_time is when the kernel queued the datagram, so it excludes this thread's delays.
+  using DatagramHandler =
+      absl::FunctionRef<void(std::span<char> datagram, MonotonicTime arrival_time)>;
+
   static absl::StatusOr<UdpSocket> bind(const SocketAddress& address);
 
   // Returns space for one datagram, which the caller fills before the next call. May flush.
@@ -24,7 +29,7 @@ class UdpSocket {
   // Sends the appended datagrams. Those that the kernel refuses are lost.
   void flush();
   // Invokes `handler` for a bounded number of waiting datagrams; returns whether more may wait.
-  bool receive_datagrams(absl::FunctionRef<void(std::span<char>)> handler);
+  bool receive_datagrams(DatagramHandler handler);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] std::size_t get_receive_buffer_byte_count() const;

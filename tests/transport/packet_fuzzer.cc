@@ -52,7 +52,7 @@ void run_packets(FuzzedDataProvider& input) {
   while (input.remaining_bytes() > 0) {
     now += Duration(input.ConsumeIntegral<std::uint16_t>());
     try {
-      protocol.handle_packet(NodeId{2}, generate_packet(input, now), now);
+      protocol.handle_packet(NodeId{2}, generate_packet(input, now), now, now);
     } catch (const DecodeError&) {
       continue;
     }

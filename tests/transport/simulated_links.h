@@ -76,7 +76,8 @@ class SimulatedLinks {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += step_duration) {
       while (!packets_.empty() && packets_.begin()->first <= now_) {
         const Packet packet = std::move(packets_.extract(packets_.begin()).mapped());
-        get_protocol(packet.destination).handle_packet(get_id(packet.source), packet.bytes, now_);
+        get_protocol(packet.destination)
+            .handle_packet(get_id(packet.source), packet.bytes, now_, now_);
       }
       for (const auto& node : nodes_) {
         node->protocol.transmit_packets(now_);

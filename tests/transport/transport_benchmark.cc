@@ -112,6 +112,15 @@ class Node {
   // Stops the node. A transaction that never committed has an infinite wait.
   std::vector<Duration> take_waits() {
     thread_.stop();
+    if (const auto* network = dynamic_cast<const PeerNetwork*>(network_.get())) {
+      for (const LinkStatistics& link : network->get_link_statistics()) {
+        spdlog::info(
+            "node={} peer={} sent_byte_count={} retransmitted_packet_count={} "
+            "dropped_message_count={}",
+            peers_[index_].name, link.peer_name, link.sent_byte_count,
+            link.retransmitted_packet_count, link.dropped_message_count);
+      }
+    }
     waits_.resize(waits_.size() + arrival_times_.size(), Duration::max());
     return std::move(waits_);
   }
@@ -295,10 +304,12 @@ void run_benchmark(const Options& options) {
   ::prctl(PR_SET_TIMERSLACK, 1);
   // The nodes take turns, as independent machines would not submit at the same instants.
   const Duration tick_interval = Duration(1s) / (options.batch_rate * node_count);
-  for (std::size_t tick = 0; tick * tick_interval < load_time + drain_time; ++tick) {
-    const MonotonicTime tick_time = start_time + static_cast<int>(tick) * tick_interval;
-    std::this_thread::sleep_until(tick_time);
-    nodes[tick % node_count]->post_tick(std::min(tick_time, start_time + load_time));
+  MonotonicTime now = start_time;
+  for (std::size_t tick = 0; now < start_time + load_time + drain_time; ++tick) {
+    std::this_thread::sleep_until(now + tick_interval - (now - start_time) % tick_interval);
+    // Missed ticks are skipped, so a late thread makes larger batches, not a backlog of its own.
+    now = get_current_time();
+    nodes[tick % node_count]->post_tick(std::min(now, start_time + load_time));
   }
   print_waits(nodes);
   fmt::print(
@@ -332,7 +343,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--copies", options.striping.copy_count, "TCP: copies of each message");
   app.add_option("--fan-out", options.fan_out, "How batches reach the two nodes in east")
       ->check(CLI::IsMember({"direct", "site", "both"}));
+  bool is_verbose = false;
+  app.add_flag("--verbose", is_verbose, "Log route changes and link counters");
   CLI11_PARSE(app, argument_count, arguments);
-  spdlog::set_level(spdlog::level::err);
+  spdlog::set_level(is_verbose ? spdlog::level::info : spdlog::level::err);
   quorate::run_benchmark(options);
 }
