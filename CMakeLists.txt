@@ -21,6 +21,7 @@ include(cmake/Modules.cmake)
 
 quorate_add_subdirectories(src)
 quorate_add_subdirectories(tools)
+add_subdirectory(packaging)
 if(QUORATE_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

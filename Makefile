@@ -29,7 +29,7 @@ lint: test-packages
 	JOBS=$(JOBS) tools/lint
 
 package: build
-	cd build/release && cpack -G DEB
+	cd build/release && cpack -G DEB && mv quorate_*.deb ..
 
 clean:
 	rm -rf build

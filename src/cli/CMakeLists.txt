@@ -3,7 +3,7 @@ find_package(OpenSSL REQUIRED)
 
 quorate_add_module(quorate_server OpenSSL::Crypto)
 
-add_executable(quorate EXCLUDE_FROM_ALL main.cc)
+add_executable(quorate main.cc)
 target_link_libraries(quorate PRIVATE quorate_cli CLI11::CLI11)
 # Sanitizers bring their own allocator.
 if(NOT QUORATE_SANITIZERS)

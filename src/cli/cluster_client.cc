@@ -45,7 +45,11 @@ absl::StatusOr<std::string> ClusterClient::exchange_bytes(const std::string& nod
   const std::string address = format_address(configuration_.get_node(node_name).peer_address);
   std::unique_ptr<AdminClient>& connection = connections_.at(node_name);
   const auto name_node = [&](const absl::Status& status) {
-    return absl::Status(status.code(), fmt::format("node {}: {}", node_name, get_message(status)));
+    // The transport's own errors already name the node.
+    return get_message(status).starts_with("node ")
+               ? status
+               : absl::Status(status.code(),
+                              fmt::format("node {}: {}", node_name, get_message(status)));
   };
   if (!connection) {
     auto connected = AdminClient::connect(*credentials_, node_name, address, connect_timeout);

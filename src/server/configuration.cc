@@ -16,7 +16,7 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t max_file_size = std::size_t{1} << 20U;
+constexpr std::size_t max_file_size = std::size_t{64} << 10U;
 constexpr std::size_t max_name_size = 63;
 constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
 

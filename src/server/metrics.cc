@@ -104,7 +104,24 @@ void add_link_metrics(const LinkStatistics& link, MetricSet& metrics) {
                     link.retransmitted_packet_count, labels);
 }
 
+void add_commit_wait_histogram(const TransactionStatistics& statistics, MetricSet& metrics) {
+  auto& histogram =
+      metrics
+          .add_metric("quorate_commit_wait_seconds", "Time from submitting a commit to its outcome",
+                      prometheus::MetricType::Histogram)
+          .histogram;
+  histogram.sample_sum = to_double(statistics.commit_wait_sum);
+  for (std::size_t index = 0; index < commit_wait_bucket_count; ++index) {
+    histogram.sample_count += statistics.commit_wait_counts[index];
+    histogram.bucket.push_back(
+        {histogram.sample_count, index < commit_wait_bucket_milliseconds.size()
+                                     ? commit_wait_bucket_milliseconds[index] / 1000.0
+                                     : std::numeric_limits<double>::infinity()});
+  }
+}
+
 void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
+  add_commit_wait_histogram(report.transactions, metrics);
   metrics.add_value("quorate_commits_total", "Commits of this node's clients",
                     report.transactions.commit_count);
   metrics.add_value("quorate_conflicts_total", "Certifications lost by this node's clients",

@@ -91,6 +91,10 @@ std::string format_status_json(const NodeReport& report) {
   }
   Json links = Json::array();
   std::ranges::transform(report.links, std::back_inserter(links), describe_link);
+  Json bounds = Json::array();
+  for (const auto milliseconds : commit_wait_bucket_milliseconds) {
+    bounds.push_back(to_seconds(std::chrono::milliseconds(milliseconds)));
+  }
   const Json document = {
       {"name", report.node.name},
       {"site", report.node.site},
@@ -103,6 +107,7 @@ std::string format_status_json(const NodeReport& report) {
       {"view_id", status.view.view_id},
       {"view_reason", status.view.reason},
       {"members", std::move(member_names)},
+      {"boot_id", fmt::format("{:016x}", status.boot)},
       {"incarnation", fmt::format("{:016x}", status.incarnation)},
       {"first_retained_sequence_number", status.first_retained_sequence_number.value},
       {"durable_sequence_number", status.durable_sequence_number.value},
@@ -115,6 +120,8 @@ std::string format_status_json(const NodeReport& report) {
       {"connection_count", report.sql_server.open_connection_count},
       {"applied_commit_count", status.counters.applied_commit_count},
       {"local_commit_count", report.transactions.commit_count},
+      {"commit_wait",
+       {{"upper_bounds_seconds", bounds}, {"counts", report.transactions.commit_wait_counts}}},
       {"nodes", std::move(nodes)},
       {"links", std::move(links)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);

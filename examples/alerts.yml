@@ -1,0 +1,69 @@
+# Prometheus alert rules. They assume one scrape job, named quorate, for one cluster.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateNoPrimaryComponent
+        expr: absent(quorate_state{state="synced"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No node is synced, so the cluster accepts no writes.
+      - alert: QuorateNodeDown
+        expr: up{job="quorate"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: QuorateNodeNotSynced
+        expr: quorate_state{state="synced"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves no clients."
+      - alert: QuorateNoSpareNode
+        expr: >
+          2 * (quorate_member_nodes - 1) <= quorate_configured_nodes
+          and quorate_configured_nodes > 2 and quorate_is_sequencer == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: One more node failure stops all writes.
+      - alert: QuorateChecksumMismatch
+        expr: increase(quorate_checksum_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The data of {{ $labels.instance }} and of a peer differed."
+      - alert: QuorateDiskStalled
+        expr: quorate_disk_stalled == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is stalled or full."
+      - alert: QuorateLinkDown
+        expr: quorate_link_connected == 0 or quorate_link_relayed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no direct link to {{ $labels.peer }}."
+      - alert: QuorateMembershipFlapping
+        expr: increase(quorate_view_changes_total[10m]) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: Membership keeps changing; the log gives the reason for each view.
+      - alert: QuorateSlowCommits
+        expr: histogram_quantile(0.99, rate(quorate_commit_wait_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 commit wait of {{ $labels.instance }} exceeds 100 ms."
+      - alert: QuorateOverMemoryBudget
+        expr: process_resident_memory_bytes > quorate_memory_budget_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses more than its memory_budget."
+      - alert: QuorateCertificateExpiring
+        expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."

@@ -1,0 +1,86 @@
+#!/usr/bin/env python3
+"""A depot scanner that records each scan exactly once, through any number of node failures.
+
+Usage: scanner.py CONNECTION_STRING DEVICE_ID DEPOT_ID
+
+Reads lines of "DEVICE_SEQUENCE PARCEL_ID" from standard input. The connection string lists
+several nodes, nearest first: "host=east-1,east-2,central-1 user=scanner dbname=quorate".
+"""
+
+import random
+import sys
+import time
+from typing import Any
+
+import psycopg
+
+# Lost a conflict; nothing was written.
+CONFLICT_SQLSTATE = "40001"
+# Outside the primary component, not synced, shutting down, overloaded, or outcome unknown.
+FAILOVER_SQLSTATES = {"25006", "57P03", "57P01", "53000", "53300", "08007"}
+
+
+class Scanner:
+    def __init__(self, connection_string: str, device_id: int, depot_id: int) -> None:
+        self.connection_string = connection_string
+        self.device_id = device_id
+        self.depot_id = depot_id
+        self.connection: psycopg.Connection[Any] | None = None
+
+    def record_scan(self, device_sequence: int, parcel_id: int, timeout: float = 120) -> None:
+        """Returns once the scan is committed, by this call or an earlier one."""
+        deadline = time.monotonic() + timeout
+        while True:
+            try:
+                self._send_scan(device_sequence, parcel_id)
+                return
+            except psycopg.errors.UniqueViolation:
+                return  # An attempt whose outcome was unknown did commit.
+            except psycopg.Error as error:
+                is_disconnected = isinstance(error, psycopg.OperationalError) and not error.sqlstate
+                needs_failover = is_disconnected or error.sqlstate in FAILOVER_SQLSTATES
+                if not needs_failover and error.sqlstate != CONFLICT_SQLSTATE:
+                    raise
+                if time.monotonic() > deadline:
+                    raise
+                if needs_failover:
+                    print(f"reconnecting after: {error}", file=sys.stderr)
+                    self._close_connection()
+                    time.sleep(random.uniform(0.05, 0.2))
+
+    def _send_scan(self, device_sequence: int, parcel_id: int) -> None:
+        if self.connection is None:
+            # libpq tries the hosts in order, and skips those that are down or not synced.
+            self.connection = psycopg.connect(
+                self.connection_string, autocommit=True, connect_timeout=2, tcp_user_timeout=5000
+            )
+        # One round trip and one transaction. The scan's key makes a resend change nothing.
+        with self.connection.pipeline():
+            self.connection.execute(
+                "INSERT INTO scans VALUES (%s, %s, %s, %s)",
+                (parcel_id, self.device_id, device_sequence, self.depot_id),
+            )
+            self.connection.execute(
+                "UPDATE parcels SET depot_id = %s, scan_count = scan_count + 1 WHERE id = %s",
+                (self.depot_id, parcel_id),
+            )
+
+    def _close_connection(self) -> None:
+        if self.connection is not None:
+            self.connection.close()
+            self.connection = None
+
+
+def run_scanner() -> None:
+    if len(sys.argv) != 4:
+        sys.exit(__doc__)
+    scanner = Scanner(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))
+    for line in sys.stdin:
+        if line.strip():
+            device_sequence, parcel_id = map(int, line.split())
+            scanner.record_scan(device_sequence, parcel_id)
+            print(f"recorded {device_sequence}", flush=True)
+
+
+if __name__ == "__main__":
+    run_scanner()

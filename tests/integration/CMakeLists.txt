@@ -1,0 +1,2 @@
+add_executable(insert_stray_row insert_stray_row.cc)
+target_link_libraries(insert_stray_row PRIVATE quorate_storage)

@@ -1,0 +1,66 @@
+"""quorate-bench's workloads, and that its final check finds planted faults."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psycopg
+import pytest
+from postgres_server import run_postgres
+from cluster import DEFAULT_TIMEOUT, reserve_loopback_address, run_program
+
+SMALL_RUN = ["--duration", 3, "--warmup", 0, "--connections", 12, "--parcels", 2000, "--json"]
+
+
+def test_evening_sort_runs_unchanged_on_postgresql():
+    with run_postgres() as connection_string:
+        address = "{host}:{port}".format(**psycopg.conninfo.conninfo_to_dict(connection_string))
+        arguments = ["--node", address, "--rate", 500, "--retention", 2, *SMALL_RUN]
+        result = run_program("quorate-bench", "evening-sort", *arguments)
+    report = json.loads(result.stdout)
+    assert report["check"]["status"] == "passed"
+    assert report["writes"]["count"] > 0 and report["writes"]["failure_count"] == 0
+    assert len(report["commits_per_100_ms"]) == 30
+
+
+@pytest.mark.sanitizer
+def test_hot_row_has_no_visible_abort(cluster):
+    arguments = ["--directory", cluster.directory, "--closed-loop", *SMALL_RUN]
+    report = json.loads(run_program("quorate-bench", "hot-row", *arguments).stdout)
+    assert report["writes"]["count"] > 0 and report["writes"]["abort_count"] == 0
+    rows = cluster.nodes[0].execute_sql("SELECT n FROM depots WHERE id = 1")
+    assert rows == [(report["writes"]["count"],)]
+
+
+@pytest.mark.parametrize("retention_mode", ["delete", "expiry"])
+def test_retention_removes_old_events(cluster, retention_mode):
+    benchmark = cluster.start_benchmark(duration=8, retention=2, retention_mode=retention_mode)
+    report = benchmark.collect_report()
+    [(event_count,)] = cluster.nodes[0].execute_sql("SELECT count(*) FROM scan_events")
+    assert event_count < 0.7 * report["types"]["scan"]["count"]
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_violation"),
+    [
+        ("DELETE FROM scan_events", "scan_events lacks the acknowledged row"),
+        ("DELETE FROM reroutes", "reroutes lacks the acknowledged row"),
+        ("INSERT INTO reroutes VALUES (9000000000000000000, 1, 1, 1, now())", "never committed"),
+        ("UPDATE parcels SET scan_count = scan_count + 1 WHERE id = 1", "parcels.scan_count is"),
+        ("UPDATE depots SET n = n - 1 WHERE id = 300", "depots.n is"),
+    ],
+)
+def test_check_finds_planted_faults(shared_cluster, fault, expected_violation):
+    benchmark = shared_cluster.start_benchmark(duration=4)
+    while True:
+        try:
+            shared_cluster.nodes[0].execute_sql(fault)
+            break
+        except psycopg.errors.SerializationFailure:
+            continue
+    output, _ = benchmark.process.communicate(timeout=DEFAULT_TIMEOUT)
+    assert benchmark.process.returncode == 1
+    assert expected_violation in "\n".join(json.loads(output)["check"]["violations"])

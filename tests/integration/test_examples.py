@@ -1,0 +1,93 @@
+"""The programs and files in examples/."""
+
+import re
+import subprocess
+import sys
+
+import psycopg
+import pytest
+from cluster import ADMIN_PASSWORD, DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, run_program, wait_until
+
+EXAMPLES_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
+
+
+def make_python_command(nodes):
+    hosts = ",".join(node.host for node in nodes)
+    ports = ",".join(str(node.sql_port) for node in nodes)
+    connection_string = nodes[0].get_connection_string(host=hosts, port=ports)
+    return [sys.executable, EXAMPLES_DIRECTORY / "scanner.py", connection_string]
+
+
+def make_java_command(nodes):
+    hosts = ",".join(f"{node.host}:{node.sql_port}" for node in nodes)
+    url = f"jdbc:postgresql://{hosts}/quorate?user=admin&password={ADMIN_PASSWORD}"
+    return [
+        "java",
+        "-cp",
+        "/usr/share/java/postgresql.jar",
+        EXAMPLES_DIRECTORY / "Scanner.java",
+        url,
+    ]
+
+
+@pytest.mark.parametrize("make_command", [make_python_command, make_java_command])
+def test_scanner_records_each_scan_once_across_failures(cluster, make_command):
+    cluster.nodes[0].execute_sql((EXAMPLES_DIRECTORY / "scanner_schema.sql").read_text())
+    cluster.verify_data()
+    scan_count = 600
+    # The last 20 lines are resends.
+    lines = [f"{number % scan_count} {1 + number % 10}\n" for number in range(scan_count + 20)]
+    command = [*make_command(cluster.nodes), "17", "3"]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as scanner:
+        try:
+            for part_index, node in enumerate(cluster.nodes[:2]):
+                scanner.stdin.writelines(lines[200 * part_index : 200 * (part_index + 1)])
+                scanner.stdin.flush()
+                for _ in range(200 if part_index else 20):
+                    assert scanner.stdout.readline().startswith("recorded")
+                cluster.start_nodes()
+                node.kill_process()
+            scanner.communicate("".join(lines[400:]), timeout=2 * DEFAULT_TIMEOUT)
+        finally:
+            scanner.kill()
+    assert scanner.returncode == 0
+    node = cluster.nodes[2]
+    assert node.execute_sql("SELECT count(*) FROM scans") == [(scan_count,)]
+    assert node.execute_sql("SELECT sum(scan_count) FROM parcels") == [(scan_count,)]
+
+
+def test_example_configuration_survives_any_site():
+    path = EXAMPLES_DIRECTORY / "quorate.toml"
+    assert "STOP" not in run_program("quorate", "config", "check", "--config", path).stdout
+
+
+def test_haproxy_routes_to_a_ready_node(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=5).initialize_cluster()
+    proxy_port = 18700
+    text = (EXAMPLES_DIRECTORY / "haproxy.cfg").read_text()
+    text = text.replace("bind :5432", f"bind {cluster.host}:{proxy_port}")
+    text = re.sub(r"maxconn \d+", "maxconn 100", text)
+    for node in cluster.nodes:
+        address = f"{node.host}:{node.sql_port} port {node.http_port}"
+        text = text.replace(f"{node.name}.example.com:5432 port 8440", address)
+    assert "example.com" not in text
+    (tmp_path / "haproxy.cfg").write_text(text)
+
+    def get_serving_site():
+        try:
+            with cluster.nodes[0].open_connection(port=proxy_port) as connection:
+                query = "SELECT site FROM quorate.nodes WHERE is_local"
+                return connection.execute(query).fetchone()[0]
+        except psycopg.OperationalError:
+            return None
+
+    with subprocess.Popen(["/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"]) as proxy:
+        try:
+            wait_until(lambda: get_serving_site() == "east", "HAProxy uses the local site")
+            cluster.get_node("east-1").kill_process()
+            cluster.get_node("east-2").kill_process()
+            wait_until(lambda: get_serving_site() in ("central", "west"), "HAProxy fails over")
+        finally:
+            proxy.terminate()

@@ -1,0 +1,89 @@
+"""The HTTP endpoints, the metrics, the alert rules and the status page."""
+
+import http.client
+import os
+import re
+import socket
+import subprocess
+
+import pytest
+from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, wait_until
+
+ALERTS_PATH = REPOSITORY_DIRECTORY / "examples/alerts.yml"
+
+
+def render_status_page(node, profile_directory):
+    command = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]
+    command += ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
+    command += ["--no-proxy-server", f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {node.host}"]
+    command += ["--no-sandbox"] * (os.geteuid() == 0)
+    command += [f"--user-data-dir={profile_directory}", "--virtual-time-budget=2500", "--dump-dom"]
+    command.append(f"http://{node.host}:{node.http_port}/")
+    result = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT)
+    return result.stdout.split("<script>")[0]
+
+
+@pytest.mark.sanitizer
+def test_status_document(shared_cluster):
+    status = shared_cluster.find_sequencer().get_status()
+    assert sorted(status["members"]) == ["central-1", "east-1", "west-1"]
+    assert status["durable_sequence_number"] > 0 and status["applied_sequence_number"] > 0
+    assert status["view_id"] > 0 and "last_transfer" in status
+    assert len(status["links"]) == 2
+
+
+@pytest.mark.sanitizer
+def test_http_is_read_only_and_outlasts_bad_clients(shared_cluster):
+    node = shared_cluster.nodes[0]
+
+    def send_request(method, path):
+        connection = http.client.HTTPConnection(node.host, node.http_port, timeout=30)
+        connection.request(method, path)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+    idle_connections = [socket.create_connection((node.host, node.http_port)) for _ in range(50)]
+    idle_connections[0].sendall(b"GET /" + b"x" * 20_000)
+    idle_connections[1].sendall(b"\x00\xff not HTTP\r\n\r\n")
+    assert send_request("GET", "/ready?probe=1") == (200, b"synced\n")
+    assert send_request("HEAD", "/live") == (200, b"")
+    assert send_request("POST", "/status")[0] == 405
+    assert send_request("GET", "/missing")[0] == 404
+    idle_connections[-1].settimeout(DEFAULT_TIMEOUT)
+    assert idle_connections[-1].recv(1) == b""
+    for connection in idle_connections:
+        connection.close()
+
+
+def test_metrics_count_commits(shared_cluster):
+    node = shared_cluster.nodes[0]
+    node.execute_sql("CREATE TABLE counted (k int PRIMARY KEY)")
+    before = node.get_metrics()
+    for key in range(5):
+        node.execute_sql("INSERT INTO counted VALUES (%s)", [key])
+    after = node.get_metrics()
+    for name in ("quorate_commits_total", "quorate_commit_wait_seconds_count"):
+        assert after[name] - before[name] == 5
+    text = node.fetch_http("/metrics")[1]
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+
+
+def test_alert_rules_use_exported_metrics(shared_cluster):
+    subprocess.run(["promtool", "check", "rules", ALERTS_PATH], check=True)
+    exported_names = {name.split("{")[0] for name in shared_cluster.nodes[0].get_metrics()}
+    assert set(re.findall(r"\b(?:quorate|process)_\w+", ALERTS_PATH.read_text())) <= exported_names
+
+
+def test_status_page_shows_both_sides_of_a_partition(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=5, is_emulated=True).initialize_cluster()
+    minority, majority = cluster.get_node("east-1"), cluster.get_node("central-1")
+    cluster.run_emulator("set", "--site", "east", "--cut")
+    minority.wait_for_state("non_primary")
+    wait_until(lambda: len(majority.get_status()["members"]) == 3, "the view excludes east")
+    page = render_status_page(majority, tmp_path / "majority")
+    assert "In the primary component: 3 of 5 nodes" in page
+    assert page.count('<td class="unreachable">unreachable') == 2
+    assert "<polyline" in page
+    page = render_status_page(minority, tmp_path / "minority")
+    assert "Outside the primary component" in page
+    assert page.count('<td class="unreachable">unreachable') == 3

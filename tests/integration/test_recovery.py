@@ -1,0 +1,162 @@
+"""Backup, archiving, restore and forced recovery."""
+
+import datetime
+import shutil
+import stat
+import subprocess
+import time
+
+import pytest
+from cluster import BINARY_DIRECTORY, wait_until
+
+
+def insert_key(cluster, key):
+    """Returns a sequence number after this commit and before any later one."""
+    node = cluster.find_sequencer()
+    node.execute_sql("INSERT INTO t VALUES (%s)", [key])
+    node.execute_sql("SELECT k FROM t")
+    return node.get_status()["applied_sequence_number"]
+
+
+def read_keys(node):
+    return [key for (key,) in node.execute_sql("SELECT k FROM t ORDER BY k")]
+
+
+def stop_and_move_data(cluster):
+    for node in cluster.nodes:
+        if node.is_running():
+            node.kill_process()
+    shutil.rmtree(cluster.directory / "old-data", ignore_errors=True)
+    (cluster.directory / "data").rename(cluster.directory / "old-data")
+
+
+def restore_cluster(cluster, backup_directory, *options):
+    stop_and_move_data(cluster)
+    cluster.run_command("restore", "--node", "central-1", "--directory", backup_directory, *options)
+    cluster.start_nodes()
+
+
+@pytest.fixture
+def backup_directory(cluster, tmp_path):
+    """A backup of the table t, holding the key 1."""
+    cluster.nodes[0].execute_sql("CREATE TABLE t (k int PRIMARY KEY)")
+    insert_key(cluster, 1)
+    cluster.run_command("backup", "--directory", tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+@pytest.mark.sanitizer
+def test_backup_under_load_and_archive_restore_every_commit(cluster, tmp_path):
+    directory = tmp_path / "backup"
+    benchmark = cluster.start_benchmark(duration=6)
+    cluster.run_command("backup", "--directory", directory)
+    assert stat.S_IMODE(directory.stat().st_mode) == 0o700
+    command = [BINARY_DIRECTORY / "quorate", "archive", "--directory", directory]
+    with subprocess.Popen([*command, "--config", cluster.configuration_path]) as archiver:
+        try:
+            benchmark.wait_for_progress()
+            cluster.nodes[0].kill_process()
+            benchmark.wait_for_progress()
+            cluster.start_nodes()
+            benchmark.collect_report()
+            assert archiver.poll() is None
+        finally:
+            archiver.kill()
+    cluster.run_command("archive", "--directory", directory, "--once")
+    queries = [
+        f"SELECT * FROM {table} ORDER BY 1, 2" for table in ("parcels", "reroutes", "depots")
+    ]
+    expected_rows = [cluster.nodes[0].execute_sql(query) for query in queries]
+    restore_cluster(cluster, directory)
+    assert [cluster.nodes[2].execute_sql(query) for query in queries] == expected_rows
+    cluster.verify_data()
+
+
+def test_restore_to_a_sequence_number_and_to_a_time(cluster, backup_directory):
+    insert_key(cluster, 2)
+    time.sleep(0.1)
+    sequence_number = cluster.find_sequencer().get_status()["applied_sequence_number"]
+    insert_key(cluster, 3)
+    time.sleep(0.1)
+    target_time = datetime.datetime.now(datetime.UTC).isoformat()
+    time.sleep(0.1)
+    insert_key(cluster, 4)
+    cluster.run_command("archive", "--directory", backup_directory, "--once")
+
+    restore_cluster(cluster, backup_directory, "--sequence-number", sequence_number)
+    assert read_keys(cluster.nodes[0]) == [1, 2]
+    restore_cluster(cluster, backup_directory, "--time", target_time)
+    insert_key(cluster, 5)
+    assert read_keys(cluster.nodes[2]) == [1, 2, 3, 5]
+    result = cluster.run_command("archive", "--directory", backup_directory, "--once", check=False)
+    assert result.returncode == 1 and "cluster_id" in result.stderr
+
+
+def test_old_node_cannot_join_the_restored_cluster(cluster, backup_directory):
+    insert_key(cluster, 2)
+    restore_cluster(cluster, backup_directory)
+    node = cluster.find_follower()
+    node.stop_process()
+    shutil.rmtree(node.data_directory)
+    (cluster.directory / "old-data" / node.name).rename(node.data_directory)
+    cluster.start_nodes([node], state="non_primary")
+    cluster_ids = [member.get_status()["cluster_id"] for member in (node, cluster.find_sequencer())]
+    wait_until(
+        lambda: all(cluster_id in node.read_log() for cluster_id in cluster_ids),
+        "the log names both cluster identifiers",
+    )
+    insert_key(cluster, 3)
+    assert node.get_status()["state"] == "non_primary"
+    assert read_keys(cluster.find_sequencer()) == [1, 3]
+
+
+def test_bad_restores_are_refused(cluster, backup_directory):
+    def expect_refusal(message, *options):
+        arguments = ["restore", "--node", "east-1", "--directory", backup_directory, *options]
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode == 1 and message in result.stderr
+
+    result = cluster.run_command("backup", "--directory", backup_directory, check=False)
+    assert result.returncode == 1 and "not empty" in result.stderr
+    cluster.nodes[0].stop_process()
+    expect_refusal("is not empty")
+    stop_and_move_data(cluster)
+    expect_refusal("the backup covers", "--sequence-number", 1)
+    expect_refusal("the backup covers", "--sequence-number", 10**9)
+    expect_refusal("the backup covers", "--time", "2001-01-01T00:00:00Z")
+    expect_refusal("the backup covers", "--time", "2201-01-01 00:00:00+02")
+    expect_refusal("expected a time with a zone", "--time", "2027-01-07 18:30:00")
+    assert not cluster.nodes[0].data_directory.exists()
+
+    checkpoint = backup_directory / "checkpoint"
+    intact_bytes = checkpoint.read_bytes()
+    checkpoint.write_bytes(bytes([intact_bytes[0] ^ 1]) + intact_bytes[1:])
+    expect_refusal("checksum mismatch")
+    result = cluster.run_command("start", "--node", "east-1", check=False)
+    assert result.returncode == 1 and "unfinished restore" in result.stderr
+    checkpoint.write_bytes(intact_bytes)
+    cluster.run_command("restore", "--node", "east-1", "--directory", backup_directory)
+    cluster.start_nodes()
+    assert read_keys(cluster.nodes[2]) == [1]
+
+
+@pytest.mark.sanitizer
+def test_forced_recovery_after_losing_a_majority(cluster):
+    survivor, *lost_nodes = cluster.nodes
+    survivor.execute_sql("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    survivor.kill_process()
+    cluster.find_sequencer()
+    arguments = ["recover", "--node", survivor.name]
+    result = cluster.run_command(*arguments, "--confirm", "test", check=False)
+    assert result.returncode == 1 and "needs no recovery" in result.stderr
+
+    for node in lost_nodes:
+        node.kill_process()
+        shutil.rmtree(node.data_directory)
+    result = cluster.run_command(*arguments, input="yes\n", check=False)
+    assert result.returncode == 1 and "nothing was changed" in result.stderr
+    assert "LOST" in cluster.run_command(*arguments, input="test\n").stdout
+    cluster.start_nodes()
+    insert_key(cluster, 2)
+    assert read_keys(lost_nodes[0]) == [1, 2]
+    cluster.verify_data()
