@@ -6,6 +6,9 @@ namespace quorate {
 namespace {
 
 constexpr unsigned max_timeout_factor = 8;
+// After this many timeouts, or half as many with a stalled disk, a donor's range no longer prevents
+// a snapshot from another donor.
+constexpr unsigned max_timeout_count = 4;
 // Round trips within one such step count as equal, so that a donor is not changed for noise.
 constexpr Duration round_trip_step = std::chrono::milliseconds(4);
 
@@ -63,6 +66,10 @@ void Joiner::advance() {
     no_donor_time_.reset();
     snapshot_ = std::make_shared<SnapshotReceiver>(context_, applier_, progress_, *snapshot_donor);
     snapshot_->advance();
+  } else {
+    for (auto& [node, history] : histories_) {
+      history = {.failure_time = history.failure_time};
+    }
   }
 }
 
@@ -88,6 +95,7 @@ void Joiner::expire_fetch() {
   }
   if (context_.current_time >= fetch_->deadline) {
     histories_[fetch_->donor].failure_time = context_.current_time;
+    ++histories_[fetch_->donor].timeout_count;
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
     fetch_.reset();
   } else if (fetch_->request.epoch != context_.group.get_promised_epoch() ||
@@ -104,6 +112,9 @@ bool Joiner::has_range(NodeId node, const MemberStatus& status) {
   if (!group.is_verified()) {
     return status.base_position.epoch <= last_position.epoch &&
            status.last_position.epoch > last_position.epoch;
+  }
+  if (histories_[node].timeout_count >= max_timeout_count / (status.is_disk_stalled ? 2 : 1)) {
+    return false;
   }
   // The sequencer has every later entry, even if its last heartbeat does not show it.
   return status.base_position.sequence_number <= last_position.sequence_number &&
@@ -137,6 +148,7 @@ void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
     fetch_.reset();
     timeout_factor_ = 1;
   }
+  histories_[donor].timeout_count = 0;
   if (reply.is_refused) {
     histories_[donor].refused_sequence_number = reply.request.first_sequence_number;
   }

@@ -35,10 +35,12 @@ class Joiner {
   };
 
   struct DonorHistory {
-    // A donor that timed out or failed goes to the end of the line.
+    // A donor that timed out or failed ranks last.
     MonotonicTime failure_time;
     // It cannot supply this entry, whatever its heartbeats say.
     SequenceNumber refused_sequence_number;
+    // Consecutive fetches that it did not answer.
+    unsigned timeout_count = 0;
   };
 
   void advance_snapshot();

@@ -249,7 +249,12 @@ SimulatedFileSystem::Contents SimulatedFileSystem::copy_durable_contents() const
 
 void SimulatedFileSystem::restore_contents(const Contents& contents) {
   directory_.clear();
-  durable_directory_.clear();
+  roll_back_contents(contents);
+}
+
+void SimulatedFileSystem::roll_back_contents(const Contents& contents) {
+  std::erase_if(directory_, [&](const auto& entry) { return !contents.contains(entry.first); });
+  durable_directory_ = directory_;
   unsynced_operations_.clear();
   for (const auto& [name, bytes] : contents) {
     overwrite_file(name, bytes);

@@ -49,6 +49,8 @@ class SimulatedFileSystem final : public FileSystem {
   [[nodiscard]] Contents copy_durable_contents() const;
   // Replaces every file by a new, durable one with another identity.
   void restore_contents(const Contents& contents);
+  // Like restore_contents(), but existing files keep their identities, as with a disk snapshot.
+  void roll_back_contents(const Contents& contents);
   // Durably replaces one file's contents, keeping its identity.
   void overwrite_file(const std::string& name, std::string contents);
 

@@ -9,6 +9,8 @@ target_link_libraries(quorate_simulation PUBLIC quorate_replication quorate_simu
 add_executable(quorate-simulator)
 target_link_libraries(quorate-simulator PRIVATE quorate_simulation)
 
+quorate_add_fuzzer(peer_message_fuzzer quorate_replication)
+
 add_test(NAME simulator.seeds COMMAND quorate-simulator --count 10000 --jobs 4)
 add_test(NAME simulator.replay COMMAND quorate-simulator --count 300 --check-replay)
 set_tests_properties(simulator.seeds PROPERTIES PROCESSORS 4)

@@ -27,7 +27,10 @@ void ClusterOperator::supervise_nodes() {
     } else if (recovering_nodes_[index] && node.is_synced()) {
       const ViewNode* entry = view.find_node(make_node_id(get_node_name(index)));
       const ReplicaStatus status = node.get_replica().get_status();
-      recovering_nodes_[index] = entry == nullptr || !entry->is_voter ||
+      const bool may_be_removed = std::ranges::any_of(
+          environment_.model.list_possible_configurations(),
+          [&](const Configuration& configuration) { return !configuration.nodes[index]; });
+      recovering_nodes_[index] = may_be_removed || entry == nullptr || !entry->is_voter ||
                                  entry->incarnation != status.incarnation ||
                                  status.applied_sequence_number < view.sequence_number;
     }
@@ -73,6 +76,13 @@ void ClusterOperator::update_configuration_files() {
 
 void ClusterOperator::record_disk_loss(std::size_t node_index) {
   recovering_nodes_.set(node_index);
+}
+
+bool ClusterOperator::is_any_node_recovering() const {
+  return std::ranges::any_of(environment_.model.list_possible_configurations(),
+                             [&](const Configuration& configuration) {
+                               return (configuration.nodes & recovering_nodes_).any();
+                             });
 }
 
 bool ClusterOperator::is_voting_quorum(NodeSet nodes) const {

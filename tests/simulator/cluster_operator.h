@@ -29,9 +29,7 @@ class ClusterOperator {
   // True if `nodes`, without those that are recovering from a disk loss, are a quorum of every
   // configuration that may take effect.
   [[nodiscard]] bool is_voting_quorum(NodeSet nodes) const;
-  [[nodiscard]] bool is_any_node_recovering() const {
-    return (get_configured_nodes() & recovering_nodes_).any();
-  }
+  [[nodiscard]] bool is_any_node_recovering() const;
   [[nodiscard]] NodeSet get_configured_nodes() const;
   // The nodes that have ever been started.
   [[nodiscard]] NodeSet get_provisioned_nodes() const { return provisioned_nodes_; }

@@ -2,9 +2,25 @@
 
 #include <algorithm>
 
+#include "group/durable_state.h"
+
 namespace quorate::simulation {
 
+namespace {
+
 using namespace std::chrono_literals;
+
+// Returns the metadata and the last entry of a copy of a log directory.
+std::pair<DurableState, SequenceNumber> inspect_log(const SimulatedFileSystem::Contents& files) {
+  SimulatedFileSystem directory(0);
+  directory.restore_contents(files);
+  const auto log = Log::open(directory).value();
+  const std::string& metadata = log->get_recovery().metadata;
+  return {metadata.empty() ? DurableState{} : decode<DurableState>(metadata),
+          log->get_state().last_position.sequence_number};
+}
+
+}  // namespace
 
 void FaultInjector::start() {
   schedule_next_fault();
@@ -110,6 +126,7 @@ void FaultInjector::inject_fault(SimulatedNode& node) {
       return set_temporarily(node, &SimulatedNode::set_disk_full);
     case FaultKind::wiped_disk:
     case FaultKind::restored_disk:
+    case FaultKind::rolled_back_disk:
     case FaultKind::damaged_disk:
       return lose_disk(node, kind);
     case FaultKind::all_disks_copied:
@@ -169,10 +186,10 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   const std::size_t index = node.get_index();
   Random& random = environment_.scheduler.get_random();
   // Restoring every node from an old backup is a deliberate rollback, which loses commits.
-  if (kind == FaultKind::restored_disk && loses_any_disk_ && index == 0) {
+  const bool needs_backup = kind == FaultKind::restored_disk || kind == FaultKind::rolled_back_disk;
+  if (needs_backup && loses_any_disk_ && index == 0) {
     kind = FaultKind::wiped_disk;
-  }
-  if (kind == FaultKind::restored_disk && !backups_[index]) {
+  } else if (needs_backup && !backups_[index]) {
     spdlog::info("simulator: back_up node=n{}", index);
     const Disk& disk = node.get_disk();
     backups_[index] = {disk.log_directory->copy_contents(), disk.storage->copy_flushed_state()};
@@ -183,14 +200,17 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   if (!has_cluster || (!loses_any_disk_ && !operator_.is_voting_quorum(~NodeSet().set(index)))) {
     return;
   }
+  if (kind == FaultKind::rolled_back_disk && !is_rollback_detectable(index)) {
+    return;
+  }
   // Damage to the last synced write is undetectable after a power loss (docs/formats/log.md).
   if (kind == FaultKind::damaged_disk && !node.is_running()) {
     return;
   }
   crash_node(node, false);
   operator_.record_disk_loss(index);
-  if (kind == FaultKind::restored_disk) {
-    restore_backup(node);
+  if (kind == FaultKind::restored_disk || kind == FaultKind::rolled_back_disk) {
+    restore_backup(node, kind == FaultKind::rolled_back_disk);
   } else if (kind == FaultKind::damaged_disk) {
     damage_log(node);
   } else if (const std::uint64_t choice = random.draw_below(10); choice == 0) {
@@ -219,10 +239,32 @@ void FaultInjector::copy_all_disks() {
   }
 }
 
-void FaultInjector::restore_backup(SimulatedNode& node) {
-  spdlog::info("simulator: restore_disk node=n{}", node.get_index());
+// A rollback that keeps the files' identities is promised to be detected only if the peers have
+// durably recorded a later state of that disk.
+bool FaultInjector::is_rollback_detectable(std::size_t node_index) const {
+  const auto [backup_state, backup_end] = inspect_log(backups_[node_index]->log_files);
+  const NodeId id = make_node_id(get_node_name(node_index));
+  return std::ranges::all_of(list_node_indexes(operator_.get_provisioned_nodes()), [&](std::size_t
+                                                                                           index) {
+    const PeerRecord record =
+        inspect_log(nodes_[index]->get_disk().log_directory->copy_durable_contents())
+            .first.peer_records[id];
+    return index == node_index ||
+           (record.incarnation == backup_state.incarnation &&
+            record.held_sequence_number >
+                std::max(
+                    backup_end,
+                    backups_[node_index]->storage->get_applied_state().position.sequence_number));
+  });
+}
+
+void FaultInjector::restore_backup(SimulatedNode& node, bool keeps_identity) {
+  spdlog::info("simulator: restore_disk node=n{} keeps_identity={}", node.get_index(),
+               keeps_identity);
   std::optional<Backup>& backup = backups_[node.get_index()];
-  node.get_disk().log_directory->restore_contents(backup->log_files);
+  SimulatedFileSystem& directory = *node.get_disk().log_directory;
+  keeps_identity ? directory.roll_back_contents(backup->log_files)
+                 : directory.restore_contents(backup->log_files);
   node.get_disk().storage = backup->storage->copy_flushed_state();
   if (environment_.scheduler.get_random().draw_percent(50)) {
     backup.reset();

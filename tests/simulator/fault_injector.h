@@ -44,7 +44,8 @@ class FaultInjector {
   void set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool));
   void lose_disk(SimulatedNode& node, FaultKind kind);
   void copy_all_disks();
-  void restore_backup(SimulatedNode& node);
+  [[nodiscard]] bool is_rollback_detectable(std::size_t node_index) const;
+  void restore_backup(SimulatedNode& node, bool keeps_identity);
   void damage_log(SimulatedNode& node);
   void cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric, Duration duration);
   void flap_links(NodeSet side, std::uint64_t remaining_count);

@@ -171,6 +171,10 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(std::size_t{1}, max_job_count));
   application.add_option("--max-failures", options.max_failure_count);
   application.add_flag("--trace", options.simulation.prints_trace, "Print every log message");
+  application
+      .add_option("--save-messages", options.simulation.corpus_directory,
+                  "Write a corpus for peer_message_fuzzer")
+      ->check(CLI::ExistingDirectory);
   application.add_flag("--check-replay", options.checks_replay, "Run each seed twice and compare");
   application
       .add_option("--expect", options.expected_properties,

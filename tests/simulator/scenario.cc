@@ -86,6 +86,7 @@ const std::vector<Scenario>& list_scenarios() {
       {.name = "majority-disk-loss",
        .fault_kinds = {wiped_disk, restored_disk, damaged_disk, partition, crash, pause},
        .loses_any_disk = true},
+      {"rollback", {rolled_back_disk, rolled_back_disk, partition, crash, total_power_loss}},
       {"all-disks-copied", {all_disks_copied, crash, partition, crash_during_disk_write}},
       {"reconfiguration",
        {configuration_change, configuration_change, configuration_change, partition, crash}},

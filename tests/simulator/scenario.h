@@ -21,6 +21,7 @@ enum class FaultKind : std::uint8_t {
   full_disk,
   wiped_disk,
   restored_disk,
+  rolled_back_disk,
   damaged_disk,
   all_disks_copied,
   partition,

@@ -1,12 +1,14 @@
 #include "simulation.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
 #include <spdlog/sinks/base_sink.h>
 
 #include "fault_injector.h"
+#include "replication/messages.h"
 #include "violation.h"
 #include "workload.h"
 
@@ -29,6 +31,13 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 
   const Scheduler& scheduler_;
 };
+
+// Keeps one message per kind and size.
+void save_message(const std::string& directory, std::string_view message) {
+  const std::size_t kind = decode<Envelope>(message).message.index();
+  std::ofstream(fmt::format("{}/{}-{}", directory, kind, message.size()), std::ios::binary)
+      << message;
+}
 
 class Simulation {
  public:
@@ -55,6 +64,11 @@ class Simulation {
     const absl::Cleanup stop_tracing = [] { spdlog::set_level(spdlog::level::off); };
     spdlog::info("simulator: weights={}", fmt::join(parameters_.configuration.weights, ","));
 
+    if (!options.corpus_directory.empty()) {
+      network_.set_message_observer([&](const SharedBytes& message) {
+        save_message(options.corpus_directory, message.get_view());
+      });
+    }
     operator_.start();
     workload_.start();
     if (scheduler_.get_random().draw_percent(95)) {

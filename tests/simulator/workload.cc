@@ -163,7 +163,7 @@ void Workload::record_connectivity() {
       environment_.model.list_possible_configurations();
   for (const auto& node : nodes_) {
     const std::size_t index = node->get_index();
-    if (!node->is_running() || node->is_paused() ||
+    if (!node->is_running() || node->is_paused() || configurations.empty() ||
         std::ranges::any_of(configurations, [component = find_component(index)](const auto& each) {
           return each.is_quorum(component);
         })) {
