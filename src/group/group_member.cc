@@ -38,7 +38,9 @@ GroupMember::GroupMember(GroupIdentity identity, GroupOptions options, DurableSt
                  log_.get_last_position());
 }
 
-void GroupMember::add_peer(NodeId node) {
+void GroupMember::add_peer(const std::string& node_name) {
+  const NodeId node = make_node_id(node_name);
+  node_names_[node] = node_name;
   if (node != identity_.node) {
     peers_.try_emplace(node, state_.peer_records[node]);
   }
@@ -355,8 +357,8 @@ bool GroupMember::has_voter_quorum(const View& view,
 }
 
 std::string GroupMember::get_node_name(NodeId node) const {
-  const ViewNode* view_node = get_election_view().find_node(node);
-  return view_node != nullptr ? view_node->descriptor.name : fmt::format("{:016x}", node);
+  const auto name = node_names_.find(node);
+  return name != node_names_.end() ? name->second : fmt::format("{:016x}", node);
 }
 
 }  // namespace quorate

@@ -50,7 +50,7 @@ class GroupMember {
               SequenceNumber stable_sequence_number, MonotonicTime current_time);
 
   // Peers are never removed: a node outside the configuration may still hold the latest log.
-  void add_peer(NodeId node);
+  void add_peer(const std::string& node_name);
   // Precondition: current_time never decreases. Every other call happens at this time.
   void advance_clock(MonotonicTime current_time, WallTime wall_time);
   // Acts on timeouts. Call it several times per heartbeat interval.
@@ -197,6 +197,7 @@ class GroupMember {
   MonotonicTime suspicion_start_time_;
   std::optional<MonotonicTime> last_quorum_time_;
   std::map<NodeId, Peer> peers_;
+  std::map<NodeId, std::string> node_names_;
   ServiceStatus service_status_;
   MemberStatus own_status_;
   GroupEffects effects_;

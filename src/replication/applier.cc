@@ -64,8 +64,8 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
     view_ = std::move(view);
     ++context_.counters.view_change_count;
     spdlog::info("view applied: view_id={} sequence_number={} sequencer={} reason=\"{}\"",
-                 view_.view_id, view_.sequence_number, context_.get_node_name(view_.sequencer),
-                 view_.reason);
+                 view_.view_id, view_.sequence_number,
+                 context_.group.get_node_name(view_.sequencer), view_.reason);
   }
   for (auto& [counter, outcome] : result->outcomes) {
     origin_.complete_submission(counter, std::move(outcome));

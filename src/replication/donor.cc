@@ -95,7 +95,7 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
           send_batches(joiner, request, *std::move(bytes));
         } else {
           spdlog::warn("cannot donate the log: joiner={} error=\"{}\"",
-                       context_.get_node_name(joiner), bytes.status().ToString());
+                       context_.group.get_node_name(joiner), bytes.status().ToString());
           context_.send(joiner, FetchReply{.request = request, .is_refused = true});
         }
       });
@@ -133,7 +133,7 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
         pin.last_request_time = context_.current_time;
         if (!checkpoint.ok()) {
           spdlog::warn("cannot create a checkpoint: joiner={} error=\"{}\"",
-                       context_.get_node_name(joiner), checkpoint.status().ToString());
+                       context_.group.get_node_name(joiner), checkpoint.status().ToString());
           context_.send(joiner, ManifestReply{});
           return;
         }
@@ -158,7 +158,7 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
       [this, joiner, request](absl::StatusOr<std::string> bytes) {
         if (!bytes.ok()) {
           spdlog::warn("cannot donate a checkpoint: joiner={} error=\"{}\"",
-                       context_.get_node_name(joiner), bytes.status().ToString());
+                       context_.group.get_node_name(joiner), bytes.status().ToString());
           context_.send(joiner, ChunkReply{.request = request});
           return;
         }

@@ -62,7 +62,8 @@ void Joiner::advance() {
       });
   if (snapshot_donor) {
     spdlog::info("no reachable node has the log after position {}; taking a snapshot: donor={}",
-                 group.get_log().get_last_position(), context_.get_node_name(*snapshot_donor));
+                 group.get_log().get_last_position(),
+                 context_.group.get_node_name(*snapshot_donor));
     no_donor_time_.reset();
     snapshot_ = std::make_shared<SnapshotReceiver>(context_, applier_, progress_, *snapshot_donor);
     snapshot_->advance();
@@ -83,7 +84,7 @@ void Joiner::advance_snapshot() {
     spdlog::info("snapshot installed: position={}", applier_.get_state().position);
   } else {
     spdlog::warn("snapshot transfer failed: donor={} error=\"{}\"",
-                 context_.get_node_name(snapshot_->get_donor()), result->ToString());
+                 context_.group.get_node_name(snapshot_->get_donor()), result->ToString());
     histories_[snapshot_->get_donor()].failure_time = context_.current_time;
   }
   snapshot_.reset();

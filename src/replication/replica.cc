@@ -149,7 +149,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                envelope.message);
   } catch (const DecodeError& error) {
     spdlog::error("dropping a malformed message: sender={} error=\"{}\"",
-                  context_.get_node_name(sender), error.what());
+                  context_.group.get_node_name(sender), error.what());
   }
 }
 
@@ -219,7 +219,7 @@ void Replica::Implementation::update_peers() {
   const auto set_address = [&](const NodeDescriptor& descriptor) {
     const NodeId id = make_node_id(descriptor.name);
     peer_addresses_[id] = {id, descriptor.name, descriptor.site, descriptor.peer_address};
-    context_.group.add_peer(id);
+    context_.group.add_peer(descriptor.name);
   };
   // A node that replays old views must not go back to the addresses in them.
   const bool is_current = state_ == NodeState::synced;

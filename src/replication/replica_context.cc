@@ -28,13 +28,4 @@ void ReplicaContext::send(std::span<const NodeId> destinations, PeerMessage mess
   environment.network.send(destinations, channel, SharedBytes(encode(envelope)));
 }
 
-std::string ReplicaContext::get_node_name(NodeId node) const {
-  for (const NodeDescriptor& descriptor : options.nodes) {
-    if (make_node_id(descriptor.name) == node) {
-      return descriptor.name;
-    }
-  }
-  return group.get_node_name(node);
-}
-
 }  // namespace quorate

@@ -41,7 +41,6 @@ struct ReplicaContext {
   void send(NodeId destination, PeerMessage message) const {
     send({&destination, 1}, std::move(message));
   }
-  [[nodiscard]] std::string get_node_name(NodeId node) const;
 };
 
 }  // namespace quorate

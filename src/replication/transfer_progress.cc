@@ -39,7 +39,7 @@ void TransferProgress::record_received(TransferKind kind, NodeId donor,
   }
   status_->kind = std::max(status_->kind, kind);
   if (kind == status_->kind) {
-    status_->donor = context_.get_node_name(donor);
+    status_->donor = context_.group.get_node_name(donor);
   }
   status_->write_set_count += write_set_count;
   status_->byte_count += byte_count;

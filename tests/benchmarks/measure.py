@@ -1,0 +1,317 @@
+#!/usr/bin/python3
+"""Measures the performance targets on five nodes and the emulated network. Requires root.
+
+Each scenario prints one summary line per result and appends the full reports to --output, from
+which plot.py draws. Every benchmark run ends with its data check, which must pass.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+os.environ.setdefault("QUORATE_BINARY_DIRECTORY", "build/release")
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
+
+from cluster import (  # noqa: E402
+    BINARY_DIRECTORY,
+    REPOSITORY_DIRECTORY,
+    Benchmark,
+    Cluster,
+    wait_until,
+)
+
+RATES = {
+    "quorate": [25_000, 60_000, 100_000, 125_000, 150_000, 175_000, 200_000, 250_000],
+    "galera": [500, 1000, 2000, 4000, 6000],
+    "postgres": [1000, 2000, 4000, 8000, 12_000],
+}
+# The peers use a thread or process per connection, and are fastest with fewer than 10,200.
+PEER_CONNECTION_COUNTS = [1000, 2500]
+
+
+@contextlib.contextmanager
+def create_directory():
+    directory = Path(tempfile.mkdtemp(prefix="quorate-measure-"))
+    directory.chmod(0o755)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@contextlib.contextmanager
+def create_cluster(options, long_retention_nodes=None):
+    """Default settings, for five nodes that share this machine."""
+    memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    settings = {
+        "memory_budget": f"{memory_size // 10 >> 20}MiB",
+        "sql_thread_count": max(os.cpu_count() // 10, 1),
+        # Five logs of the default size do not fit one disk.
+        "log_retention_size": "1GiB",
+    }
+    with create_directory() as directory, Cluster(directory, 5, settings, True) as cluster:
+        for name in long_retention_nodes or []:
+            cluster.get_node(name).settings["log_retention_size"] = "64GiB"
+        cluster.write_configuration()
+        cluster.run_emulator("set", "--loss-percent", options.loss_percent)
+        yield cluster.initialize_cluster()
+        # The fixture prints the logs on exit.
+        for node in cluster.nodes:
+            shutil.copy(node.log_path, options.output.with_suffix(f".{node.name}.log"))
+            node.log_path.write_text("")
+
+
+def start_load(options, directory, *flags, workload="evening-sort", **values):
+    values = {
+        "parcels": options.parcels,
+        "duration": options.duration,
+        "rate": options.rate,
+    } | values
+    command = [BINARY_DIRECTORY / "quorate-bench", workload, "--json", "--directory", directory]
+    for name, value in values.items():
+        command += [f"--{name.replace('_', '-')}", value]
+    return Benchmark(list(map(str, [*command, *flags, *options.flags])), directory / "load.log")
+
+
+def start_quorate_load(options, cluster, *flags, **values):
+    """Returns when the measured seconds begin."""
+    flags += ("--skip-load",) * (cluster.directory / "load.log").exists()
+    values = {"warmup": 3, "retention_mode": "expiry"} | values
+    load = start_load(options, cluster.directory, *flags, **values)
+    wait_until(
+        lambda: (
+            load.process.poll() is not None
+            or load.log_path.read_text().count("writes/s") >= values["warmup"]
+        ),
+        "the warm-up ends",
+        timeout=900,
+    )
+    return load
+
+
+def record_result(options, label, report=None, **fields):
+    summary = {"label": label}
+    if report:
+        writes, types = report["writes"], report["types"]
+        summary |= {
+            "offered": report["offered_writes_per_second"],
+            "writes_per_second": round(report["writes_per_second"]),
+            **{name: writes[name] for name in ("p50_ms", "p99_ms", "p999_ms", "failure_count")},
+            "site_p99_ms": [site["writes"]["p99_ms"] for site in report["sites"].values()],
+            "read_p99_ms": [types[name]["p99_ms"] for name in types if "tracking" in name],
+            "gap_ms": report["longest_commit_gap_ms"],
+            "cpu_us": round(report["cpu_microseconds_per_write"]["servers"] or 0),
+        }
+    summary |= fields
+    print(" ".join(f"{name}={value}" for name, value in summary.items()), flush=True)
+    with options.output.open("a") as output:
+        output.write(json.dumps(summary | {"report": report}) + "\n")
+
+
+def collect_report(load):
+    return load.collect_report(timeout=3600)
+
+
+def read_peak_memory(cluster):
+    statuses = (Path(f"/proc/{node.process.pid}/status").read_text() for node in cluster.nodes)
+    return max(int(status.split("VmHWM:")[1].split()[0]) >> 10 for status in statuses)
+
+
+def measure_peak(options):
+    """T1, T4 and T11: one run at --rate."""
+    with create_cluster(options) as cluster:
+        report = collect_report(start_quorate_load(options, cluster))
+        epoch = cluster.find_sequencer().get_status()["epoch"]
+        record_result(options, "peak", report, memory_mib=read_peak_memory(cluster), epoch=epoch)
+
+
+def measure_capacity(options):
+    """T2 and T3: rising rates until p99 exceeds 100 ms, then saturation."""
+    with create_cluster(options) as cluster:
+        for rate in options.rates or RATES["quorate"]:
+            report = collect_report(start_quorate_load(options, cluster, rate=rate))
+            record_result(options, "quorate", report)
+            if (report["writes"]["p99_ms"] or float("inf")) > 100:
+                break
+        report = collect_report(start_quorate_load(options, cluster, "--closed-loop"))
+        record_result(options, "quorate saturated", report, memory_mib=read_peak_memory(cluster))
+
+
+def measure_peer(options):
+    """T3: Galera or PostgreSQL on the same work and network."""
+    system = options.scenario
+    with create_directory() as parent:
+        directory = parent / system
+        command = [REPOSITORY_DIRECTORY / "tools/peers/peer_cluster.py", "--directory", directory]
+        command += ["--emulator", BINARY_DIRECTORY / "quorate-emulator"]
+        runs = [(system, [], {"rate": rate}) for rate in options.rates or RATES[system]]
+        runs += [
+            (f"{system} saturated", ["--closed-loop"], {"connections": connection_count})
+            for connection_count in PEER_CONNECTION_COUNTS
+        ]
+        try:
+            subprocess.run([*command, system], check=True)
+            for index, (label, flags, values) in enumerate(runs):
+                # Reading every row of every node takes longer than a run, so only the last does.
+                flags += ["--skip-load"] * (index > 0) + ["--skip-check"] * (index < len(runs) - 1)
+                values = {"connections": PEER_CONNECTION_COUNTS[0]} | values
+                report = collect_report(start_load(options, directory, *flags, **values))
+                record_result(options, label, report, connections=values["connections"])
+        finally:
+            subprocess.run([*command, "remove"], check=True)
+
+
+def measure_hot_row(options):
+    """T10."""
+    with create_cluster(options) as cluster:
+        for flags in ([], ["--closed-loop"]):
+            load = start_quorate_load(
+                options, cluster, *flags, workload="hot-row", rate=10_000, parcels=1000
+            )
+            report = collect_report(load)
+            record_result(options, "hot row", report, aborts=report["writes"]["abort_count"])
+
+
+def measure_failures(options):
+    """T5 and T9: one short run per fault, which strikes after 3 s and ends 4 s later."""
+
+    def crash_nodes(nodes):
+        for node in nodes:
+            node.kill_process()
+        time.sleep(4)
+        start_time = time.monotonic()
+        cluster.start_nodes(nodes)
+        return time.monotonic() - start_time
+
+    def pause_node(node):
+        node.send_signal(signal.SIGSTOP)
+        time.sleep(4)
+        node.send_signal(signal.SIGCONT)
+
+    def restart_node(node):
+        node.stop_process()
+        cluster.start_nodes([node])
+
+    with create_cluster(options) as cluster:
+        faults = {
+            "west killed": lambda: crash_nodes([cluster.get_node("west-1")]),
+            "east killed": lambda: crash_nodes(cluster.nodes[:2]),
+            "follower paused": lambda: pause_node(cluster.find_follower()),
+            "sequencer killed": lambda: crash_nodes([cluster.find_sequencer()]),
+            "sequencer paused": lambda: pause_node(cluster.find_sequencer()),
+            "sequencer stopped": lambda: restart_node(cluster.find_sequencer()),
+            "all killed": lambda: crash_nodes(cluster.nodes),
+        }
+        for label, inject_fault in faults.items():
+            load = start_quorate_load(options, cluster, duration=18)
+            time.sleep(3)
+            seconds = inject_fault()
+            report = collect_report(load)
+            record_result(options, label, report, synced_seconds=seconds and round(seconds, 2))
+
+
+def measure_flapping(options):
+    """T6: one run per target; the link changes its state every 3 to 10 s."""
+    with create_cluster(options) as cluster:
+        for target in options.targets:
+            load = start_quorate_load(options, cluster)
+            end_time = time.monotonic() + options.duration - 10
+            sync_seconds, cut_sites = [], set()
+            while time.monotonic() < end_time:
+                site = cluster.find_sequencer().site if target == "sequencer" else target
+                cluster.run_emulator("set", "--between" if "," in site else "--site", site, "--cut")
+                cut_sites.add(site)
+                time.sleep(random.uniform(3, 10))
+                cluster.run_emulator("set", "--heal")
+                heal_time = time.monotonic()
+                cluster.wait_until_synced()
+                sync_seconds.append(time.monotonic() - heal_time)
+                time.sleep(max(random.uniform(3, 10) - sync_seconds[-1], 0))
+            report = collect_report(load)
+            sites = [each for name, each in report["sites"].items() if name not in cut_sites]
+            writes = [site["writes"] for site in sites] or [report["writes"]]
+            timely_count = sum(each["within_one_second_count"] for each in writes)
+            record_result(
+                options,
+                f"flapping {target}",
+                report,
+                within_one_second=round(timely_count / sum(each["count"] for each in writes), 5),
+                max_sync_seconds=round(max(sync_seconds), 2),
+                cut_count=len(sync_seconds),
+            )
+
+
+def measure_transfer(options):
+    """T7 or T8: a node misses --backlog entries and returns under --rate."""
+    is_incremental = options.scenario == "incremental"
+    with create_cluster(options, ["east-2"] * is_incremental) as cluster:
+        joiner, donor = cluster.nodes[:2]
+        collect_report(start_quorate_load(options, cluster, "--skip-check", duration=1))
+        first_sequence_number = joiner.get_status()["durable_sequence_number"]
+        joiner.kill_process()
+        endpoints_path = cluster.directory / "endpoints.json"
+        endpoints = json.loads(endpoints_path.read_text())
+        endpoints_path.write_text(json.dumps(endpoints | {"nodes": endpoints["nodes"][1:]}))
+        load = start_quorate_load(options, cluster, "--closed-loop", "--skip-check", duration=3000)
+        wait_until(
+            lambda: (
+                donor.get_status()["applied_sequence_number"] - first_sequence_number
+                >= options.backlog
+            ),
+            "the backlog is complete",
+            timeout=3000,
+        )
+        load.process.kill()
+        report = collect_report(start_quorate_load(options, cluster, "--skip-check", duration=20))
+        record_result(options, "before the transfer", report)
+        load = start_quorate_load(options, cluster)
+        start_time = time.monotonic()
+        joiner.start_process()
+        joiner.wait_for_state("synced", timeout=3000)
+        seconds = round(time.monotonic() - start_time, 1)
+        transfer = joiner.get_status()["last_transfer"]
+        record_result(options, "transfer", collect_report(load), seconds=seconds, transfer=transfer)
+        cluster.verify_data()
+
+
+SCENARIOS = {
+    "peak": measure_peak,
+    "capacity": measure_capacity,
+    "galera": measure_peer,
+    "postgres": measure_peer,
+    "hot-row": measure_hot_row,
+    "failures": measure_failures,
+    "flapping": measure_flapping,
+    "incremental": measure_transfer,
+    "snapshot": measure_transfer,
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--output", type=Path, default=Path("build/measurements.jsonl"))
+    parser.add_argument("--rate", type=int, default=60_000)
+    parser.add_argument("--rates", type=int, nargs="+")
+    parser.add_argument("--duration", type=int, default=300, help="seconds per run")
+    parser.add_argument("--parcels", type=int, default=10_000_000)
+    parser.add_argument("--loss-percent", type=float, default=0.1)
+    parser.add_argument("--backlog", type=int, default=45_000_000)
+    parser.add_argument(
+        "--targets", nargs="+", default=["east,central", "east", "central", "west", "sequencer"]
+    )
+    # Further flags go to quorate-bench.
+    options, flags = parser.parse_known_args()
+    options.flags = flags
+    SCENARIOS[options.scenario](options)
+
+
+if __name__ == "__main__":
+    main()
