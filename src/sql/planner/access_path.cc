@@ -186,6 +186,10 @@ class AccessPathPlanner {
           continue;
         }
         const Estimate& estimate = optimizer_.plan_subquery(*subquery)->estimate;
+        // Every restart of the scan would go through all of the subquery's rows again.
+        if (request_.start_count > 1 && subquery->free_slots.empty() && estimate.row_count > 1) {
+          continue;
+        }
         path.key_set_size = estimate.row_count;
         path.key_set_cost = estimate.get_total_cost();
       }

@@ -90,6 +90,12 @@ SlotSet collect_plain_slots(const ExpressionList& expressions) {
   return slots;
 }
 
+// For the plan of one table: true if outer columns select its index range.
+bool has_correlated_range(const PlanNode& node) {
+  return node.children.empty() ? !node.free_slots.empty()
+                               : std::ranges::any_of(node.children, [](const PlanNodePtr& child) { return has_correlated_range(*child); });
+}
+
 std::optional<double> estimate_limit_value(const ExpressionPtr& expression) {
   if (expression == nullptr || (expression->is_constant() && expression->value.is_null())) {
     return std::nullopt;
@@ -210,10 +216,12 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
   bool is_direct_selective = false;
   if (is_table || (is_correlated && !node->is_volatile && has_search_budget())) {
     direct = optimize_node(node, std::move(conditions), request);
-    is_direct_selective =
-        request.get_cost(direct.node->estimate, direct.is_ordered) <
-        request.start_count * std::max(build_estimate.cost / selective_cost_ratio, 3 * seek_cost);
-    if (is_direct_selective && (!is_table || direct.is_ordered || lookup.build_keys.empty())) {
+    const bool is_cheap = request.get_cost(direct.node->estimate, direct.is_ordered) <
+        request.start_count * build_estimate.cost / selective_cost_ratio;
+    // A small estimate is no reason to repeat a scan: if it is wrong, the join is quadratic.
+    is_direct_selective = is_table ? has_correlated_range(*direct.node) : is_cheap;
+    if ((is_direct_selective && (!is_table || direct.is_ordered)) ||
+        (lookup.build_keys.empty() && (is_direct_selective || is_cheap))) {
       return direct;
     }
   }
