@@ -14,6 +14,10 @@ namespace {
 class CountAccumulator final : public Accumulator {
  public:
   void add_row(const FunctionCall&) override { ++row_count_; }
+  bool remove_row(const FunctionCall&) override {
+    --row_count_;
+    return true;
+  }
   [[nodiscard]] Value get_result() const override { return Value::from_integer(row_count_); }
 
  private:
@@ -28,6 +32,12 @@ class IntegerSumAccumulator final : public Accumulator {
   void add_row(const FunctionCall& call) override {
     sum_ += call.get_integer(0);
     ++row_count_;
+  }
+
+  bool remove_row(const FunctionCall& call) override {
+    sum_ -= call.get_integer(0);
+    --row_count_;
+    return true;
   }
 
   [[nodiscard]] Value get_result() const override {

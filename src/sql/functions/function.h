@@ -43,6 +43,8 @@ class Accumulator {
  public:
   virtual ~Accumulator() = default;
   virtual void add_row(const FunctionCall& call) = 0;
+  // Undoes add_row() for a sliding window frame. Returns false, changing nothing, if it cannot.
+  virtual bool remove_row(const FunctionCall& /*call*/) { return false; }
   // May be called between rows, as window frames need.
   [[nodiscard]] virtual Value get_result() const = 0;
   // Bytes that grow with the input, for memory accounting.

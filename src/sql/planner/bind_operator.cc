@@ -248,8 +248,10 @@ ExpressionPtr Binder::bind_between(const PgQuery__AExpr& operation) {
       return make_row_comparison(name, subject->arguments, limits[index]->arguments);
     }
     // The first comparison may have given a parameter its type.
-    const bool has_new_type = subject->kind == ExpressionKind::parameter && !untyped_parameters_.contains(subject);
-    return make_operator(name, {has_new_type ? bind_expression(*operation.lexpr) : subject, limits[index]});
+    const bool has_new_type =
+        subject->kind == ExpressionKind::parameter && !untyped_parameters_.contains(subject);
+    return make_operator(
+        name, {has_new_type ? bind_expression(*operation.lexpr) : subject, limits[index]});
   };
   const auto bind_range = [&](std::size_t lower, std::size_t upper) {
     return make_junction(is_negated ? ExpressionKind::logical_or : ExpressionKind::logical_and,

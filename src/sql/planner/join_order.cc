@@ -212,9 +212,11 @@ class JoinPlanner {
         const PlanNodePtr& node = plan_input(index, &join).node;
         const Estimate estimate = estimate_nested_loop(join.planned.node->estimate, node->estimate);
         // Each row costs at least a seek in the joins that follow.
-        const double total_cost = estimate.get_total_cost(request_.start_count) + estimate.row_count * seek_cost * request_.start_count;
+        const double total_cost = estimate.get_total_cost(request_.start_count) +
+                                  estimate.row_count * seek_cost * request_.start_count;
         // A cross product comes last whatever its estimate, because a wrong one costs the most.
-        const std::pair cost(node->estimate.row_count > 1 && !node->free_slots.intersects(join.slots), total_cost);
+        const std::pair cost(
+            node->estimate.row_count > 1 && !node->free_slots.intersects(join.slots), total_cost);
         if (!best_index || cost < best_cost) {
           std::tie(best_index, best_node, best_cost) = std::tuple(index, node, cost);
         }

@@ -93,7 +93,9 @@ SlotSet collect_plain_slots(const ExpressionList& expressions) {
 // For the plan of one table: true if outer columns select its index range.
 bool has_correlated_range(const PlanNode& node) {
   return node.children.empty() ? !node.free_slots.empty()
-                               : std::ranges::any_of(node.children, [](const PlanNodePtr& child) { return has_correlated_range(*child); });
+                               : std::ranges::any_of(node.children, [](const PlanNodePtr& child) {
+                                   return has_correlated_range(*child);
+                                 });
 }
 
 std::optional<double> estimate_limit_value(const ExpressionPtr& expression) {
@@ -217,7 +219,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
   if (is_table || (is_correlated && !node->is_volatile && has_search_budget())) {
     direct = optimize_node(node, std::move(conditions), request);
     const bool is_cheap = request.get_cost(direct.node->estimate, direct.is_ordered) <
-        request.start_count * build_estimate.cost / selective_cost_ratio;
+                          request.start_count * build_estimate.cost / selective_cost_ratio;
     // A small estimate is no reason to repeat a scan: if it is wrong, the join is quadratic.
     is_direct_selective = is_table ? has_correlated_range(*direct.node) : is_cheap;
     if ((is_direct_selective && (!is_table || direct.is_ordered)) ||
@@ -474,7 +476,9 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
           [&](const UniqueNode& unique) { passing_slots = collect_plain_slots(unique.keys); },
           [&](const WindowNode& window) {
             passing_slots = collect_plain_slots(window.partition_keys);
-            child_request.row_limit.reset();
+            if (window.order_keys.empty()) {
+              child_request.row_limit.reset();
+            }
           },
           [&](const SetFunctionNode& functions) {
             passing_slots = child->produced_slots;

@@ -1,0 +1,104 @@
+#include "sql/executor/window_partition.h"
+
+#include "sql/executor/plan_instance.h"
+#include "sql/executor/row_hash_table.h"
+
+namespace quorate::sql {
+
+WindowPartition::WindowPartition(const WindowNode& window, ExpressionList columns, Operator& input,
+                                 PlanInstance& instance)
+    : window_(window),
+      columns_(std::move(columns)),
+      keys_(window.partition_keys),
+      input_(input),
+      frame_(instance.frame),
+      rows_(instance, columns_.size() + window.saved_slots.size()),
+      charge_(instance.memory),
+      input_row_(columns_.size() + window.saved_slots.size()) {
+  std::ranges::transform(window.order_keys, std::back_inserter(keys_), &SortKey::expression);
+  key_values_.resize(keys_.size());
+  previous_key_values_.resize(keys_.size());
+}
+
+void WindowPartition::open() {
+  clear_rows();
+  position = -1;
+  has_pending_row_ = has_read_row_ = is_input_exhausted_ = false;
+  input_.open();
+}
+
+bool WindowPartition::advance() {
+  if (!has_row(++position)) {
+    clear_rows();
+    return buffer_next_row();
+  }
+  if (group_index + 1 < std::ssize(group_starts_) && group_starts_[group_index + 1] == position) {
+    ++group_index;
+  }
+  return true;
+}
+
+void WindowPartition::reset() {
+  clear_rows();
+  group_starts_.shrink_to_fit();
+  for (std::vector<Value>* values : {&input_row_, &key_values_, &previous_key_values_}) {
+    std::ranges::fill(*values, Value());
+  }
+}
+
+Position WindowPartition::find_group_start(Position index) {
+  while (index >= std::ssize(group_starts_) && buffer_next_row()) {
+  }
+  return index <= 0                          ? 0
+         : index < std::ssize(group_starts_) ? group_starts_[index]
+                                             : get_buffered_count();
+}
+
+bool WindowPartition::buffer_next_row() {
+  has_pending_row_ = has_pending_row_ || read_input_row();
+  const bool is_first = get_buffered_count() == 0;
+  if (!has_pending_row_ ||
+      (!is_first && !are_rows_equal(std::span(key_values_).first(window_.partition_keys.size()),
+                                    previous_key_values_))) {
+    return false;
+  }
+  if (is_first || !are_rows_equal(key_values_, previous_key_values_)) {
+    group_starts_.push_back(get_buffered_count());
+    charge_.add_bytes(sizeof(Position));
+  }
+  rows_.append_row(input_row_);
+  has_pending_row_ = false;
+  return true;
+}
+
+bool WindowPartition::read_input_row() {
+  if (is_input_exhausted_) {
+    return false;
+  }
+  const std::span<Value> saved_values = std::span(input_row_).subspan(columns_.size());
+  // The input expects its slots as it left them.
+  for (std::size_t index = 0; has_read_row_ && index < saved_values.size(); ++index) {
+    frame_.slots[window_.saved_slots[index]] = std::move(saved_values[index]);
+  }
+  has_read_row_ = input_.next();
+  is_input_exhausted_ = !has_read_row_;
+  if (is_input_exhausted_) {
+    return false;
+  }
+  previous_key_values_.swap(key_values_);
+  evaluate_expressions(keys_, frame_, key_values_.data());
+  evaluate_expressions(columns_, frame_, input_row_.data());
+  for (std::size_t index = 0; index < saved_values.size(); ++index) {
+    saved_values[index] = frame_.slots[window_.saved_slots[index]];
+  }
+  return true;
+}
+
+void WindowPartition::clear_rows() {
+  rows_.clear();
+  group_starts_.clear();
+  charge_.clear();
+  position = group_index = 0;
+}
+
+}  // namespace quorate::sql
