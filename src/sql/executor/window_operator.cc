@@ -136,9 +136,7 @@ class WindowCallState {
                             ? partition.get_value(partition.position, bound.key_column + 1)
                             : Value();
     if (limit.is_null()) {
-      return partition
-          .group_starts[std::clamp<Position>(partition.group_index + bound.offset + end_shift, 0,
-                                             std::ssize(partition.group_starts) - 1)];
+      return partition.find_group_start(partition.group_index + bound.offset + end_shift);
     }
     const KeyOrder order = window_.order_keys[0].order;
     for (Position& position = bound.range_position; partition.has_row(position); ++position) {
