@@ -19,17 +19,18 @@ constexpr double selective_cost_ratio = 10;
 ExpressionPtr substitute_slots(const ExpressionPtr& expression,
                                const std::vector<Assignment>& assignments) {
   SlotSet replaced_slots;
+  std::uint32_t value_size_sum = 0;
   for (const Assignment& assignment : assignments) {
     const Expression& value = *assignment.expression;
     if (!expression->slots.contains(assignment.slot) ||
         (value.is_slot() && value.index == assignment.slot)) {
       continue;
     }
-    if (value.is_volatile() || value.size > max_substituted_size || contains_subquery(value) ||
-        expression->size > max_substituted_size * max_substituted_size) {
+    if (value.is_volatile() || value.size > max_substituted_size || contains_subquery(value)) {
       return nullptr;
     }
     replaced_slots.insert(assignment.slot);
+    value_size_sum += value.size;
   }
   if (replaced_slots.empty()) {
     return expression;
@@ -39,8 +40,9 @@ ExpressionPtr substitute_slots(const ExpressionPtr& expression,
                ? std::ranges::find(assignments, part->index, &Assignment::slot)->expression
                : nullptr;
   });
-  // A subquery still reads the original slot.
-  return result->slots.intersects(replaced_slots) ? nullptr : result;
+  // A subquery would still read the original slot, and repeated substitution must not double the size.
+  const bool has_grown = result->size > std::max(expression->size + value_size_sum, max_substituted_size);
+  return result->slots.intersects(replaced_slots) || has_grown ? nullptr : result;
 }
 
 // Removes from `conditions`, and returns substituted, those that read only `input` afterwards.
