@@ -25,6 +25,7 @@ namespace quorate::sql {
 class FunctionRegistry {
  public:
   FunctionRegistry() = default;
+  // NOLINTNEXTLINE(performance-noexcept-move-constructor): moving a std::deque allocates.
   FunctionRegistry(FunctionRegistry&&) = default;
   FunctionRegistry& operator=(FunctionRegistry&&) = default;
 

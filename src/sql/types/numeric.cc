@@ -203,7 +203,8 @@ Value make_numeric_from_big_decimal(const BigDecimal& number) {
     return make_numeric(static_cast<Int128>(number.coefficient), number.scale);
   }
   // Refuses an overflow before the quadratic conversion to text; log10(2) exceeds 0.301.
-  if (msb(magnitude) * 0.301 - number.scale > max_numeric_integer_digit_count) {
+  if (static_cast<double>(msb(magnitude)) * 0.301 - number.scale >
+      max_numeric_integer_digit_count) {
     throw_numeric_overflow();
   }
   return make_numeric_from_digits({number.coefficient < 0, magnitude.str(), number.scale});

@@ -137,7 +137,7 @@ class Value {
   template <typename Payload>
   [[nodiscard]] Payload get_inline() const {
     Payload payload;
-    std::memcpy(&payload, state_.payload, sizeof(payload));
+    std::memcpy(static_cast<void*>(&payload), state_.payload, sizeof(payload));
     return payload;
   }
 
