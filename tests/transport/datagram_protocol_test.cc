@@ -201,7 +201,8 @@ TEST(DatagramProtocolTest, ShortOutageLosesNothing) {
 
 TEST(DatagramProtocolTest, LongOutageDropsWholeMessagesAndResumesAtOnce) {
   Scenario scenario;
-  scenario.send_numbered(Channel::stream, megabyte);
+  // Larger than the window, so the outage begins in the middle of this message.
+  scenario.send_message(0, 1, Channel::stream, SharedBytes(generate_bytes(8 * megabyte, 1)));
   scenario.advance_time(250us);
   scenario.get_link(0, 1).loss_probability = scenario.get_link(1, 0).loss_probability = 1;
   scenario.run_stream(3s, 10 * megabyte);
@@ -305,6 +306,18 @@ TEST(CongestionTest, ShallowBufferDoesNotCollapseGoodput) {
   EXPECT_GE(megabyte_count, 120U);
   EXPECT_LE(scenario.get_sender().get_counters().sent_byte_count - initial_byte_count,
             megabyte_count * megabyte * 3 / 2);
+}
+
+TEST(CongestionTest, LateThreadsDoNotThrottleTheStream) {
+  for (const Duration max_wake_interval : {10ms, 40ms, 100ms}) {
+    Scenario scenario({"east", "west", "central"});
+    scenario.get_link(0, 1).loss_probability = 0.001;
+    scenario.set_max_wake_interval(max_wake_interval);
+    scenario.run_stream(5s, 30 * megabyte);
+    scenario.advance_time(1s);
+    EXPECT_TRUE(scenario.is_delivered_exactly_once_in_order(Channel::stream));
+    EXPECT_LE(scenario.get_latency_quantile(0.99), 10ms + 4 * max_wake_interval);
+  }
 }
 
 TEST(CongestionTest, LongerPathIsNotMistakenForAQueue) {

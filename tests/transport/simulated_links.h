@@ -58,6 +58,9 @@ class SimulatedLinks {
     nodes_[index]->is_accepting = is_accepting;
   }
 
+  // Each node's thread then runs at random intervals of up to `interval`, as on a busy machine.
+  void set_max_wake_interval(Duration interval) { max_wake_interval_ = interval; }
+
   void restart_node(std::size_t index) {
     nodes_[index] = std::make_unique<Node>(*this, index, BootId{generator_()});
     restore_peers(index);
@@ -74,13 +77,10 @@ class SimulatedLinks {
 
   void advance_time(Duration duration) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += step_duration) {
-      while (!packets_.empty() && packets_.begin()->first <= now_) {
-        const Packet packet = std::move(packets_.extract(packets_.begin()).mapped());
-        get_protocol(packet.destination)
-            .handle_packet(get_id(packet.source), packet.bytes, now_, now_);
-      }
       for (const auto& node : nodes_) {
-        node->protocol.transmit_packets(now_);
+        if (now_ >= node->wake_time) {
+          run_node(*node);
+        }
       }
     }
   }
@@ -110,8 +110,22 @@ class SimulatedLinks {
     std::size_t index;
     DatagramProtocol protocol;
     bool is_accepting = true;
+    MonotonicTime wake_time;
+    std::multimap<MonotonicTime, Packet> arrivals;
     std::array<std::vector<Delivery>, channel_count> deliveries;
   };
+
+  void run_node(Node& node) {
+    while (!node.arrivals.empty() && node.arrivals.begin()->first <= now_) {
+      const auto arrival = node.arrivals.extract(node.arrivals.begin());
+      node.protocol.handle_packet(get_id(arrival.mapped().source), arrival.mapped().bytes,
+                                  arrival.key(), now_);
+    }
+    // Like the real thread, it keeps running while more can be sent at once.
+    while (node.protocol.transmit_packets(now_) <= now_) {
+    }
+    node.wake_time = now_ + Duration(generator_() % (max_wake_interval_.count() + 1));
+  }
 
   void send_packet(const Packet& packet) {
     QUORATE_ASSERT(packet.bytes.size() + cipher_overhead_byte_count <= max_datagram_byte_count,
@@ -128,7 +142,8 @@ class SimulatedLinks {
     }
     do {
       const Duration jitter(generator_() % (link.max_jitter.count() + 1));
-      packets_.emplace(now_ + queue_delay + link.delay + jitter, packet);
+      nodes_[packet.destination]->arrivals.emplace(now_ + queue_delay + link.delay + jitter,
+                                                   packet);
     } while (draw_event(link.duplication_probability));
   }
 
@@ -141,7 +156,7 @@ class SimulatedLinks {
   std::vector<PeerAddress> addresses_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::map<std::pair<std::size_t, std::size_t>, Link> links_;
-  std::multimap<MonotonicTime, Packet> packets_;
+  Duration max_wake_interval_{};
 };
 
 }  // namespace quorate
