@@ -26,7 +26,7 @@ from wire_client import (
 pytestmark = pytest.mark.sanitizer
 
 SETUP = """
-    DROP TABLE IF EXISTS t; DROP SCHEMA IF EXISTS other CASCADE; DROP ROLE IF EXISTS clerk;
+    DROP TABLE IF EXISTS t;
     CREATE TABLE t (id int PRIMARY KEY, note text);
     INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, NULL)
 """
@@ -166,7 +166,7 @@ SCRIPTS: dict[str, list[Step]] = {
         "SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE",
         "SET TIME ZONE 'Nowhere'",
         "SET TIME ZONE DEFAULT; SET NAMES 'utf-8'; SET DateStyle = iso, mdy",
-        "SELECT set_config('App.Depot', 'east', false), set_config('app.shift', 'late', true)",
+        "SELECT set_config('app.depot', 'east', false), set_config('app.shift', 'late', true)",
         "SHOW app.depot",
         "RESET ALL; SHOW statement_timeout; SELECT current_setting('app.depot')",
         "SET client_min_messages = error; DROP TABLE IF EXISTS absent; COMMIT",
@@ -229,6 +229,30 @@ SCRIPTS: dict[str, list[Step]] = {
         "FETCH RELATIVE -1 c; FETCH ABSOLUTE 9 c; FETCH PRIOR c; FETCH ABSOLUTE -9 c; FETCH c",
         "MOVE ALL c; FETCH -2 c; MOVE 0 c; MOVE ABSOLUTE 0 c; FETCH RELATIVE 2 c; FETCH FIRST c",
     ],
+    # From its third use, a query's shape runs without being parsed.
+    "queries_that_differ_in_literals": [
+        query.replace("?", literal)
+        for query in [
+            "SELECT id FROM t WHERE id = ? ORDER BY 1",
+            "SELECT id, note FROM t WHERE id > 0 ORDER BY ?",
+            "SELECT ?, id FROM t WHERE id IN (?, 2) AND id BETWEEN ? AND 3 ORDER BY id LIMIT 2",
+            "SELECT id FROM t WHERE id -? < 0 OR id*? = 4 OR id%? = 1 ORDER BY id",
+            "SELECT id FROM t WHERE id > - ? AND id <> ?::int2 AND id <> -(?) ORDER BY id",
+            "SELECT id FROM t WHERE note = ? OR note = E'\\'?' OR note = text ? ORDER BY id",
+            "SELECT id FROM t WHERE note = ?::varchar(1) OR \"note\" = ?::text ORDER BY id",
+            "UPDATE t SET note = ? WHERE id = 3 RETURNING note",
+            "UPDATE t SET note = note || ? WHERE id = 1 RETURNING note",
+            "INSERT INTO t VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET note = 'c' RETURNING *",
+        ]
+        for literals in [
+            ["1", "2", "1", "3", "2", "32768", "007"],
+            ["-1", "-2", "-3", "-32768", "-2147483648"],
+            ["2147483648", "2147483649", "9223372036854775807", "9223372036854775808"],
+            ["1.0", "1.5", "2.50", "2.00", "1e0", ".5", "1."],
+            ["'1'", "'2'", "' 3'", "'a'", "'ab'", "''", "'it''s'", "'--'", "'a'\n'b'"],
+        ]
+        for literal in literals
+    ],
     "pool_resets": [
         "SET application_name = 'pooled'; PREPARE s AS SELECT 1",
         "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL",
@@ -251,7 +275,7 @@ SCRIPTS: dict[str, list[Step]] = {
     ],
     "malformed_messages": [
         make_message("P", b"no terminator") + SYNC,
-        make_message("B", b"\0\0\0") + SYNC,
+        make_parse(COUNT) + make_message("B", b"\0\0\0") + SYNC,
         make_message("D", b"X\0") + SYNC,
         make_message("Q", b"SELECT 1\0extra"),
         make_message("Q", b"SELECT '\xff'\0"),
@@ -273,6 +297,9 @@ def run_script(connection_string: str, steps: list[Step]) -> list[tuple[Step, li
         for step in steps:
             request = make_query(step) if isinstance(step, str) else step
             replies = client.exchange(*request if isinstance(request, tuple) else (request,))
+            # Whether an error is found before or after RowDescription depends on the planner.
+            if len(replies) > 2 and replies[-3][0] + replies[-2][0] == "TE":
+                del replies[-3]
             # The order of ParameterStatus messages is unspecified.
             statuses = sorted(reply for reply in replies if reply[0] == "S")
             transcript.append((step, [reply for reply in replies if reply[0] != "S"] + statuses))

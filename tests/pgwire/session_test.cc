@@ -43,6 +43,18 @@ TEST_F(SessionTest, ConnectionsShareOnePlanUntilTheSchemaChanges) {
   EXPECT_EQ(client.exchange(request + sync_message), "1 2 D(1,a) C(SELECT 1) Z(I)");
 }
 
+TEST_F(SessionTest, QueriesThatDifferInLiteralsShareOnePlan) {
+  const auto insert_parcel = [this](int id) {
+    return client.run_query(fmt::format("INSERT INTO parcels VALUES ({}) RETURNING id, 7", id));
+  };
+  for (int id = 0; id < 3; ++id) {
+    insert_parcel(id);
+  }
+  const std::uint64_t miss_count = node.engine.get_statistics().plan_cache_miss_count;
+  EXPECT_EQ(insert_parcel(123), "T D(123,7) C(INSERT 0 1) Z(I)");
+  EXPECT_EQ(node.engine.get_statistics().plan_cache_miss_count, miss_count);
+}
+
 TEST_F(SessionTest, SharedPlanDoesNotSharePrivileges) {
   other.run_query("CREATE ROLE scanner LOGIN; SET search_path = public");
   const std::string request = make_statement("DELETE FROM parcels WHERE id = $1", {"1"});

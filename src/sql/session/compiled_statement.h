@@ -12,6 +12,8 @@
 
 namespace quorate::sql {
 
+struct LiteralTemplate;
+
 enum class StatementKind : std::uint8_t {
   empty,
   query,    // has a plan
@@ -43,6 +45,8 @@ struct CompiledStatement {
   // What `plan` is valid for.
   std::uint64_t catalog_version = 0;
   std::string search_path_key;
+  // Set in a cache entry whose text is a query's shape rather than SQL.
+  std::shared_ptr<const LiteralTemplate> literal_template;
 
   [[nodiscard]] bool needs_plan() const {
     return kind == StatementKind::query || kind == StatementKind::declare_cursor;

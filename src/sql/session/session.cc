@@ -5,18 +5,13 @@
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
+#include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
-#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
-
-void begin_work(SessionState& session) {
-  session.monitor.begin_work();
-  session.transaction.ensure_active(session.environment.get_evaluation().statement_time);
-}
 
 Portal& resolve_portal(SessionState& session, std::string_view name) {
   Portal* portal = session.portals.find_portal(name);
@@ -39,43 +34,6 @@ void validate_plan(SessionState& session, PreparedStatement& prepared) {
   } else {
     session.environment.plan_statement(prepared.statement);
     prepared.has_fixed_types = true;
-  }
-}
-
-void run_simple_statement(SessionState& session, StatementPointer statement) {
-  check_block_state(session, *statement);
-  if (statement->needs_plan()) {
-    run_with_snapshot(session, statement->is_writing,
-                      [&] { session.environment.plan_statement(statement, false); });
-  }
-  Portal& portal = session.portals.create_portal("", std::move(statement));
-  if (const std::shared_ptr<const Plan> plan = describe_result(session, portal)) {
-    session.channel.send_row_description({plan->columns, {}});
-  }
-  run_portal(session, portal, 0);
-  session.portals.close_portal("");
-}
-
-void run_simple_statements(SessionState& session, std::string_view text) {
-  if (StatementPointer cached = session.environment.find_cached_statement(text, {})) {
-    run_simple_statement(session, std::move(cached));
-    return;
-  }
-  validate_utf8(text);
-  std::vector<ParsedStatement> statements = parse_statements(text);
-  if (statements.empty()) {
-    session.channel.send_empty_query_response();
-  }
-  session.has_multiple_statements = statements.size() > 1;
-  for (const ParsedStatement& parsed : statements) {
-    if (&parsed != statements.data()) {
-      session.monitor.end_work();
-      begin_work(session);
-    }
-    StatementPointer statement =
-        classify_statement(parsed, session.has_multiple_statements ? parsed.text : text, {});
-    session.environment.cache_command(statement);
-    run_simple_statement(session, std::move(statement));
   }
 }
 
@@ -118,6 +76,11 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
   environment.get_evaluation().set_service(this);
 }
 
+void Session::State::begin_work() {
+  monitor.begin_work();
+  transaction.ensure_active(environment.get_evaluation().statement_time);
+}
+
 void Session::State::send_notice(const SqlError& notice) {
   const std::string error_class = get_error_class(notice);
   const bool is_warning = error_class == "01" || error_class == "25";
@@ -138,30 +101,14 @@ Session::~Session() {
 }
 
 void Session::execute_simple_query(std::string_view text) {
-  SessionState& session = *state_;
-  begin_work(session);
-  session.prepared_statements.replace_statement("", std::nullopt);
-  run_simple_statements(session, text);
-  if (session.transaction.is_in_block() || !session.transaction.is_active()) {
-    return;
-  }
-  try {
-    commit_transaction(session);
-  } catch (...) {
-    // As in PostgreSQL, the error takes the place of the last statement's CommandComplete.
-    if (session.completion_begin >= session.channel.get_flushed_position() &&
-        session.completion_end == session.channel.get_output_position()) {
-      session.channel.retract_output(*session.completion_begin);
-    }
-    throw;
-  }
+  run_simple_query(*state_, text);
 }
 
 void Session::prepare_statement(std::string_view name, std::string_view text,
                                 std::span<const Type> parameter_type_hints) {
   SessionState& session = *state_;
   StatementEnvironment& environment = session.environment;
-  begin_work(session);
+  session.begin_work();
   // An unnamed statement is usually bound at once, which validates its plan on the transaction's
   // own snapshot.
   PreparedStatement prepared{.has_fixed_types = !name.empty(),
@@ -191,7 +138,7 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
 
 void Session::bind_portal(const BindRequest& request) {
   SessionState& session = *state_;
-  begin_work(session);
+  session.begin_work();
   PreparedStatement& prepared =
       session.prepared_statements.resolve_statement(request.statement_name);
   if (request.parameter_formats.size() > 1 &&
@@ -226,7 +173,7 @@ void Session::bind_portal(const BindRequest& request) {
 
 void Session::describe_statement(std::string_view name) {
   SessionState& session = *state_;
-  begin_work(session);
+  session.begin_work();
   PreparedStatement& prepared = session.prepared_statements.resolve_statement(name);
   if (prepared.statement->plan && session.transaction.get_status() != TransactionStatus::failed) {
     run_with_catalog(session, {.is_for_write = prepared.statement->is_writing},
@@ -249,7 +196,7 @@ void Session::describe_portal(std::string_view name) {
 
 void Session::execute_portal(std::string_view name, std::uint32_t max_row_count) {
   SessionState& session = *state_;
-  begin_work(session);
+  session.begin_work();
   run_portal(session, resolve_portal(session, name), max_row_count);
   session.monitor.end_work();
 }

@@ -25,6 +25,8 @@ namespace quorate::sql {
 struct Session::State {
   State(Engine::State& engine, ClientChannel& client_channel);
 
+  // Starts timing a message or statement, and an implicit transaction if none is active.
+  void begin_work();
   // Sends a WARNING for SQLSTATE classes 01 and 25, otherwise a NOTICE, if the settings allow.
   void send_notice(const SqlError& notice);
   void send_command_complete(std::string_view tag);

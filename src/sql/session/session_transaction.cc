@@ -9,6 +9,9 @@ void SessionTransaction::fail_block() {
   if (savepoints_.empty()) {
     discard_snapshot();
   }
+  if (initial_settings_) {
+    environment_.use_settings(savepoints_.empty() ? initial_settings_ : savepoints_.back().settings);
+  }
 }
 
 void SessionTransaction::finish_transaction(bool is_committed) {

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "sql/parser/nodes.h"
-#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -82,7 +81,6 @@ StatementPointer StatementEnvironment::find_cached_statement(std::string_view te
 
 StatementPointer StatementEnvironment::parse_single_statement(std::string_view text,
                                                               std::span<const Type> type_hints) {
-  validate_utf8(text);
   std::vector<ParsedStatement> statements = parse_statements(text);
   if (statements.size() > 1) {
     throw SqlError(SqlState::syntax_error,

@@ -93,23 +93,28 @@ void log_and_run_statement(SessionState& session, Portal& portal, std::uint32_t 
 }
 
 // A lagging snapshot can show a violation that no longer exists, so a barrier confirms it.
-void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  portal.has_failed = true;
+void run_and_confirm_violation(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   try {
     run_with_snapshot(session, portal.statement->is_writing,
                       [&] { log_and_run_statement(session, portal, max_row_count); });
   } catch (const SqlError& error) {
     Transaction* snapshot = session.transaction.find_snapshot();
-    if (get_error_class(error) != "23" || snapshot == nullptr) {
-      throw;
-    }
-    try {
+    if (get_error_class(error) == "23" && snapshot != nullptr) {
       snapshot->confirm_reads();
+    }
+    throw;
+  }
+}
+
+void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  portal.has_failed = true;
+  try {
+    run_and_confirm_violation(session, portal, max_row_count);
+  } catch (const ConflictError&) {
+    // A statement that did not reach its own log entry leaves the previous one, which is complete.
+    const RerunLog& log = session.rerun_log;
+    if (!can_rerun(session) || log.has_suspended_portal || log.entries.back().output_end != 0) {
       throw;
-    } catch (const ConflictError&) {
-      if (!can_rerun(session) || session.rerun_log.has_suspended_portal) {
-        throw;
-      }
     }
     rerun_before_last_statement(session);
     session.transaction.open_snapshot({});

@@ -21,7 +21,6 @@ void throw_violation(StatementContext& context, const Relation& table, Violation
   error.table_name = table.name;
   error.column_name = violation.column_name;
   error.constraint_name = violation.constraint_name;
-  context.transaction->confirm_reads();
   throw std::move(error);
 }
 

@@ -1,0 +1,166 @@
+#include "sql/session/simple_query.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/session/literal_template.h"
+#include "sql/session/statement_runner.h"
+#include "sql/session/transaction_commands.h"
+
+namespace quorate::sql {
+namespace {
+
+// Templates share the plan cache. A real search path's key is empty or ends with a zero byte.
+PlanCacheKey make_template_key(const ScannedQuery& query) {
+  return {query.shape, {}, "template"};
+}
+
+void store_template(SessionState& session, const ScannedQuery& query,
+                    LiteralTemplate literal_template) {
+  session.environment.get_shard().plan_cache.insert_statement(
+      make_template_key(query),
+      std::make_shared<CompiledStatement>(CompiledStatement{
+          .text = query.shape,
+          .literal_template = std::make_shared<LiteralTemplate>(std::move(literal_template))}));
+}
+
+void run_planned_statement(SessionState& session, StatementPointer statement,
+                           std::vector<Value> parameters) {
+  Portal& portal = session.portals.create_portal("", std::move(statement));
+  portal.parameters = std::move(parameters);
+  if (const std::shared_ptr<const Plan> plan = describe_result(session, portal)) {
+    session.channel.send_row_description({plan->columns, {}});
+  }
+  run_portal(session, portal, 0);
+  session.portals.close_portal("");
+}
+
+void run_statement(SessionState& session, StatementPointer statement) {
+  check_block_state(session, *statement);
+  if (statement->needs_plan()) {
+    run_with_snapshot(session, statement->is_writing,
+                      [&] { session.environment.plan_statement(statement, false); });
+  }
+  run_planned_statement(session, std::move(statement), {});
+}
+
+// A partial or expression index is chosen by comparing constants, which a parameter would hide.
+bool reads_only_plain_tables(const Plan& plan, const Catalog& catalog) {
+  const auto is_plain_index = [](const Index& index) {
+    return index.predicate.empty() && std::ranges::all_of(index.keys, [](const IndexKey& key) {
+             return key.column.has_value();
+           });
+  };
+  return std::ranges::all_of(
+      get_plan_dependencies(plan), [&](const RelationDependency& dependency) {
+        const Relation* relation = catalog.find_relation(dependency.relation_oid);
+        return relation != nullptr && relation->kind != RelationKind::view &&
+               std::ranges::all_of(relation->indexes, is_plain_index);
+      });
+}
+
+// Null if the template is unusable under the current catalog.
+StatementPointer plan_template(SessionState& session, const LiteralTemplate& literal_template) {
+  StatementEnvironment& environment = session.environment;
+  try {
+    StatementPointer statement =
+        environment.find_cached_statement(literal_template.text, literal_template.type_hints);
+    if (!statement) {
+      statement =
+          environment.parse_single_statement(literal_template.text, literal_template.type_hints);
+    }
+    if (statement->kind != StatementKind::query) {
+      return nullptr;
+    }
+    session.transaction.open_snapshot({.is_for_write = statement->is_writing});
+    environment.plan_statement(statement);
+    return reads_only_plain_tables(*statement->plan, environment.get_catalog()) ? statement
+                                                                                : nullptr;
+  } catch (const SqlError&) {
+    return nullptr;
+  }
+}
+
+// Returns false, having sent nothing, if the query has to be parsed. That includes every error
+// before execution, so that its message and position refer to the client's text.
+bool run_from_template(SessionState& session, const ScannedQuery& query,
+                       const LiteralTemplate& literal_template) {
+  StatementEnvironment& environment = session.environment;
+  if (session.transaction.get_status() == TransactionStatus::failed ||
+      literal_template.unusable_catalog_version == environment.get_catalog().get_version() ||
+      !literal_template.matches_query(query)) {
+    return false;
+  }
+  StatementPointer statement = plan_template(session, literal_template);
+  if (!statement) {
+    LiteralTemplate unusable_template = literal_template;
+    unusable_template.unusable_catalog_version = environment.get_catalog().get_version();
+    store_template(session, query, std::move(unusable_template));
+    return false;
+  }
+  std::vector<Value> parameters;
+  try {
+    parameters = literal_template.extract_parameters(query, statement->plan->parameter_types,
+                                                     environment.get_evaluation());
+  } catch (const SqlError&) {
+    return false;
+  }
+  run_planned_statement(session, std::move(statement), std::move(parameters));
+  return true;
+}
+
+void run_statements(SessionState& session, std::string_view text) {
+  if (StatementPointer cached = session.environment.find_cached_statement(text, {})) {
+    run_statement(session, std::move(cached));
+    return;
+  }
+  ScannedQuery query;
+  const bool has_shape = scan_query(text, query);
+  const StatementPointer known_shape =
+      has_shape
+          ? session.environment.get_shard().plan_cache.find_statement(make_template_key(query))
+          : nullptr;
+  if (known_shape && run_from_template(session, query, *known_shape->literal_template)) {
+    return;
+  }
+  const std::vector<ParsedStatement> statements = parse_statements(text);
+  if (statements.empty()) {
+    session.channel.send_empty_query_response();
+  } else if (statements.size() == 1 && has_shape && !known_shape) {
+    store_template(session, query, LiteralTemplate(text, query, *statements.front().node));
+  }
+  session.has_multiple_statements = statements.size() > 1;
+  for (const ParsedStatement& parsed : statements) {
+    if (&parsed != statements.data()) {
+      session.monitor.end_work();
+      session.begin_work();
+    }
+    StatementPointer statement =
+        classify_statement(parsed, session.has_multiple_statements ? parsed.text : text, {});
+    session.environment.cache_command(statement);
+    run_statement(session, std::move(statement));
+  }
+}
+
+}  // namespace
+
+void run_simple_query(SessionState& session, std::string_view text) {
+  session.begin_work();
+  session.prepared_statements.replace_statement("", std::nullopt);
+  run_statements(session, text);
+  if (session.transaction.is_in_block() || !session.transaction.is_active()) {
+    return;
+  }
+  try {
+    commit_transaction(session);
+  } catch (...) {
+    // As in PostgreSQL, the error takes the place of the last statement's CommandComplete.
+    if (session.completion_begin >= session.channel.get_flushed_position() &&
+        session.completion_end == session.channel.get_output_position()) {
+      session.channel.retract_output(*session.completion_begin);
+    }
+    throw;
+  }
+}
+
+}  // namespace quorate::sql
