@@ -110,6 +110,8 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
   if (!peer.handle_heartbeat(sender_boot, heartbeat, identity_.boot, current_time_)) {
     return;
   }
+  const ViewNode* stable_node = log_.get_stable_view().find_node(sender);
+  peer.update_record(stable_node != nullptr ? stable_node->incarnation : Incarnation{});
   update_reachability();
   if (peer.is_reachable()) {
     handle_peer_role(sender, peer);

@@ -33,15 +33,22 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   counter_ = heartbeat.counter;
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
   status_ = heartbeat.status;
-  record_ = {.incarnation = status_.incarnation,
-             .boot = boot,
-             .promised_epoch = status_.durable_promised_epoch,
-             .held_sequence_number =
-                 std::min(status_.durable_sequence_number, status_.stable_sequence_number)};
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
   handle_acknowledgement({status_.incarnation, status_.acknowledged_position});
   record_round_trip(current_time - echo.send_time - echo.hold_duration, current_time);
   return true;
+}
+
+void Peer::update_record(Incarnation named_incarnation) {
+  if (record_.incarnation && status_.incarnation != record_.incarnation &&
+      status_.incarnation != named_incarnation) {
+    return;
+  }
+  record_ = {.incarnation = status_.incarnation,
+             .boot = boot_,
+             .promised_epoch = status_.durable_promised_epoch,
+             .held_sequence_number =
+                 std::min(status_.durable_sequence_number, status_.stable_sequence_number)};
 }
 
 void Peer::handle_acknowledgement(const Acknowledgement& acknowledgement) {

@@ -16,6 +16,9 @@ class Peer {
   // and is newer than the last one that did.
   bool handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_boot,
                         MonotonicTime current_time);
+  // Records the accepted status. The record of an earlier incarnation stays until a stable view
+  // names the new one: until then, that disk could return from a snapshot and still vote.
+  void update_record(Incarnation named_incarnation);
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
   // The peer is reachable if it answered a heartbeat sent after `cutoff_time`. Returns true if
   // that changed.

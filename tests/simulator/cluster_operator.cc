@@ -30,9 +30,10 @@ void ClusterOperator::supervise_nodes() {
       const bool may_be_removed = std::ranges::any_of(
           environment_.model.list_possible_configurations(),
           [&](const Configuration& configuration) { return !configuration.nodes[index]; });
-      recovering_nodes_[index] = may_be_removed || entry == nullptr || !entry->is_voter ||
-                                 entry->incarnation != status.incarnation ||
-                                 status.applied_sequence_number < view.sequence_number;
+      recovering_nodes_[index] =
+          may_be_removed || rolled_back_incarnations_.contains(status.incarnation) ||
+          entry == nullptr || !entry->is_voter || entry->incarnation != status.incarnation ||
+          status.applied_sequence_number < view.sequence_number;
     }
   }
   if (view.nodes.empty() && scheduler.get_time() >= next_initialization_time_) {

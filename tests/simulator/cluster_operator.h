@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 
 #include "simulated_node.h"
 
@@ -26,6 +27,11 @@ class ClusterOperator {
 
   // Call when the node's disk may have forgotten something.
   void record_disk_loss(std::size_t node_index);
+  // A disk that returns with this incarnation can be admitted again, and still be withdrawn later
+  // when a peer presents an old record of it. So it never counts as recovered.
+  void record_rolled_back_incarnation(Incarnation incarnation) {
+    rolled_back_incarnations_.insert(incarnation);
+  }
   // True if `nodes`, without those that are recovering from a disk loss, are a quorum of every
   // configuration that may take effect.
   [[nodiscard]] bool is_voting_quorum(NodeSet nodes) const;
@@ -46,6 +52,7 @@ class ClusterOperator {
   NodeSet provisioned_nodes_;
   // Until a node is a voter, and synced, on its current disk.
   NodeSet recovering_nodes_;
+  std::set<Incarnation> rolled_back_incarnations_;
   std::array<Duration, max_node_count> restart_times_{};
   Duration next_initialization_time_{0};
 };

@@ -262,6 +262,7 @@ void FaultInjector::restore_backup(SimulatedNode& node, bool keeps_identity) {
   spdlog::info("simulator: restore_disk node=n{} keeps_identity={}", node.get_index(),
                keeps_identity);
   std::optional<Backup>& backup = backups_[node.get_index()];
+  operator_.record_rolled_back_incarnation(inspect_log(backup->log_files).first.incarnation);
   SimulatedFileSystem& directory = *node.get_disk().log_directory;
   keeps_identity ? directory.roll_back_contents(backup->log_files)
                  : directory.restore_contents(backup->log_files);

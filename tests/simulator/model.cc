@@ -10,6 +10,11 @@ void Model::record_written_batch(const Batch& batch) {
   const BatchHeader& header = batch.get_header();
   const LogPosition position{header.epoch, header.first_sequence_number};
   const auto checksum = Decoder(batch.get_bytes()).read_fixed<std::uint64_t>();
+  // Every decided entry became stable in an earlier epoch than the highest one so far.
+  QUORATE_EXPECT(logged_batches_.empty() || header.epoch <= logged_batches_.rbegin()->first.epoch ||
+                     position.sequence_number > get_decided_sequence_number(),
+                 "P1", "an epoch opens at {}, although entries through {} are decided", position,
+                 get_decided_sequence_number());
   const auto [entry, is_new] = logged_batches_.try_emplace(
       position, LoggedBatch{checksum, batch.get_last_position(), header.kind == BatchKind::view});
   QUORATE_EXPECT(entry->second.checksum == checksum, "P2", "two different batches at {}", position);
