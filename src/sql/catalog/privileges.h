@@ -30,6 +30,10 @@ inline constexpr std::uint16_t all_sequence_privileges =
 inline constexpr std::uint16_t all_schema_privileges =
     combine_privileges(Privilege::usage, Privilege::create);
 
+[[nodiscard]] inline std::uint16_t get_all_privileges(const Relation& relation) {
+  return relation.sequence ? all_sequence_privileges : all_table_privileges;
+}
+
 [[nodiscard]] bool is_superuser(const Catalog& catalog, Oid role_oid);
 // Whether `member_oid` is `role_oid`, or has been granted it directly or indirectly.
 [[nodiscard]] bool is_granted_role(const Catalog& catalog, Oid member_oid, Oid role_oid);

@@ -2,7 +2,10 @@
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/standalone_context.h"
 #include "sql/catalog/system_tables.h"
+#include "sql/ddl/change_supervisor.h"
+#include "sql/table/index_check.h"
 #include "sql/table/sequences.h"
 
 namespace quorate::sql {
@@ -54,12 +57,27 @@ SchemaService::SchemaService(TransactionManager& transaction_manager,
     : transaction_manager_(transaction_manager),
       catalog_cache_(
           std::make_unique<CatalogCache>(make_system_catalog(std::move(virtual_tables)))),
-      sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)) {}
+      sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)),
+      change_supervisor_(std::make_unique<ChangeSupervisor>(*this)) {}
 
 SchemaService::~SchemaService() = default;
 
 std::shared_ptr<const Catalog> SchemaService::get_catalog(Transaction& transaction) {
   return catalog_cache_->get_catalog(transaction);
+}
+
+std::vector<std::string> SchemaService::check_all_indexes(std::function<void()> check_interrupts) {
+  Transaction transaction = transaction_manager_.begin();
+  StandaloneContext standalone(*this, std::move(check_interrupts));
+  standalone.context.transaction = &transaction;
+  standalone.session.refresh_catalog();
+  std::vector<std::string> problems;
+  for (const auto& [oid, relation] : standalone.context.catalog->get_relations()) {
+    if (relation->kind == RelationKind::table) {
+      std::ranges::move(check_indexes(*relation, standalone.context), std::back_inserter(problems));
+    }
+  }
+  return problems;
 }
 
 }  // namespace quorate::sql

@@ -13,6 +13,7 @@ class TransactionManager;
 namespace quorate::sql {
 
 class CatalogCache;
+class ChangeSupervisor;
 class FunctionRegistry;
 class SequenceAllocator;
 
@@ -38,6 +39,11 @@ class SchemaService {
   // no storage unless the version differs from that of this thread's previous call.
   [[nodiscard]] std::shared_ptr<const Catalog> get_catalog(Transaction& transaction);
 
+  // Compares every index with its table's rows on the latest snapshot, and describes each one that
+  // differs. Blocks for as long as reading them takes; `check_interrupts` may throw to stop it.
+  [[nodiscard]] std::vector<std::string> check_all_indexes(
+      std::function<void()> check_interrupts = {});
+
   [[nodiscard]] TransactionManager& get_transaction_manager() { return transaction_manager_; }
   [[nodiscard]] CatalogCache& get_catalog_cache() { return *catalog_cache_; }
   [[nodiscard]] SequenceAllocator& get_sequence_allocator() { return *sequence_allocator_; }
@@ -46,6 +52,7 @@ class SchemaService {
   TransactionManager& transaction_manager_;
   std::unique_ptr<CatalogCache> catalog_cache_;
   std::unique_ptr<SequenceAllocator> sequence_allocator_;
+  std::unique_ptr<ChangeSupervisor> change_supervisor_;
 };
 
 }  // namespace quorate::sql

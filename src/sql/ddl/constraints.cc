@@ -218,7 +218,12 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
       edited.referencing_table_oids.push_back(table.oid);
     }
   });
-  add_checked_constraint(ddl, table.oid, std::move(constraint), syntax.skip_validation != 0);
+  add_checked_constraint(ddl, table.oid, std::move(constraint),
+                         syntax.skip_validation != 0 || clause.holds_for_existing_rows);
+  if (clause.holds_for_existing_rows) {
+    ddl.editor.edit_relation(
+        table.oid, [](Relation& edited) { edited.constraints.back().is_validated = true; });
+  }
 }
 
 }  // namespace

@@ -25,13 +25,14 @@ std::string describe_column(const Relation& relation, ColumnIndex column) {
 void remove_column_aliases(DdlContext& ddl, const Relation& table, ColumnIndex column) {
   const auto position =
       std::ranges::count_if(std::span(table.columns).first(column), &Column::is_visible);
-  rewrite_view_references(ddl, table, [&](SyntaxTree& tree, PgQuery__RangeVar& range) {
-    if (range.alias != nullptr && std::cmp_less(position, range.alias->n_colnames)) {
-      std::vector<std::string> names = get_strings(QUORATE_NODES(*range.alias, colnames));
-      names.erase(names.begin() + position);
-      tree.assign_strings(range.alias->colnames, range.alias->n_colnames, names);
-    }
-  });
+  rewrite_view_references(
+      ddl, table, [&](SyntaxTree& tree, PgQuery__RangeVar& range, const ViewDependency&) {
+        if (range.alias != nullptr && std::cmp_less(position, range.alias->n_colnames)) {
+          std::vector<std::string> names = get_strings(QUORATE_NODES(*range.alias, colnames));
+          names.erase(names.begin() + position);
+          tree.assign_strings(range.alias->colnames, range.alias->n_colnames, names);
+        }
+      });
 }
 
 // Returns zero, after a notice, if there is no such relation or index and IF EXISTS is set.

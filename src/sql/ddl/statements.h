@@ -28,16 +28,22 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement);
 void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement);
 
 // views.cc
+// A query with the rows of `query` and the column names of `view`.
+[[nodiscard]] std::string wrap_view_query(std::string_view query, const Relation& view);
 void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement);
 
 // enums.cc
+void require_unused_type_name(const DdlContext& ddl, const Schema& schema, std::string_view name);
 void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement);
 void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement);
 
-// object_properties.cc
-void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement);
+// rename.cc
 void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement);
 void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statement);
+
+// object_properties.cc
+void require_schema_creation(const DdlContext& ddl, std::string_view name);
+void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement);
 void change_object_owner(DdlContext& ddl, const PgQuery__AlterOwnerStmt& statement);
 void change_relation_owner(DdlContext& ddl, const Relation& relation,
                            const PgQuery__RoleSpec& new_owner);

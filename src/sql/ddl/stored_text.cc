@@ -36,6 +36,12 @@ class NameQualifier {
     } else if (auto* type =
                    cast_message<PgQuery__TypeName>(message, pg_query__type_name__descriptor)) {
       qualify_type(*type);
+    } else if (auto* reference =
+                   cast_message<PgQuery__ColumnRef>(message, pg_query__column_ref__descriptor)) {
+      // An expression has one table, which may be renamed.
+      if (tree_.get_root().node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
+        reference->fields += std::exchange(reference->n_fields, 1) - 1;
+      }
     } else if (auto* node = cast_message<Node>(message, pg_query__node__descriptor)) {
       resolve_regclass_constant(*node);
     }
@@ -180,8 +186,9 @@ void rewrite_catalog_texts(DdlContext& ddl, MessageRewriter rewriter) {
   }
 }
 
-void rewrite_view_references(DdlContext& ddl, const Relation& relation,
-                             absl::FunctionRef<void(SyntaxTree&, PgQuery__RangeVar&)> rewriter) {
+void rewrite_view_references(
+    DdlContext& ddl, const Relation& relation,
+    absl::FunctionRef<void(SyntaxTree&, PgQuery__RangeVar&, const ViewDependency&)> rewriter) {
   const std::string& schema_name = ddl.catalog.get_schema(relation.schema_oid).name;
   for (const Relation* view : ddl.list_dependent_views(relation.oid)) {
     ddl.editor.edit_relation(view->oid, [&](Relation& edited) {
@@ -191,7 +198,9 @@ void rewrite_view_references(DdlContext& ddl, const Relation& relation,
             range->relname != relation.name) {
           return false;
         }
-        rewriter(tree, *range);
+        rewriter(tree, *range,
+                 *std::ranges::find(view->view_dependencies, relation.oid,
+                                    &ViewDependency::relation_oid));
         return true;
       });
     });

@@ -27,8 +27,9 @@ void rewrite_expression_texts(Relation& table, MessageRewriter rewriter);
 // Applies `rewriter` to every view and expression in the catalog.
 void rewrite_catalog_texts(DdlContext& ddl, MessageRewriter rewriter);
 // Applies `rewriter` to each mention of the relation in a view's FROM clauses.
-void rewrite_view_references(DdlContext& ddl, const Relation& relation,
-                             absl::FunctionRef<void(SyntaxTree&, PgQuery__RangeVar&)> rewriter);
+void rewrite_view_references(
+    DdlContext& ddl, const Relation& relation,
+    absl::FunctionRef<void(SyntaxTree&, PgQuery__RangeVar&, const ViewDependency&)> rewriter);
 
 // Binds every view and expression in the catalog. Returns the first relation that fails, or null.
 [[nodiscard]] const Relation* find_unbindable_relation(DdlContext& ddl);

@@ -16,6 +16,8 @@ struct ConstraintClause {
   std::vector<std::string> column_names;
   bool is_deferrable = false;
   bool is_initially_deferred = false;
+  // A foreign key on a new column without a default needs no validation.
+  bool holds_for_existing_rows = false;
 };
 
 [[nodiscard]] ConstraintClause make_table_constraint_clause(const PgQuery__Constraint& syntax);

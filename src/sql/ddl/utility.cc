@@ -31,6 +31,12 @@ std::string describe_statement(const Node& node) {
                              {{"TRIGGER", "TRIGGER"}, {"TRIG", "TRIGGER"}, {"DB", " DATABASE"}});
 }
 
+std::string make_alter_tag(PgQuery__ObjectType type) {
+  const bool is_table_member = type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN ||
+                               type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT;
+  return is_table_member ? "ALTER TABLE" : "ALTER " + get_object_type_name(type);
+}
+
 // Storage needs no maintenance and the planner keeps no statistics, so only the names are checked.
 std::string execute_vacuum(const PgQuery__VacuumStmt& statement, const StatementContext& context,
                            const UtilityOptions& options) {
@@ -127,6 +133,40 @@ class StatementRunner {
         return run_ddl("CREATE SEQUENCE", create_sequence, *node.create_seq_stmt);
       case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
         return run_ddl("ALTER SEQUENCE", alter_sequence, *node.alter_seq_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+        return run_ddl(make_alter_tag(node.alter_table_stmt->objtype), alter_table,
+                       *node.alter_table_stmt);
+      case PG_QUERY__NODE__NODE_RENAME_STMT:
+        return run_ddl(make_alter_tag(node.rename_stmt->rename_type), rename_object,
+                       *node.rename_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
+        return run_ddl(make_alter_tag(node.alter_object_schema_stmt->object_type), move_object,
+                       *node.alter_object_schema_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:
+        return run_ddl(make_alter_tag(node.alter_owner_stmt->object_type), change_object_owner,
+                       *node.alter_owner_stmt);
+      case PG_QUERY__NODE__NODE_VIEW_STMT:
+        return run_ddl("CREATE VIEW", create_view, *node.view_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
+        return run_ddl("CREATE SCHEMA", create_schema, *node.create_schema_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
+        return run_ddl("CREATE TYPE", create_enum, *node.create_enum_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
+        return run_ddl("ALTER TYPE", alter_enum, *node.alter_enum_stmt);
+      case PG_QUERY__NODE__NODE_COMMENT_STMT:
+        return run_ddl("COMMENT", set_comment, *node.comment_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
+        return run_ddl("CREATE ROLE", create_role, *node.create_role_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+        return run_ddl("ALTER ROLE", alter_role, *node.alter_role_stmt);
+      case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+        return run_ddl("DROP ROLE", drop_roles, *node.drop_role_stmt);
+      case PG_QUERY__NODE__NODE_GRANT_STMT:
+        return run_ddl(node.grant_stmt->is_grant != 0 ? "GRANT" : "REVOKE", grant_privileges,
+                       *node.grant_stmt);
+      case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+        return run_ddl(node.grant_role_stmt->is_grant != 0 ? "GRANT ROLE" : "REVOKE ROLE",
+                       grant_roles, *node.grant_role_stmt);
       default:
         throw_unsupported(describe_statement(node));
     }

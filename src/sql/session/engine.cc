@@ -61,6 +61,10 @@ Engine::Engine(TransactionManager& transaction_manager, EngineOptions options)
 
 Engine::~Engine() = default;
 
+SchemaService& Engine::get_schema_service() {
+  return state_->schema_service;
+}
+
 EngineStatistics Engine::get_statistics() const {
   EngineStatistics statistics;
   const std::lock_guard lock(state_->shard_mutex);

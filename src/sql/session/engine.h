@@ -15,6 +15,8 @@ class TransactionManager;
 
 namespace quorate::sql {
 
+class SchemaService;
+
 struct EngineOptions {
   // The default of log_min_duration_statement. Negative disables the slow-query log.
   Duration slow_query_threshold = std::chrono::seconds(1);
@@ -48,6 +50,7 @@ class Engine {
   ~Engine();
 
   [[nodiscard]] EngineStatistics get_statistics() const;
+  [[nodiscard]] SchemaService& get_schema_service();
   [[nodiscard]] State& get_state() { return *state_; }
 
  private:

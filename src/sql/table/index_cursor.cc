@@ -89,7 +89,8 @@ void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
 bool IndexCursor::next(std::span<Value> row) {
   if (state_ == State::point_read) {
     state_ = State::exhausted;
-    std::string& value = get_value_buffer();
+    ValueBuffer buffer;
+    std::string& value = buffer.bytes;
     // No row has a key above the limit, and the read-set could not hold it.
     if (begin_key_.size() > max_key_size || !transaction_->get(begin_key_, value, mode_)) {
       return false;
@@ -128,7 +129,8 @@ void IndexCursor::decode_entry(std::string_view key, std::string_view value, std
   row_key_.clear();
   append_storage_prefix(row_key_, decoder.get_table().get_clustered_index().storage_id);
   row_key_.append(clustered_key);
-  std::string& row_value = get_value_buffer();
+  ValueBuffer buffer;
+  std::string& row_value = buffer.bytes;
   if (!transaction_->get(row_key_, row_value, mode_)) {
     throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
                     index.name);

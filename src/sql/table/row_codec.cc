@@ -15,6 +15,9 @@ constexpr unsigned short_prefix_offset = 1;
 constexpr std::uint64_t max_short_storage_id = 200;
 constexpr unsigned long_prefix_offset = 0xF0;
 
+constexpr std::size_t max_spare_buffer_capacity = std::size_t{1} << 20U;
+thread_local std::string spare_buffer;
+
 // Whether the column is restored from the clustered key, and therefore absent from the value.
 bool is_stored_in_key(const Relation& table, std::size_t column) {
   return std::ranges::any_of(table.get_clustered_index().keys, [&](const IndexKey& key) {
@@ -171,13 +174,12 @@ std::vector<ColumnIndex> RowDecoder::list_value_columns() const {
   return columns;
 }
 
-std::string& get_value_buffer() {
-  constexpr std::size_t max_retained_capacity = std::size_t{1} << 20U;
-  thread_local std::string buffer;
-  if (buffer.capacity() > max_retained_capacity) [[unlikely]] {
-    std::string().swap(buffer);
+ValueBuffer::ValueBuffer() : bytes(std::move(spare_buffer)) {}
+
+ValueBuffer::~ValueBuffer() {
+  if (bytes.capacity() <= max_spare_buffer_capacity) {
+    spare_buffer = std::move(bytes);
   }
-  return buffer;
 }
 
 }  // namespace quorate::sql

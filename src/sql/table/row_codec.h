@@ -72,7 +72,15 @@ class RowDecoder {
   std::vector<ColumnIndex> dropped_columns_;
 };
 
-// This thread's buffer for one stored value. Its contents do not survive a fiber suspension.
-[[nodiscard]] std::string& get_value_buffer();
+// A buffer for one stored value that reuses this thread's allocation. It owns the allocation while
+// it lives, because a read may suspend the fiber and fill the buffer from another thread.
+struct ValueBuffer {
+  ValueBuffer();
+  ValueBuffer(const ValueBuffer&) = delete;
+  ValueBuffer& operator=(const ValueBuffer&) = delete;
+  ~ValueBuffer();
+
+  std::string bytes;
+};
 
 }  // namespace quorate::sql

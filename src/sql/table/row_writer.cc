@@ -131,7 +131,8 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
     if (existing_row.empty()) {
       return transaction.contains(key, constraint_read_mode);
     }
-    std::string& value = get_value_buffer();
+    ValueBuffer buffer;
+    std::string& value = buffer.bytes;
     const bool exists = transaction.get(key, value, constraint_read_mode);
     if (exists) {
       plan_->decoder.decode_row(key, value, existing_row);
@@ -284,7 +285,8 @@ void RowWriter::require_unused_row_key(std::span<const Value> row) {
 }
 
 void RowWriter::put_row(std::span<const Value> row, WallTime expiry) {
-  std::string& value = get_value_buffer();
+  ValueBuffer buffer;
+  std::string& value = buffer.bytes;
   plan_->encoder.encode_value(value, row);
   context_->transaction->put(row_key_, value, expiry);
 }

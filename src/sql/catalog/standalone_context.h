@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "sql/catalog/schema_session.h"
+#include "sql/functions/registry.h"
+
+namespace quorate::sql {
+
+// A statement context for work that has no client, with the administrator's privileges.
+struct StandaloneContext {
+  // `check_interrupts` is called periodically and may throw.
+  StandaloneContext(SchemaService& service, std::function<void()> check_interrupts)
+      : functions(make_builtin_registry()),
+        context{
+            .functions = &functions, .evaluation = &evaluation, .role_oid = administrator_role_oid},
+        session(service, context) {
+    register_catalog_functions(functions);
+    evaluation.transaction_time = SystemClock().get_wall_time();
+    evaluation.statement_time = evaluation.transaction_time;
+    evaluation.check_interrupts = std::move(check_interrupts);
+  }
+
+  FunctionRegistry functions;
+  EvaluationContext evaluation;
+  StatementContext context;
+  SchemaSession session;
+};
+
+}  // namespace quorate::sql

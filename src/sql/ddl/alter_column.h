@@ -1,0 +1,21 @@
+#pragma once
+
+// The subcommands of ALTER TABLE that add or change one column.
+
+#include "sql/ddl/ddl_context.h"
+
+namespace quorate::sql {
+
+void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+void alter_column_type(DdlContext& ddl, const Relation& table,
+                       const PgQuery__AlterTableCmd& command);
+void alter_column_default(DdlContext& ddl, const Relation& table,
+                          const PgQuery__AlterTableCmd& command);
+void set_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+void drop_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+void add_identity(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+void alter_identity(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+// DROP IDENTITY and DROP EXPRESSION.
+void drop_generation(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+
+}  // namespace quorate::sql

@@ -1,0 +1,193 @@
+#include <algorithm>
+#include <map>
+
+#include "sql/catalog/schema_session.h"
+#include "sql/ddl/alter_column.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/online_change.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_elements.h"
+
+namespace quorate::sql {
+namespace {
+
+using Command = PgQuery__AlterTableCmd;
+
+// As in PostgreSQL, drops run first and constraints are added last, whatever the written order.
+int get_execution_phase(const Command* command) {
+  switch (command->subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return 0;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return is_present(command->def) ? 4 : 0;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      return 1;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      return 2;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return 3;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return command->def->constraint->n_keys > 0 ? 4 : 5;
+    default:
+      return 6;
+  }
+}
+
+const Constraint* find_named_constraint(DdlContext& ddl, const Relation& table,
+                                        std::string_view name, bool if_exists) {
+  const Constraint* constraint = table.find_constraint(name);
+  if (constraint == nullptr) {
+    ddl.report_unless_skipped(
+        if_exists, SqlState::undefined_object,
+        fmt::format(R"(constraint "{}" of relation "{}" does not exist)", name, table.name));
+  }
+  return constraint;
+}
+
+void edit_constraint(DdlContext& ddl, const Relation& table, const Constraint& constraint,
+                     absl::FunctionRef<void(Constraint&)> edit) {
+  ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
+    edit(*std::ranges::find(edited.constraints, constraint.oid, &Constraint::oid));
+  });
+}
+
+void validate_named_constraint(DdlContext& ddl, const Relation& table, const Command& command) {
+  const Constraint& constraint = *find_named_constraint(ddl, table, command.name, false);
+  if (constraint.has_own_index()) {
+    throw_sql_error(SqlState::wrong_object_type,
+                    R"(constraint "{}" of relation "{}" is not a foreign key or check constraint)",
+                    constraint.name, table.name);
+  }
+  if (!constraint.is_validated) {
+    edit_constraint(ddl, table, constraint, [](Constraint& edited) {
+      edited.pending_validation = PendingValidation::keep_on_failure;
+    });
+    complete_pending_change(ddl, table.oid, constraint.oid);
+  }
+}
+
+void alter_constraint_timing(DdlContext& ddl, const Relation& table, const Command& command) {
+  const PgQuery__Constraint& syntax = *command.def->constraint;
+  const Constraint& constraint = *find_named_constraint(ddl, table, syntax.conname, false);
+  if (constraint.kind != ConstraintKind::foreign_key) {
+    throw_sql_error(SqlState::wrong_object_type,
+                    R"(constraint "{}" of relation "{}" is not a foreign key constraint)",
+                    constraint.name, table.name);
+  }
+  edit_constraint(ddl, table, constraint, [&](Constraint& edited) {
+    edited.is_deferrable = syntax.deferrable != 0;
+    edited.is_initially_deferred = syntax.initdeferred != 0;
+  });
+}
+
+void drop_named_column(DdlContext& ddl, const Relation& table, const Command& command) {
+  if (const std::optional<ColumnIndex> column = table.find_column(command.name)) {
+    ObjectDropper(ddl, command.behavior).drop_column(table.oid, *column);
+  } else {
+    ddl.report_unless_skipped(
+        command.missing_ok != 0, SqlState::undefined_column,
+        fmt::format(R"(column "{}" of relation "{}" does not exist)", command.name, table.name));
+  }
+}
+
+[[noreturn]] void throw_unsupported_command(const Command& command, std::string_view object_name) {
+  const std::string_view name =
+      protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
+          ->name;
+  throw_unsupported(
+      fmt::format("ALTER {} action {}", object_name, name.substr(name.find('_') + 1)));
+}
+
+void run_table_command(DdlContext& ddl, const Relation& table, const Command& command) {
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      return add_column(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+      return drop_named_column(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      return alter_column_type(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return alter_column_default(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return set_not_null(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      return drop_not_null(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+      return add_identity(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
+      return alter_identity(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return drop_generation(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return add_constraint(ddl, table.oid, make_table_constraint_clause(*command.def->constraint));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+      return validate_named_constraint(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
+      return alter_constraint_timing(ddl, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      if (const Constraint* constraint =
+              find_named_constraint(ddl, table, command.name, command.missing_ok != 0)) {
+        ObjectDropper(ddl, command.behavior).drop_constraint(table.oid, constraint->oid);
+      }
+      return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return set_table_options(ddl, table.oid, get_list_items(*command.def),
+                               command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
+    // These tune PostgreSQL's storage and statistics, or restate what always holds here.
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
+      std::ignore = resolve_column(table, command.name);
+      return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ClusterOn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropCluster:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropOids:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity:
+      return;
+    default:
+      throw_unsupported_command(command, "TABLE");
+  }
+}
+
+}  // namespace
+
+void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
+  std::multimap<int, const Command*> commands;
+  for (const Node* node : QUORATE_NODES(statement, cmds)) {
+    commands.emplace(get_execution_phase(node->alter_table_cmd), node->alter_table_cmd);
+  }
+  const std::string object_name = get_object_type_name(statement.objtype);
+  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ||
+      statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
+    throw_unsupported_command(*commands.begin()->second, object_name);
+  }
+  const Relation* named =
+      ddl.find_owned_relation(get_name(*statement.relation), statement.missing_ok != 0);
+  if (named == nullptr) {
+    return;
+  }
+  SchemaSession::from_context(ddl.context).run_deferred_checks();
+
+  // A failed online validation undoes only its own subcommand.
+  ddl.allows_online_change &= commands.size() == 1;
+  for (const auto& [phase, command] : commands) {
+    const Relation& relation = ddl.catalog.get_relation(named->oid);
+    if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
+      change_relation_owner(ddl, relation, *command->newowner);
+    } else if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
+      throw_unsupported_command(*command, object_name);
+    } else {
+      require_relation_kind(relation, RelationKind::table);
+      run_table_command(ddl, relation, *command);
+    }
+  }
+}
+
+}  // namespace quorate::sql

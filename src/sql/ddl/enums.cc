@@ -1,0 +1,103 @@
+#include <algorithm>
+
+#include "sql/ddl/statements.h"
+#include "sql/ddl/stored_text.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+// Leaves room for 24 successive insertions between the same two labels.
+constexpr std::int64_t label_spacing = std::int64_t{1} << 24U;
+
+void require_valid_label(std::string_view label) {
+  if (truncate_name(label) != label) {
+    throw SqlError(SqlState::invalid_name, fmt::format("invalid enum label \"{}\"", label))
+        .with_detail("Labels must be 63 bytes or less.");
+  }
+}
+
+std::vector<EnumLabel>::iterator resolve_label(std::vector<EnumLabel>& labels,
+                                               std::string_view name) {
+  const auto label = std::ranges::find(labels, name, &EnumLabel::name);
+  if (label == labels.end()) {
+    throw_sql_error(SqlState::invalid_parameter_value, "\"{}\" is not an existing enum label",
+                    name);
+  }
+  return label;
+}
+
+void insert_label(std::vector<EnumLabel>& labels, std::vector<EnumLabel>::iterator position,
+                  std::string_view name) {
+  require_valid_label(name);
+  std::int64_t sort_key = 0;
+  if (position == labels.end()) {
+    sort_key = labels.empty() ? 0 : labels.back().sort_key + label_spacing;
+  } else if (position == labels.begin()) {
+    sort_key = position->sort_key - label_spacing;
+  } else {
+    const std::int64_t distance = position->sort_key - (position - 1)->sort_key;
+    if (distance < 2) {
+      throw_sql_error(SqlState::program_limit_exceeded,
+                      R"(no further label fits between "{}" and "{}")", (position - 1)->name,
+                      position->name);
+    }
+    sort_key = position->sort_key - distance / 2;
+  }
+  labels.insert(position, {std::string(name), sort_key});
+}
+
+}  // namespace
+
+void require_unused_type_name(const DdlContext& ddl, const Schema& schema, std::string_view name) {
+  const Relation* relation = ddl.catalog.find_relation({schema.name, name}, {});
+  if (ddl.catalog.find_enum({schema.name, name}, {}) != nullptr ||
+      (relation != nullptr && !relation->sequence)) {
+    throw_sql_error(SqlState::duplicate_object, "type \"{}\" already exists", name);
+  }
+}
+
+void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement) {
+  const QualifiedName name = get_name(QUORATE_NODES(statement, type_name));
+  const Schema& schema = ddl.resolve_creation_schema(name.schema);
+  require_unused_type_name(ddl, schema, name.name);
+  EnumDescriptor enumeration{.oid = ddl.editor.allocate_oid(),
+                             .schema_oid = schema.oid,
+                             .name = std::string(name.name),
+                             .access = {.owner = ddl.context.role_oid}};
+  for (const std::string& label : get_strings(QUORATE_NODES(statement, vals))) {
+    if (std::ranges::count(enumeration.labels, label, &EnumLabel::name) != 0) {
+      throw_sql_error(SqlState::unique_violation, "enum label \"{}\" used more than once", label);
+    }
+    insert_label(enumeration.labels, enumeration.labels.end(), label);
+  }
+  ddl.editor.put_descriptor(std::move(enumeration));
+}
+
+void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement) {
+  EnumDescriptor enumeration = ddl.resolve_owned_enum(QUORATE_NODES(statement, type_name));
+  std::vector<EnumLabel>& labels = enumeration.labels;
+  const std::string_view new_label = statement.new_val;
+  if (std::ranges::count(labels, new_label, &EnumLabel::name) != 0) {
+    ddl.report_unless_skipped(statement.skip_if_new_val_exists != 0, SqlState::duplicate_object,
+                              fmt::format("enum label \"{}\" already exists", new_label));
+    return;
+  }
+  const bool is_rename = *statement.old_val != '\0';
+  if (is_rename) {
+    require_valid_label(new_label);
+    resolve_label(labels, statement.old_val)->name = new_label;
+  } else if (*statement.new_val_neighbor == '\0') {
+    insert_label(labels, labels.end(), new_label);
+  } else {
+    insert_label(labels,
+                 resolve_label(labels, statement.new_val_neighbor) + statement.new_val_is_after,
+                 new_label);
+  }
+  ddl.editor.put_descriptor(std::move(enumeration));
+  if (is_rename) {
+    require_bindable_texts(ddl, "renaming an enum label that a view or an expression mentions");
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,118 @@
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+
+#include "sql/catalog/privileges.h"
+#include "sql/ddl/statements.h"
+
+namespace quorate::sql {
+namespace {
+
+std::uint16_t parse_privileges(const PgQuery__GrantStmt& statement,
+                               std::uint16_t allowed_privileges, std::string_view kind_name) {
+  std::uint16_t privileges = statement.n_privileges == 0 ? allowed_privileges : 0;
+  for (const Node* node : QUORATE_NODES(statement, privileges)) {
+    if (node->access_priv->n_cols > 0) {
+      throw_unsupported("a column privilege");
+    }
+    const std::string_view keyword = node->access_priv->priv_name;
+    const PrivilegeName* name =
+        std::ranges::find(privilege_names, keyword, &PrivilegeName::keyword);
+    if (name == std::end(privilege_names)) {
+      throw_sql_error(SqlState::syntax_error, "unrecognized privilege type \"{}\"", keyword);
+    }
+    if ((combine_privileges(name->privilege) & allowed_privileges) == 0) {
+      throw_sql_error(SqlState::invalid_grant_operation, "invalid privilege type {} for {}",
+                      absl::AsciiStrToUpper(std::string(keyword)), kind_name);
+    }
+    privileges = combine_privileges(privileges, name->privilege);
+  }
+  return privileges;
+}
+
+// An owner's privileges are implicit, so they are neither stored nor revocable.
+void apply_grants(DdlContext& ddl, const PgQuery__GrantStmt& statement, AccessControl& access,
+                  std::uint16_t privileges) {
+  for (const Node* node : QUORATE_NODES(statement, grantees)) {
+    const Oid grantee = ddl.resolve_role(*node->role_spec, true);
+    if (grantee == access.owner) {
+      if (statement.is_grant == 0 && !is_superuser(ddl.catalog, grantee)) {
+        throw_unsupported("revoking privileges from an object's owner");
+      }
+      continue;
+    }
+    auto grant = std::ranges::find(access.grants, grantee, &Grant::grantee);
+    if (grant == access.grants.end()) {
+      grant = access.grants.insert(grant, {.grantee = grantee});
+    }
+    grant->privileges = static_cast<std::uint16_t>(
+        statement.is_grant != 0 ? grant->privileges | privileges : grant->privileges & ~privileges);
+    if (grant->privileges == 0) {
+      access.grants.erase(grant);
+    }
+  }
+}
+
+std::vector<const Relation*> resolve_relations(DdlContext& ddl,
+                                               const PgQuery__GrantStmt& statement) {
+  const bool is_sequence = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
+  std::vector<const Relation*> relations;
+  for (const Node* object : QUORATE_NODES(statement, objects)) {
+    if (statement.targtype != PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
+      relations.push_back(
+          &ddl.catalog.resolve_relation(get_name(*object->range_var), ddl.context.search_path));
+      if (is_sequence) {
+        require_relation_kind(*relations.back(), RelationKind::sequence);
+      }
+      continue;
+    }
+    const Oid schema_oid = ddl.catalog.resolve_schema(get_string(*object)).oid;
+    for (const Relation* relation : ddl.list_user_relations()) {
+      if (relation->schema_oid == schema_oid && relation->sequence.has_value() == is_sequence) {
+        relations.push_back(relation);
+      }
+    }
+  }
+  return relations;
+}
+
+}  // namespace
+
+void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
+  if (statement.grant_option != 0 || statement.grantor != nullptr) {
+    throw_unsupported("GRANT OPTION or GRANTED BY");
+  }
+  switch (statement.objtype) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      for (const Relation* relation : resolve_relations(ddl, statement)) {
+        ddl.require_owner(*relation);
+        const std::uint16_t privileges = parse_privileges(
+            statement, get_all_privileges(*relation), relation->sequence ? "sequence" : "table");
+        ddl.editor.edit_relation(relation->oid, [&](Relation& edited) {
+          apply_grants(ddl, statement, edited.access, privileges);
+        });
+      }
+      return;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
+      for (const Node* object : QUORATE_NODES(statement, objects)) {
+        Schema schema = ddl.resolve_owned_schema(get_string(*object));
+        apply_grants(ddl, statement, schema.access,
+                     parse_privileges(statement, all_schema_privileges, "schema"));
+        ddl.editor.put_descriptor(std::move(schema));
+      }
+      return;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
+      // Every role that can log in already has CONNECT.
+      if (statement.is_grant != 0 && statement.n_privileges == 1 && statement.n_objects == 1 &&
+          std::string_view(statement.privileges[0]->access_priv->priv_name) == "connect" &&
+          get_string(*statement.objects[0]) == database_name) {
+        return;
+      }
+      [[fallthrough]];
+    default:
+      throw_unsupported("a privilege on a " + get_object_type_name(statement.objtype));
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,236 @@
+#include <algorithm>
+
+#include "sql/catalog/privileges.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/stored_text.h"
+#include "sql/ddl/table_elements.h"
+
+namespace quorate::sql {
+namespace {
+
+// Gives a relation a new schema or name. The views that use it keep the old name as an alias.
+void relocate_relation(DdlContext& ddl, const Relation& relation, const Schema& schema,
+                       const std::string& name) {
+  ddl.require_unused_class_name(schema.oid, name);
+  rewrite_view_references(ddl, relation,
+                          [&](SyntaxTree& tree, PgQuery__RangeVar& range, const ViewDependency&) {
+                            if (name != relation.name) {
+                              tree.require_alias(range);
+                            }
+                            range.schemaname = tree.copy_string(schema.name);
+                            range.relname = tree.copy_string(name);
+                          });
+  ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
+    edited.schema_oid = schema.oid;
+    edited.name = name;
+  });
+  if (!ddl.list_dependent_views(relation.oid).empty()) {
+    require_bindable_texts(ddl, "renaming a relation that a view names in a column reference");
+  }
+}
+
+void relocate_enum(DdlContext& ddl, EnumDescriptor enumeration, const Schema& schema,
+                   const std::string& name) {
+  require_unused_type_name(ddl, schema, name);
+  const std::vector<std::string> old_name = {ddl.catalog.get_schema(enumeration.schema_oid).name,
+                                             enumeration.name};
+  rewrite_catalog_texts(ddl, [&](SyntaxTree& tree, ProtobufCMessage& message) {
+    auto* type = cast_message<PgQuery__TypeName>(message, pg_query__type_name__descriptor);
+    if (type == nullptr || get_strings(QUORATE_NODES(*type, names)) != old_name) {
+      return false;
+    }
+    tree.assign_strings(type->names, type->n_names, {schema.name, name});
+    return true;
+  });
+  enumeration.schema_oid = schema.oid;
+  enumeration.name = name;
+  ddl.editor.put_descriptor(std::move(enumeration));
+}
+
+void rename_index(DdlContext& ddl, const Relation& table, Oid index_oid, const std::string& name) {
+  ddl.require_unused_class_name(table.schema_oid, name);
+  if (table.find_constraint_of_index(index_oid) != nullptr) {
+    require_unused_constraint_name(table, name);
+  }
+  ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
+    std::ranges::find(edited.indexes, index_oid, &Index::oid)->name = name;
+    for (Constraint& constraint : edited.constraints) {
+      if (constraint.has_own_index() && constraint.index_oid == index_oid) {
+        constraint.name = name;
+      }
+    }
+  });
+}
+
+void rename_constraint(DdlContext& ddl, const Relation& table, std::string_view old_name,
+                       const std::string& name) {
+  const Constraint* constraint = table.find_constraint(old_name);
+  if (constraint == nullptr) {
+    throw_sql_error(SqlState::undefined_object, R"(constraint "{}" for table "{}" does not exist)",
+                    old_name, table.name);
+  }
+  if (constraint->has_own_index()) {
+    rename_index(ddl, table, constraint->index_oid, name);
+    return;
+  }
+  require_unused_constraint_name(table, name);
+  ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
+    std::ranges::find(edited.constraints, constraint->oid, &Constraint::oid)->name = name;
+  });
+}
+
+void rename_column(DdlContext& ddl, const Relation& relation, std::string_view old_name,
+                   const std::string& name) {
+  if (relation.sequence) {
+    require_relation_kind(relation, RelationKind::table);
+  }
+  const ColumnIndex column = resolve_column(relation, old_name);
+  if (relation.find_column(name)) {
+    throw_sql_error(SqlState::duplicate_column, R"(column "{}" of relation "{}" already exists)",
+                    name, relation.name);
+  }
+  // Views keep the old names in a column alias list, which reaches up to the renamed column.
+  rewrite_view_references(
+      ddl, relation,
+      [&](SyntaxTree& tree, PgQuery__RangeVar& range, const ViewDependency& dependency) {
+        if (column >= dependency.column_count) {
+          return;
+        }
+        PgQuery__Alias& alias = tree.require_alias(range);
+        std::vector<std::string> names = get_strings(QUORATE_NODES(alias, colnames));
+        std::size_t position = 0;
+        for (const Column& earlier : std::span(relation.columns).first(column + 1)) {
+          if (earlier.is_visible() && position++ == names.size()) {
+            names.push_back(earlier.name);
+          }
+        }
+        tree.assign_strings(alias.colnames, alias.n_colnames, names);
+      });
+  ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
+    edited.columns[column].name = name;
+    if (edited.expiry && edited.expiry->column == column) {
+      edited.options["ttl_column"] = name;
+    }
+    if (edited.kind == RelationKind::view) {
+      edited.view_query = wrap_view_query(edited.view_query, edited);
+    }
+    rewrite_expression_texts(edited, [&](SyntaxTree& tree, ProtobufCMessage& message) {
+      auto* reference = cast_message<PgQuery__ColumnRef>(message, pg_query__column_ref__descriptor);
+      if (reference == nullptr ||
+          get_string(*QUORATE_NODES(*reference, fields).back()) != old_name) {
+        return false;
+      }
+      tree.assign_strings(reference->fields, reference->n_fields, {name});
+      return true;
+    });
+  });
+}
+
+void rename_schema(DdlContext& ddl, std::string_view old_name, const std::string& name) {
+  Schema schema = ddl.resolve_owned_schema(old_name);
+  require_schema_creation(ddl, name);
+  if (ddl.catalog.find_schema(name) != nullptr) {
+    throw_sql_error(SqlState::duplicate_schema, "schema \"{}\" already exists", name);
+  }
+  rewrite_catalog_texts(ddl, [&](SyntaxTree& tree, ProtobufCMessage& message) {
+    auto* range = cast_message<PgQuery__RangeVar>(message, pg_query__range_var__descriptor);
+    auto* type = cast_message<PgQuery__TypeName>(message, pg_query__type_name__descriptor);
+    char** schema_name = range != nullptr                        ? &range->schemaname
+                         : type != nullptr && type->n_names == 2 ? &type->names[0]->string->sval
+                                                                 : nullptr;
+    if (schema_name == nullptr || *schema_name != old_name) {
+      return false;
+    }
+    *schema_name = tree.copy_string(name);
+    return true;
+  });
+  schema.name = name;
+  ddl.editor.put_descriptor(std::move(schema));
+  require_bindable_texts(ddl, "renaming a schema that a view names in a column reference");
+}
+
+bool is_relation_type(PgQuery__ObjectType type) {
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
+}
+
+}  // namespace
+
+void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
+  const PgQuery__ObjectType type = statement.rename_type;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_ROLE) {
+    return rename_role(ddl, statement.subname, statement.newname);
+  }
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {
+    return rename_schema(ddl, statement.subname, statement.newname);
+  }
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
+    const EnumDescriptor& enumeration = ddl.resolve_owned_enum(get_list_items(*statement.object));
+    return relocate_enum(ddl, enumeration, ddl.catalog.get_schema(enumeration.schema_oid),
+                         statement.newname);
+  }
+  if (!is_relation_type(type) && type != PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN &&
+      type != PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
+    throw_unsupported(fmt::format("ALTER {} RENAME", get_object_type_name(type)));
+  }
+  const QualifiedName name = get_name(*statement.relation);
+  const Oid class_oid = ddl.catalog.find_class_oid(name, ddl.context.search_path);
+  if (const Relation* table = ddl.catalog.find_table_of_index(class_oid);
+      table != nullptr && is_relation_type(type)) {
+    ddl.require_owner(*table);
+    return rename_index(ddl, *table, class_oid, statement.newname);
+  }
+  const Relation* relation = ddl.find_owned_relation(name, statement.missing_ok != 0);
+  if (relation == nullptr) {
+    return;
+  }
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
+    rename_column(ddl, *relation, statement.subname, statement.newname);
+  } else if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
+    rename_constraint(ddl, *relation, statement.subname, statement.newname);
+  } else {
+    relocate_relation(
+        ddl, *relation,
+        ddl.resolve_creation_schema(ddl.catalog.get_schema(relation->schema_oid).name),
+        statement.newname);
+  }
+}
+
+void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statement) {
+  if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
+    const EnumDescriptor& enumeration = ddl.resolve_owned_enum(get_list_items(*statement.object));
+    const Schema& schema = ddl.resolve_creation_schema(statement.newschema);
+    if (schema.oid != enumeration.schema_oid) {
+      relocate_enum(ddl, enumeration, schema, enumeration.name);
+    }
+    return;
+  }
+  if (!is_relation_type(statement.object_type)) {
+    throw_unsupported(
+        fmt::format("ALTER {} SET SCHEMA", get_object_type_name(statement.object_type)));
+  }
+  const Relation* relation =
+      ddl.find_owned_relation(get_name(*statement.relation), statement.missing_ok != 0);
+  if (relation == nullptr) {
+    return;
+  }
+  const Schema& schema = ddl.resolve_creation_schema(statement.newschema);
+  if (relation->sequence && relation->sequence->owning_table_oid != 0) {
+    throw_sql_error(SqlState::feature_not_supported,
+                    "cannot move an owned sequence into another schema");
+  }
+  if (schema.oid == relation->schema_oid) {
+    return;
+  }
+  for (const Index& index : relation->indexes) {
+    ddl.require_unused_class_name(schema.oid, index.name);
+  }
+  relocate_relation(ddl, *relation, schema, relation->name);
+  for (const Relation* sequence : ddl.list_owned_sequences(relation->oid)) {
+    relocate_relation(ddl, *sequence, schema, sequence->name);
+  }
+}
+
+}  // namespace quorate::sql
