@@ -1,0 +1,88 @@
+# Applying commits: RocksDB's memtable against our own table of recent versions
+
+Every node applies every commit, so a microsecond here costs five on a five-node machine, and the
+single applier thread bounds both throughput and catch-up.
+
+All figures come from `build/test/storage_benchmark`: 10 million parcels of 200 bytes, then
+write-sets of one parcel update (Zipf 0.6) and one event insert, 64 per `apply()`, with a thread
+reading beside them and a 4 GiB budget. CPU is per write-set or per read. The machine is a 32-core
+AMD EPYC virtual machine that ran compilers and other benchmarks throughout (load 9 to 21), which
+moves every figure by up to 2x. Variants therefore ran at the same time, and compare only within one
+table.
+
+## Options
+
+1. **RocksDB's memtable**, one write batch per `apply()`, no write-ahead log, with a whole-key filter.
+   Commit 4b1380d holds it (`QUORATE_USE_MEMTABLE=1`).
+2. **A B+tree of recent versions**, written as one sorted file and ingested. Chosen.
+3. The same tree as a RocksDB `MemTableRep`, which would have kept RocksDB's snapshots and flushes.
+   Not built: its `Get` and `GetIterator` need `LookupKey` and `Arena`, which the public headers only
+   declare.
+
+4 million write-sets, unthrottled, three simultaneous pairs:
+
+| | Memtable | Recent table |
+|---|---|---|
+| Applier CPU | 18.0 / 17.5 / 8.7 us | 0.98 / 1.25 / 0.84 us |
+| Write-sets per second | 54,000 / 55,000 / 110,000 | 684,000 / 376,000 / 852,000 |
+| Flush and compaction CPU | 11.1 / 11.1 / 6.7 us | 4.5 / 7.2 / 3.8 us |
+| Read of an absent key | 3.5 / 3.2 / 1.7 us | 4.6 / 7.5 / 2.9 us |
+| Read of a parcel | 21.7 / 21.9 / 12.4 us | 20.5 / 31.3 / 13.5 us |
+| Short prefix scan | 44 / 41 / 24 us | 32 / 58 / 20 us |
+
+The memtable on one thread does not reach the evening peak. The recent table's absent reads are
+slower, because the tree has no filter and because, applying ten times as fast, it had more files in
+level 0. One thread at 1 us leaves no reason to apply in parallel.
+
+## What makes the tree fast
+
+The cost is cache and TLB misses, several hundred nanoseconds each under nested paging.
+
+- A node holds 15 bytes of each key inline, so most searches never touch a row.
+- Insertions go in groups of 16 that first descend together, prefetching.
+- Readers take no lock and write nothing shared; they validate node versions.
+- The first version mapped fresh memory for each table: 2.0 to 2.6 us per write-set, with page
+  clearing on top of the profile. Reusing a flushed table's memory: 1.3 us.
+- Wrong guess: allocating nodes in chunks, apart from the rows, would save TLB misses. Before 1.25 to
+  1.31 us, after 1.25 to 1.29 us.
+
+## Old snapshots
+
+Only the newest version of a key is flushed, so an open snapshot keeps its tables alive, and 1,200
+clerks who think for a minute would keep every table of that minute. Writing older versions to side
+files would have needed a second format and a way to move open cursors. Instead, a table that stays
+referenced beyond the budget is written to an unnamed file and mapped back at the same address.
+Readers do not notice, and the kernel can evict it.
+
+## Reads
+
+A parcel read that misses the recent tables is about 40 cache misses in RocksDB: a filter per sorted
+run, an index search, block-cache look-ups, a 4 KiB `pread` and its checksum. No single one is over
+15% of the profile. Debian's RocksDB 7.8.3 is also built with assertions and test hooks
+(`SyncPoint::Data::Process` shows in profiles).
+
+| At 200,000/s | Absent | Parcel | Scan | Background |
+|---|---|---|---|---|
+| 4 KiB index and filter partitions | 11.7 | 32.8 | 61 | 5.2 |
+| 64 KiB partitions (chosen) | 8.3 | 30.1 | 60 | 4.9 |
+| and static linking (chosen) | 6.6 | 24.1 | 47 | 4.9 |
+| and 8 KiB blocks, index restart interval 8 | 7.3 | 25.8 | 42 | 5.0 |
+| and instead 8 files in level 0, larger base level | 8.0 | 27.0 | 62 | 5.1 |
+| Static, unpartitioned and pinned | 4.5 | 23.0 | 52 | 5.2 |
+
+Pinning is fastest, but its memory grows with the data. Also tried, without a gain outside the
+noise: transparent huge pages for jemalloc, hash indexes in data blocks, and a block cache of a tenth
+the size (20.0 against 22.1 us). Memory-mapped reads gave 13.8 against 22.1 us once and 29.8 against
+24.3 us another time, and turn I/O errors into signals.
+
+## Reads that wait
+
+SQL runs on event loops, so a read from disk would delay every connection of its loop. RocksDB's
+`kBlockCacheTier` would also refuse the far more common page-cache hits. Table files are therefore
+read with `RWF_NOWAIT`; on a miss the fiber suspends and a pool thread repeats the read. Suspending
+inside RocksDB is not an option: `Get` holds a thread-local reference. RocksDB 7.8 can hide a read
+error from an iterator's status, so a flag set by the file decides whether a result counts. The same
+path takes over scans that skip more than 1,000 removed or expired rows.
+
+The first version let the pool thread write into the caller's buffer, which SQL shares between the
+fibers of a thread. Reading the caller found that before any test did.
