@@ -56,7 +56,7 @@ Readers do not notice, and the kernel can evict it.
 
 ## Reads
 
-A parcel read that misses the recent tables is about 40 cache misses in RocksDB: a filter per sorted
+A parcel read that misses the recent tables is a chain of cache misses in RocksDB: a filter per sorted
 run, an index search, block-cache look-ups, a 4 KiB `pread` and its checksum. No single one is over
 15% of the profile. Debian's RocksDB 7.8.3 is also built with assertions and test hooks
 (`SyncPoint::Data::Process` shows in profiles).

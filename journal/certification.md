@@ -24,8 +24,8 @@ snapshots 3,000 commits old, on a shared and busy machine:
 
 | | CPU per write-set | Commits in 32 MiB |
 |---|---|---|
-| Tree of pointers, one filter slot per key (16 runs) | 1.3 to 2.6 us | 305,000 |
-| Eight key bytes inline, linear node search, two slots in one cache line (16 runs) | 0.87 to 1.45 us | 268,000 |
+| Tree of pointers, one filter slot per key | 1.3 to 2.6 us | 305,000 |
+| Eight key bytes inline, linear node search, two slots in one cache line | 0.87 to 1.45 us | 268,000 |
 
 The three changes were not measured separately. The goal was well under 1 us, and is missed. What
 remains is mostly the two tree insertions; appending and sorting only when a range asks would be next.

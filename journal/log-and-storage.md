@@ -39,6 +39,6 @@ rows that had expired at the oldest open snapshot. Files that no write overlaps,
 keys, would never be compacted; each file therefore records when a third of its rows will have
 expired, and is rewritten then. Periodic compaction by age would rewrite all 400 GB instead.
 
-Dropping a table is one range mutation. It hides only rows written at or before it: the first draft
-hid every row in the range until the next flush, which would have let a later write there survive on
-some replicas and not on others, depending on where each flushed.
+Dropping a table is one range mutation. It hides only rows written at or before it. Hiding every row
+in the range until the next flush would be simpler, but would let a later write there survive on some
+replicas and not on others, depending on where each flushed.
