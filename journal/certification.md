@@ -39,8 +39,11 @@ one more round trip, only for transactions that were slow anyway. It also means 
 starts with an empty index.
 
 Comparing key by key would take longer for a million-row load than the index remembers, and the load
-would never commit. Large write-sets are compared with two iterators, which read nothing where the
-table is empty.
+would never commit. The first attempt, one open-ended iterator per snapshot that seeks again when it
+falls behind, stalled a parallel load for minutes after a failover: on the old snapshot, each seek for
+an index key stepped over the millions of rows that had been loaded since. Keys are now compared in
+groups of 256, by a bounded scan where the latest snapshot shows the range to be sparse, and by point
+reads elsewhere.
 
 ## Large read-sets
 

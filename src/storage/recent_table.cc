@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "common/assert.h"
+#include "storage/nonblocking_scope.h"
 
 namespace quorate {
 namespace {
@@ -133,7 +134,13 @@ class RecentTable::Iterator final : public RowIterator {
   }
 
   const StoredRow* read_next() override {
-    while (index_ < entry_count_ || load_next_leaf()) {
+    is_paused_ = false;
+    for (int skipped_count = 0; index_ < entry_count_ || load_next_leaf(); ++skipped_count) {
+      if (skipped_count == NonblockingScope::max_skipped_row_count &&
+          NonblockingScope::is_active()) {
+        is_paused_ = true;
+        break;
+      }
       if (index_ + prefetch_distance < entry_count_) {
         prefetch_entry(index_ + prefetch_distance);
       }
@@ -149,7 +156,9 @@ class RecentTable::Iterator final : public RowIterator {
     }
     return nullptr;
   }
-  [[nodiscard]] absl::Status get_status() const override { return absl::OkStatus(); }
+  [[nodiscard]] absl::Status get_status() const override {
+    return is_paused_ ? NonblockingScope::make_error() : absl::OkStatus();
+  }
 
  private:
   static constexpr std::uint32_t prefetch_distance = 6;
@@ -203,6 +212,7 @@ class RecentTable::Iterator final : public RowIterator {
   std::uint32_t entry_count_ = 0;
   std::uint32_t index_ = 0;
   Offset next_leaf_ = 0;
+  bool is_paused_ = false;
   StoredRow row_;
 };
 

@@ -1,6 +1,9 @@
 #include "transaction/revalidation.h"
 
+#include <algorithm>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "runtime/fiber.h"
 #include "transaction/snapshot_reads.h"
@@ -8,35 +11,29 @@
 namespace quorate {
 namespace {
 
-// From this many written keys on, stepping through rows is cheaper than looking each key up.
-constexpr std::size_t min_sequential_key_count = 1000;
-constexpr int max_steps_per_seek = 16;
+// The written keys of a large transaction are compared in groups, each with one scan if the rows
+// between them are few. The keys of a bulk load then cost almost no read.
+constexpr std::size_t key_group_size = 256;
+constexpr std::size_t max_group_row_count = 4 * key_group_size;
 
-// Looks up ascending keys with one iterator. The keys of a bulk load cost no read at all.
-class SequentialReader {
- public:
-  explicit SequentialReader(const Snapshot& snapshot) : snapshot_(snapshot) {}
-
-  RowVersion read_version(std::string_view key) {
-    for (int step = 0; step < max_steps_per_seek && is_before(key); ++step) {
-      row_ = read_next_row(*rows_);
+// Returns the versions of the ascending `keys`, or nullopt if their range has too many rows.
+std::optional<std::vector<RowVersion>> scan_versions(const Snapshot& snapshot,
+                                                     std::span<const std::string_view> keys) {
+  std::vector<RowVersion> versions(keys.size());
+  const auto rows =
+      snapshot.scan({keys.front(), std::string(keys.back()) + '\0'}, ScanDirection::forward);
+  auto key = keys.begin();
+  for (std::size_t row_count = 0; const StoredRow* row = read_next_row(*rows); ++row_count) {
+    if (row_count == max_group_row_count) {
+      return std::nullopt;
     }
-    if (rows_ == nullptr || is_before(key)) {
-      rows_ = snapshot_.scan({.begin = key}, ScanDirection::forward);
-      row_ = read_next_row(*rows_);
+    key = std::lower_bound(key, keys.end(), row->key);
+    if (*key == row->key) {
+      versions[key - keys.begin()] = row->version;
     }
-    return row_ != nullptr && row_->key == key ? row_->version : RowVersion{};
   }
-
- private:
-  [[nodiscard]] bool is_before(std::string_view key) const {
-    return row_ != nullptr && row_->key < key;
-  }
-
-  const Snapshot& snapshot_;
-  std::unique_ptr<RowIterator> rows_;
-  const StoredRow* row_ = nullptr;
-};
+  return versions;
+}
 
 class Validator {
  public:
@@ -59,24 +56,18 @@ class Validator {
     }
   }
 
-  void validate_writes(const WriteBuffer& buffer) const {
-    const WriteBuffer::LatestWrites& writes = buffer.get_latest_writes();
-    SequentialReader original_reader(original_);
-    SequentialReader later_reader(later_);
-    for (const auto& [key, write] : writes) {
-      if (buffer.is_merged(key)) {
-        continue;
+  void validate_writes(const WriteBuffer& writes) const {
+    std::vector<std::string_view> keys;
+    for (const auto& [key, write] : writes.get_latest_writes()) {
+      if (!writes.is_merged(key)) {
+        keys.push_back(key);
       }
-      if (writes.size() < min_sequential_key_count) {
-        validate_read({.key = key});
-        continue;
-      }
-      yield_if_time_slice_expired();
-      if (const RowVersion version = later_reader.read_version(key);
-          version != original_reader.read_version(key)) {
-        throw_conflict(key, version);
+      if (keys.size() == key_group_size) {
+        validate_key_group(keys);
+        keys.clear();
       }
     }
+    validate_keys(keys);
   }
 
   [[noreturn]] void throw_conflict(std::string_view key, RowVersion later_version) const {
@@ -85,6 +76,21 @@ class Validator {
   }
 
  private:
+  void validate_keys(std::span<const std::string_view> keys) const {
+    for (const std::string_view key : keys) {
+      validate_read({.key = key});
+    }
+  }
+
+  // The later snapshot comes first: a scan of the original also steps over the newer rows.
+  void validate_key_group(std::span<const std::string_view> keys) const {
+    yield_fiber();
+    const auto later_versions = scan_versions(later_, keys);
+    if (!later_versions || later_versions != scan_versions(original_, keys)) {
+      validate_keys(keys);
+    }
+  }
+
   void validate_range(KeyRange range) const {
     const auto original_rows = original_.scan(range, ScanDirection::forward);
     const auto later_rows = later_.scan(range, ScanDirection::forward);
