@@ -1,8 +1,14 @@
 #include "sql/parser/parser.h"
 
+#include <array>
+#include <atomic>
+
 #include <absl/cleanup/cleanup.h>
 #include <pg_query.h>
 
+#include "runtime/fiber.h"
+#include "runtime/one_shot_event.h"
+#include "runtime/worker_thread.h"
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
 #include "sql/parser/tree_arena.h"
@@ -20,6 +26,8 @@ class ParseTree {
 namespace {
 
 constexpr std::string_view select_prefix = "SELECT ";
+// Text of this size takes up to 20 ms to parse.
+constexpr std::size_t max_inline_text_size = std::size_t{64} << 10U;
 
 // libpg_query does not report SQLSTATEs. The grammar's other errors have these texts.
 SqlState classify_parse_error(std::string_view message) {
@@ -42,14 +50,7 @@ SqlState classify_parse_error(std::string_view message) {
   return SqlState::syntax_error;
 }
 
-}  // namespace
-
-std::vector<ParsedStatement> parse_statements(std::string_view text) {
-  if (text.size() > max_query_text_size) {
-    throw_sql_error(SqlState::program_limit_exceeded,
-                    "query text of {} bytes exceeds the limit of {} bytes", text.size(),
-                    max_query_text_size);
-  }
+std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
   validate_utf8(text);
   auto tree = std::make_shared<ParseTree>();
   tree->text = text;
@@ -71,6 +72,39 @@ std::vector<ParsedStatement> parse_statements(std::string_view text) {
     const std::size_t size = statement->stmt_len > 0 ? statement->stmt_len : std::string::npos;
     statements.push_back(
         {tree, statement->stmt, source_text, source_text.substr(statement->stmt_location, size)});
+  }
+  return statements;
+}
+
+}  // namespace
+
+std::vector<ParsedStatement> parse_statements(std::string_view text) {
+  if (text.size() > max_query_text_size) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "query text of {} bytes exceeds the limit of {} bytes", text.size(),
+                    max_query_text_size);
+  }
+  if (text.size() <= max_inline_text_size || get_current_fiber() == nullptr) {
+    return parse_on_this_thread(text);
+  }
+  // The library cannot yield. Two threads also bound the memory of concurrent large parses.
+  static std::array<WorkerThread, 2> workers = {WorkerThread("sql-parser"),
+                                                WorkerThread("sql-parser")};
+  static std::atomic<std::size_t> request_count = 0;
+  std::vector<ParsedStatement> statements;
+  std::exception_ptr exception;
+  OneShotEvent completion;
+  workers[request_count++ % workers.size()].post([&] {
+    try {
+      statements = parse_on_this_thread(text);
+    } catch (...) {
+      exception = std::current_exception();
+    }
+    completion.signal();
+  });
+  completion.wait();
+  if (exception) {
+    std::rethrow_exception(exception);
   }
   return statements;
 }

@@ -10,8 +10,9 @@ struct PgQuery__Node;
 
 namespace quorate::sql {
 
-// Longer text is refused with 54000. A parse tree takes up to 200 times the size of its text.
+// Longer text is refused with 54000. Parsing and planning take up to 500 bytes per token.
 inline constexpr std::size_t max_query_text_size = std::size_t{16} << 20U;
+inline constexpr std::size_t max_token_count = 1'000'000;
 // Deeper expressions, subqueries, joins and set operations are refused with 54001.
 inline constexpr std::size_t max_nesting_depth = 1000;
 // The stack that parsing, planning and execution need at max_nesting_depth. Ordinary statements
@@ -31,7 +32,7 @@ struct ParsedStatement {
   std::string_view text;
 };
 
-// Parses zero or more statements. Throws SqlError. Never suspends.
+// Parses zero or more statements. Throws SqlError. Suspends the fiber for text above 64 KiB.
 std::vector<ParsedStatement> parse_statements(std::string_view text);
 
 // Parses the text of one expression, such as a stored default. `node` is the expression.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/planner/local_time_bound.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
 #include "sql/table/row_codec.h"
@@ -17,6 +18,7 @@ constexpr double assumed_column_size = 8;
 constexpr double assumed_virtual_table_row_count = 300;
 constexpr double assumed_rows_per_key = 10;
 constexpr double assumed_array_size = 10;
+constexpr double max_array_size_for_cost = 50;
 constexpr double range_selectivity = 0.01;
 constexpr std::size_t max_index_union_size = 16;
 
@@ -176,6 +178,8 @@ class AccessPathPlanner {
                             : key_set->is_constant() && !key_set->value.is_null()
                                 ? static_cast<double>(key_set->value.get_elements().size())
                                 : assumed_array_size;
+        // However long the list, it is cheaper than scanning a table of unknown size.
+        path.key_set_size = std::min(path.key_set_size, max_array_size_for_cost);
       } else {
         key_set = optimizer_.convert_exists_to_any(condition);
         key_set = key_set != nullptr ? key_set : condition;
@@ -234,6 +238,17 @@ class AccessPathPlanner {
       }
     }
     for (const ExpressionPtr& condition : conditions_) {
+      if (const std::optional<Restriction> restriction =
+              match_widened_restriction(*condition, key, row_slots_)) {
+        for (const int side : {1, -1}) {
+          KeyBound& bound = side > 0 ? scan.lower_bound : scan.upper_bound;
+          if (bound.expression == nullptr && !test_comparison(restriction->comparison, -side)) {
+            bound.expression =
+                make_local_time_bound(restriction->operand, key.type, /*is_lower=*/side > 0);
+            scan.index_conditions.push_back(condition);
+          }
+        }
+      }
       std::string prefix = find_like_prefix(*condition, key);
       if (!prefix.empty() && scan.lower_bound.expression == nullptr &&
           scan.upper_bound.expression == nullptr) {
@@ -391,7 +406,7 @@ double Optimizer::estimate_row_count(const Relation& table) {
   double& row_count = table_row_counts_[&table];
   if (row_count == 0) {
     row_count = min_table_row_count;
-    if (context_.transaction != nullptr) {
+    if (context_.transaction != nullptr && (has_join_ || !body_.subqueries.empty())) {
       const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
       const auto byte_count =
           context_.transaction->estimate_range_size({prefix, get_prefix_end(prefix)});

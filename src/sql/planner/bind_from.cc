@@ -46,6 +46,24 @@ ScopeColumn take_join_column(std::vector<ScopeColumn>& columns, std::string_view
   return column;
 }
 
+// A condition that is true unless it raises an error for a JSON value that is not an object.
+ExpressionPtr make_json_object_check(const ExpressionPtr& json_type_name) {
+  static const FunctionDefinition definition{
+      .name = "require_json_object",
+      .options = {.is_strict = false},
+      .scalar_function = [](const FunctionCall& call) {
+        if (!call[0].is_null() && call.get_string(0) != "object") {
+          throw_sql_error(SqlState::invalid_parameter_value, "cannot convert a JSON {} to a record",
+                          call.get_string(0));
+        }
+        return Value::from_bool(true);
+      }};
+  return make_expression({.kind = ExpressionKind::function,
+                          .type = types::boolean,
+                          .arguments = {json_type_name},
+                          .function = {.definition = &definition}});
+}
+
 }  // namespace
 
 PlanNodePtr Binder::bind_from_clause(NodeList items, PlanNodePtr input) {
@@ -186,10 +204,13 @@ Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias)
 
 Binder::FromItem Binder::make_derived_table(BoundQuery query, std::string_view alias) {
   ProjectNode projection;
+  absl::flat_hash_set<Slot> used_slots;
   for (ScopeColumn& column : query.columns) {
-    // An outer join sets the subquery's slots to NULL, so an outer column needs a slot of its own.
+    // Outer joins and grouping sets assign NULL to single slots, so a column of an outer query, or
+    // a repeated one, needs a slot of its own.
     if (!column.expression->is_slot() ||
-        !query.root->produced_slots.contains(column.expression->index)) {
+        !query.root->produced_slots.contains(column.expression->index) ||
+        !used_slots.insert(column.expression->index).second) {
       column.expression = assign_to_new_slot(column.expression, projection.assignments,
                                              fmt::format("{}.{}", alias, column.name));
     }
@@ -210,6 +231,9 @@ Binder::FromItem Binder::bind_from_subquery(const PgQuery__RangeSubselect& range
 
 Binder::FromItem Binder::bind_from_function(const PgQuery__RangeFunction& range) {
   const NodeList functions = QUORATE_NODES(range, functions);
+  if (range.n_coldeflist > 0 && functions.size() == 1 && range.ordinality == 0) {
+    return bind_json_records(*get_list_items(*functions[0])[0], range);
+  }
   SetFunctionNode node;
   RangeEntry entry{.alias = std::string(get_alias(
                        range.alias, derive_column_name(*get_list_items(*functions[0])[0])))};
@@ -234,6 +258,54 @@ Binder::FromItem Binder::bind_from_function(const PgQuery__RangeFunction& range)
   }
   apply_alias(entry, range.alias);
   return {make_node(std::move(node), {make_node(SingleRowNode{})}), {std::move(entry)}};
+}
+
+// json_to_record(set) extracts each defined column from the object, or from each element.
+Binder::FromItem Binder::bind_json_records(const Node& call, const PgQuery__RangeFunction& range) {
+  const std::string name = derive_column_name(call);
+  const bool is_set = name == "json_to_recordset" || name == "jsonb_to_recordset";
+  if (call.node_case != PG_QUERY__NODE__NODE_FUNC_CALL || call.func_call->n_args != 1 ||
+      (!is_set && name != "json_to_record" && name != "jsonb_to_record")) {
+    throw_unsupported(fmt::format("a column definition list for function {}", name));
+  }
+  const Type json_type = name.starts_with("jsonb") ? types::jsonb : types::json;
+  const std::string prefix = name.substr(0, name.find('_'));
+  ExpressionList arguments = {
+      coerce(bind_in_clause(*call.func_call->args[0], {.name = "functions in FROM"}), json_type)};
+  SetFunctionCall source{.first_slot = allocate_slot(name)};
+  if (is_set) {
+    source.function = resolve_call(prefix + "_array_elements", arguments);
+  }
+  source.arguments = std::move(arguments);
+  const ExpressionPtr object = make_slot_reference(source.first_slot, json_type);
+  const auto make_text = [](std::string_view text) {
+    return make_constant(Value::from_string(text), types::text);
+  };
+
+  BoundQuery query{
+      make_node(SetFunctionNode{.calls = {std::move(source)}}, {make_node(SingleRowNode{})})};
+  query.root =
+      make_node(FilterNode{{make_json_object_check(make_named_call(prefix + "_typeof", {object}))}},
+                {query.root});
+  for (const Node* node : QUORATE_NODES(range, coldeflist)) {
+    const std::string_view column_name = node->column_def->colname;
+    const Type type = resolve_type_name(*node->column_def->type_name, context_);
+    if (is_array_type(type)) {
+      throw_unsupported(fmt::format("an array column in the definition list of {}", name));
+    }
+    ExpressionPtr value = make_operator("->>", {object, make_text(column_name)});
+    if (type.is(types::json) || type.is(types::jsonb)) {
+      // JSON null becomes NULL, and a string keeps its quotes.
+      value = finish_expression(
+          ExpressionKind::case_when, json_type,
+          {make_expression(ExpressionKind::is_null, types::boolean, {value}),
+           make_constant({}, json_type), make_operator("->", {object, make_text(column_name)})});
+    }
+    query.columns.push_back({std::string(column_name),
+                             coerce(coerce(value, type.drop_typmod(), CastContext::explicit_cast),
+                                    type, CastContext::assignment)});
+  }
+  return make_derived_table(std::move(query), get_alias(range.alias, name));
 }
 
 void Binder::add_from_function(const Node& call, SetFunctionNode& node, RangeEntry& entry) {

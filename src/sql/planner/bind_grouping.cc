@@ -29,30 +29,20 @@ GroupingSets multiply_sets(const GroupingSets& left, const GroupingSets& right) 
   return product;
 }
 
-const ScanNode* find_scan_of_slot(const PlanNode& node, Slot slot) {
-  if (!node.produced_slots.contains(slot)) {
-    return nullptr;
-  }
-  if (node.find_details<JoinNode>() != nullptr || node.find_details<FilterNode>() != nullptr ||
-      node.find_details<SetFunctionNode>() != nullptr) {
-    for (const PlanNodePtr& child : node.children) {
-      if (const ScanNode* scan = find_scan_of_slot(*child, slot)) {
-        return scan;
-      }
-    }
-  }
-  return node.find_details<ScanNode>();
-}
-
 // True if the keys include the primary key of the table that `slot` belongs to.
-bool is_functionally_dependent(Slot slot, const SlotSet& common_key_slots, const PlanNode& input) {
-  const ScanNode* scan = find_scan_of_slot(input, slot);
-  const Constraint* primary_key =
-      scan != nullptr ? scan->table->relation->find_primary_key() : nullptr;
-  return primary_key != nullptr &&
-         std::ranges::all_of(primary_key->columns, [&](ColumnIndex column) {
-           return common_key_slots.contains(scan->table->first_slot + column);
-         });
+bool is_functionally_dependent(Slot slot, const SlotSet& common_key_slots, const Scope& scope) {
+  return std::ranges::any_of(scope.entries, [&](const RangeEntry& entry) {
+    const TableReference* table = entry.table.get();
+    if (table == nullptr || slot < table->first_slot ||
+        slot >= table->first_slot + table->relation->columns.size()) {
+      return false;
+    }
+    const Constraint* primary_key = table->relation->find_primary_key();
+    return primary_key != nullptr &&
+           std::ranges::all_of(primary_key->columns, [&](ColumnIndex column) {
+             return common_key_slots.contains(table->first_slot + column);
+           });
+  });
 }
 
 }  // namespace
@@ -203,7 +193,7 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
       if (!input->produced_slots.contains(slot) || available_slots.contains(slot)) {
         continue;
       }
-      if (!is_functionally_dependent(slot, common_key_slots, *input)) {
+      if (!is_functionally_dependent(slot, common_key_slots, scope)) {
         throw_sql_error(SqlState::grouping_error,
                         "column \"{}\" must appear in the GROUP BY clause or be used in an "
                         "aggregate function",

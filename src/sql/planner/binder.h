@@ -202,6 +202,7 @@ class Binder {
   FromItem make_derived_table(BoundQuery query, std::string_view alias);
   FromItem bind_from_subquery(const PgQuery__RangeSubselect& range);
   FromItem bind_from_function(const PgQuery__RangeFunction& range);
+  FromItem bind_json_records(const Node& call, const PgQuery__RangeFunction& range);
   void add_from_function(const Node& call, SetFunctionNode& node, RangeEntry& entry);
   FromItem bind_join(const PgQuery__JoinExpr& join);
   std::vector<ScopeColumn> merge_join_columns(const PgQuery__JoinExpr& join, const FromItem& left,

@@ -270,6 +270,7 @@ class JoinPlanner {
 
 PlannedNode Optimizer::optimize_join(const PlanNodePtr& node, ExpressionList conditions,
                                      const Request& request) {
+  has_join_ = true;
   return JoinPlanner(*this, request).plan(node, std::move(conditions));
 }
 

@@ -40,8 +40,10 @@ ExpressionPtr substitute_slots(const ExpressionPtr& expression,
                ? std::ranges::find(assignments, part->index, &Assignment::slot)->expression
                : nullptr;
   });
-  // A subquery would still read the original slot, and repeated substitution must not double the size.
-  const bool has_grown = result->size > std::max(expression->size + value_size_sum, max_substituted_size);
+  // A subquery would still read the original slot, and repeated substitution must not double the
+  // size.
+  const bool has_grown =
+      result->size > std::max(expression->size + value_size_sum, max_substituted_size);
   return result->slots.intersects(replaced_slots) || has_grown ? nullptr : result;
 }
 

@@ -108,6 +108,8 @@ class Optimizer {
   PlanBody& body_;
   StatementContext& context_;
   std::size_t step_count_ = 0;
+  // Table sizes matter only when tables are compared with each other.
+  bool has_join_ = false;
   absl::flat_hash_map<const void*, PlanNodePtr> planned_roots_;
   absl::flat_hash_map<ExpressionPtr, ExpressionPtr> converted_conditions_;
   absl::flat_hash_map<const void*, PlanNodePtr> finished_roots_;
