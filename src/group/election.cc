@@ -100,7 +100,8 @@ bool GroupMember::requires_unanimous_election() const {
 }
 
 // A cluster without voters, because it is new or because every directory was restored, needs every
-// node: only then is the highest surviving log among the promises.
+// node: only then is the highest surviving log among the promises. That includes learners, which
+// may have gained weight since the copy was made.
 bool GroupMember::is_electorate_complete(
     bool is_unanimous, absl::FunctionRef<bool(const MemberStatus&)> predicate) const {
   const View& view = get_election_view();
@@ -110,9 +111,9 @@ bool GroupMember::is_electorate_complete(
   return requires_unanimous_election() &&
          std::ranges::all_of(view.nodes, [&](const ViewNode& node) {
            const std::optional<Observation> observation = observe_node(node.id);
-           return node.descriptor.weight == 0 ||
-                  (observation && (view.is_seed() || observation->status->is_restored) &&
-                   predicate(*observation->status));
+           return observation && predicate(*observation->status) &&
+                  (view.is_seed() || observation->status->is_restored ||
+                   (node.descriptor.weight == 0 && !observation->status->cluster_id));
          });
 }
 

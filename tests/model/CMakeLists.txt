@@ -1,3 +1,7 @@
+if(QUORATE_SANITIZERS)
+  return()
+endif()
+
 # Bounds that keep each exhaustive search within a minute.
 set(restart_bounds -DMAX_EPOCH=4 -DMAX_LENGTH=3 -DLOSES_DISK=0)
 set(disk_loss_bounds -DMAX_EPOCH=3 -DMAX_LENGTH=3 -DLOSES_DISK=1)

@@ -11,8 +11,13 @@ target_link_libraries(quorate-simulator PRIVATE quorate_simulation)
 
 quorate_add_fuzzer(peer_message_fuzzer quorate_replication)
 
-add_test(NAME simulator.seeds COMMAND quorate-simulator --count 10000 --jobs 4)
 add_test(NAME simulator.replay COMMAND quorate-simulator --count 300 --check-replay)
+# Sanitizers make a seed several times slower, and add nothing to the searches below.
+if(QUORATE_SANITIZERS)
+  return()
+endif()
+
+add_test(NAME simulator.seeds COMMAND quorate-simulator --count 10000 --jobs 4)
 set_tests_properties(simulator.seeds PROPERTIES PROCESSORS 4)
 
 function(add_planted_bug_test name scenario expected_properties)

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+#include "replication/offline_recovery.h"
+
 namespace quorate::simulation {
 
 using namespace std::chrono_literals;
@@ -14,6 +17,15 @@ ClusterOperator::ClusterOperator(const Environment& environment, const NodeList&
 
 void ClusterOperator::start() {
   next_initialization_time_ = 300ms;
+  if (environment_.parameters.is_seeded) {
+    const Disk& disk = nodes_.front()->get_disk();
+    const absl::Status status =
+        seed_cluster(environment_.parameters.configuration.make_descriptors(), ClusterId{1},
+                     *Log::open(*disk.log_directory).value(), *disk.storage);
+    QUORATE_ASSERT(status.ok(), "seed_cluster failed: {}", status.ToString());
+    environment_.model.record_seed(disk.storage->get_applied_state().position);
+    next_initialization_time_ = Duration::max();
+  }
   supervise_nodes();
 }
 

@@ -37,6 +37,7 @@ class ClusterOperator {
   [[nodiscard]] bool is_voting_quorum(NodeSet nodes) const;
   [[nodiscard]] bool is_any_node_recovering() const;
   [[nodiscard]] NodeSet get_configured_nodes() const;
+  [[nodiscard]] NodeSet get_recovering_nodes() const { return recovering_nodes_; }
   // The nodes that have ever been started.
   [[nodiscard]] NodeSet get_provisioned_nodes() const { return provisioned_nodes_; }
   // Prefers the highest epoch if several nodes claim the role.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "group/durable_state.h"
+#include "replication/batch_replay.h"
 
 namespace quorate::simulation {
 
@@ -10,14 +11,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Returns the metadata and the last entry of a copy of a log directory.
-std::pair<DurableState, SequenceNumber> inspect_log(const SimulatedFileSystem::Contents& files) {
+struct LogContents {
+  DurableState durable_state;
+  LogState log_state;
+};
+
+LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
   SimulatedFileSystem directory(0);
   directory.restore_contents(files);
   const auto log = Log::open(directory).value();
   const std::string& metadata = log->get_recovery().metadata;
-  return {metadata.empty() ? DurableState{} : decode<DurableState>(metadata),
-          log->get_state().last_position.sequence_number};
+  return {metadata.empty() ? DurableState{} : decode<DurableState>(metadata), log->get_state()};
 }
 
 }  // namespace
@@ -200,7 +204,8 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   if (!has_cluster || (!loses_any_disk_ && !operator_.is_voting_quorum(~NodeSet().set(index)))) {
     return;
   }
-  if (kind == FaultKind::rolled_back_disk && !is_rollback_detectable(index)) {
+  if ((needs_backup && !loses_any_disk_ && !has_surviving_peer(index)) ||
+      (kind == FaultKind::rolled_back_disk && !is_rollback_detectable(index))) {
     return;
   }
   // Damage to the last synced write is undetectable after a power loss (docs/formats/log.md).
@@ -239,16 +244,28 @@ void FaultInjector::copy_all_disks() {
   }
 }
 
+// If every node of the backup's own configuration is restored, that old cluster starts again.
+bool FaultInjector::has_surviving_peer(std::size_t node_index) const {
+  const Backup& backup = *backups_[node_index];
+  const std::optional<Batch> view_batch = inspect_log(backup.log_files).log_state.last_view_batch;
+  const View view = view_batch ? decode_view_batch(*view_batch)
+                               : decode_applied_view(backup.storage->get_applied_state());
+  return view.nodes.empty() || (Configuration::from_view(view).nodes.reset(node_index) &
+                                ~operator_.get_recovering_nodes())
+                                   .any();
+}
+
 // A rollback that keeps the files' identities is promised to be detected only if the peers have
 // durably recorded a later state of that disk.
 bool FaultInjector::is_rollback_detectable(std::size_t node_index) const {
-  const auto [backup_state, backup_end] = inspect_log(backups_[node_index]->log_files);
+  const auto [backup_state, backup_log] = inspect_log(backups_[node_index]->log_files);
+  const SequenceNumber backup_end = backup_log.last_position.sequence_number;
   const NodeId id = make_node_id(get_node_name(node_index));
   return std::ranges::all_of(list_node_indexes(operator_.get_provisioned_nodes()), [&](std::size_t
                                                                                            index) {
     const PeerRecord record =
         inspect_log(nodes_[index]->get_disk().log_directory->copy_durable_contents())
-            .first.peer_records[id];
+            .durable_state.peer_records[id];
     return index == node_index ||
            (record.incarnation == backup_state.incarnation &&
             record.held_sequence_number >
@@ -262,7 +279,8 @@ void FaultInjector::restore_backup(SimulatedNode& node, bool keeps_identity) {
   spdlog::info("simulator: restore_disk node=n{} keeps_identity={}", node.get_index(),
                keeps_identity);
   std::optional<Backup>& backup = backups_[node.get_index()];
-  operator_.record_rolled_back_incarnation(inspect_log(backup->log_files).first.incarnation);
+  operator_.record_rolled_back_incarnation(
+      inspect_log(backup->log_files).durable_state.incarnation);
   SimulatedFileSystem& directory = *node.get_disk().log_directory;
   keeps_identity ? directory.roll_back_contents(backup->log_files)
                  : directory.restore_contents(backup->log_files);

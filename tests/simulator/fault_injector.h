@@ -44,6 +44,7 @@ class FaultInjector {
   void set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool));
   void lose_disk(SimulatedNode& node, FaultKind kind);
   void copy_all_disks();
+  [[nodiscard]] bool has_surviving_peer(std::size_t node_index) const;
   [[nodiscard]] bool is_rollback_detectable(std::size_t node_index) const;
   void restore_backup(SimulatedNode& node, bool keeps_identity);
   void damage_log(SimulatedNode& node);

@@ -155,6 +155,11 @@ Model::Write Model::find_write(std::size_t key_index, SequenceNumber sequence_nu
   return next == writes.begin() ? Write{} : *std::prev(next);
 }
 
+void Model::record_seed(LogPosition position) {
+  entries_.resize(position.sequence_number.value);
+  decided_position_ = position;
+}
+
 void Model::record_installed_checkpoint(std::size_t node_index, const Storage& storage) {
   check_snapshot(node_index, *storage.get_snapshot(), "P5");
   installed_positions_[node_index] = storage.get_applied_state().position;

@@ -61,6 +61,8 @@ class Model {
   void record_synced_batch(std::size_t node_index, LogPosition last_position);
   void record_apply(std::size_t node_index, SequenceNumber previous_sequence_number,
                     std::span<const CommittedMutations> commits, const StorageState& state);
+  // The cluster starts from a storage that seed_cluster() has prepared.
+  void record_seed(LogPosition position);
   void record_installed_checkpoint(std::size_t node_index, const Storage& storage);
 
   // Returns the transaction's identifier.

@@ -90,6 +90,8 @@ const std::vector<Scenario>& list_scenarios() {
       {"all-disks-copied", {all_disks_copied, crash, partition, crash_during_disk_write}},
       {"reconfiguration",
        {configuration_change, configuration_change, configuration_change, partition, crash}},
+      {"reconfiguration-disk-loss",
+       {configuration_change, configuration_change, wiped_disk, restored_disk, partition}},
       {"unreliable-network", {degraded_network, degraded_network, flapping, graceful_restart}},
       {"clocks", {wrong_clock, pause, pause, partition}},
   };
@@ -99,6 +101,7 @@ const std::vector<Scenario>& list_scenarios() {
 Parameters draw_parameters(const Scenario& scenario, Random& random) {
   Parameters parameters{
       .configuration = draw_configuration(scenario, random),
+      .is_seeded = !scenario.loses_any_disk && random.draw_percent(3),
       .replica_options = draw_replica_options(random),
       .log_options = {draw_one_of<std::uint64_t>(random, {1200, 3000, 20000})},
       .fault_kinds = scenario.fault_kinds.empty() ? draw_fault_kinds(random) : scenario.fault_kinds,

@@ -49,6 +49,8 @@ const std::vector<Scenario>& list_scenarios();
 // What one seed fixes before the execution starts.
 struct Parameters {
   Configuration configuration;
+  // As after a restore: one node has the data, and the cluster starts without `init`.
+  bool is_seeded = false;
   ReplicaOptions replica_options;
   LogOptions log_options;
   std::vector<FaultKind> fault_kinds;

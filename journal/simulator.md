@@ -1,0 +1,62 @@
+# The deterministic simulator
+
+## Problem
+
+The protocol's bugs need three or four faults in a particular order, within milliseconds of each other. Real processes reach a few such orders per minute and cannot repeat them.
+
+## Design
+
+| Question | Choice | Why |
+|---|---|---|
+| What runs | The whole `Replica` and the real `Log`, not only `group` | Four of the bugs below are between modules |
+| What the model sees | Bytes written and synced, calls to `Storage`, and clients' requests and replies | It shares no state and no quorum code with the protocol, and survives refactoring |
+| When an entry counts as committed | When any node first applies it | That is when it becomes visible. The durable quorum is checked at that step, not after a later crash |
+| Scenarios | Weighted fault mixes, not message scripts | A script breaks with every change of message order |
+| Planted bugs | Text replacement in generated copies of the sources, one program with a switch per bug | One program per bug would need 27 links; switches in the sources would ship |
+| Isolation | Worker processes | An assertion ends one seed, and the run reports the others |
+
+A seed costs about 7 ms of CPU for 9 simulated seconds and 8,000 events. Ticks and heartbeats dominate, so 98% of seeds use 50 ms ticks and 100 ms heartbeats instead of 5 and 25 ms.
+
+## Counterexamples
+
+Each was found in the first version of the protocol, and is fixed.
+
+| | Execution | Consequence | Fix |
+|---|---|---|---|
+| 1 | A follower ends `(3, 56) (5, 57)`. The sequencer has no epoch 5; its epoch 4 ends at 54. The follower truncated to min(56, 54), inside a batch of epoch 3 | Crash, on the first seed | Ends of different epochs are not comparable. Drop the later epochs, and ask again |
+| 2 | A node is restored from a backup taken before `init`. "Every node of my view agrees" holds for a view without nodes | It elects itself and reuses epoch 1 | A unanimous election needs a configuration |
+| 3 | A closed segment is corrupt before the applied position. Seeking passes the corruption, and the repairing truncation fails on it too | The node never starts | Reset the log to the applied position. A truncation that meets damage records it for the next start |
+| 4 | The sequencer's disk hangs while both followers lack one batch. Only the sequencer has it, and a handover needs a synced successor | No commits | A stalled sequencer resigns |
+| 5 | As 4, but the stalled sequencer cannot see the other quorum, or has nothing to write and so never notices | No commits | It resigns regardless, after a longer time, and rewrites its metadata periodically |
+| 6 | A donor's outdated view lacks the joiner, so it ignores it. The joiner forgets the failure just in time to choose it again | The joiner never syncs | Donors refuse explicitly; failures last for the whole catch-up; synced donors rank first |
+| 7 | A deposed sequencer rejoins and truncates in memory; its disk has not done so yet. It donates, and the read runs past its durable position into the old tail | **A replica applied entries that were never committed** (3 in 30,000 seeds) | A donor returns nothing past its durable position |
+| 8 | A paused sequencer resumes. It suspends suspicion, and announces a quorum from before the pause | A minority node is `synced` for 2 s (P3) | No quorum is announced until reachability is fresh |
+| 9 | The only donor with the range has a hung disk, but sends heartbeats | The joiner never takes a snapshot, and the quorum needs it | Repeated timeouts disqualify the donor |
+| 10 | A disk is rolled back in place. A peer's record exposes it, and the peer records the new incarnation. The disk is rolled back again before a view names that | **Commits lost**: the old incarnation still votes, and no record contradicts it | A peer keeps the old record until a stable view names the new incarnation |
+| 11 | One weighted node and two learners; backup; the learners gain weight; the first node is restored. By its own view, every weighted node has been restored | **Fork** | The election after a full restore needs the learners too |
+
+Counterexample 10 first showed as a stall, because the surviving node refused to truncate stable entries. The model now also checks that no epoch opens at or before a decided entry.
+
+## Wrong guesses
+
+- **Random fault times would be enough.** They rarely hit a transition. Two thirds of the seeds now also inject faults right after a node syncs a view entry or installs a checkpoint, and a hang can block a single thread.
+- **A configuration counts once it is on a disk.** It counts once the sequencer appends it in memory, and a follower may have it in flight after the sequencer has crashed. The model raised false P1 alarms until it allowed for requested configurations.
+- **A repaired quorum commits through each of its nodes.** Not if the sequencer is outside that quorum, works, and cannot reach one of them. The real transport relays; the simulated network does not, because partial partitions are the harder case for the protocol.
+- **Sampling connectivity every 100 ms is enough for P3.** A quorum that existed for 70 ms elected a sequencer. It is now sampled before every fault.
+
+## Planted bugs
+
+Most fail within 600 seeds. The slow ones show where the search is weak:
+
+| Bug | Seeds until found |
+|---|---|
+| Stability without the epoch's opening entry (four epochs, with three precise interruptions) | 9,500 |
+| Counterexample 7 | 2,500 |
+| Submissions of other epochs are accepted | 1,100 |
+| A new disk votes as soon as a view names it | Not in 30,000 |
+
+The last needs an outdated sequencer to admit the disk before it notices that it has lost its quorum, so the failure detector hides it. The Spin model has no timeouts, and finds it after 35,000 states. That is the reason to keep both.
+
+## The Spin model
+
+The first version did not finish in 100 s. Three reductions brought the two searches to 1.5 and 2.1 million states: data entries only in the first epoch, no record of acknowledgements that precede the opening entry, and forgetting who acknowledged what is already stable. All eleven removed rules still give counterexamples.
