@@ -99,7 +99,9 @@ void run_forwarder(const Options& options, const FileDescriptor& ready_pipe) {
   detach_standard_streams();
   require_success(::write(ready_pipe.get(), "", 1), "report readiness");
 
-  // Both keep the delays exact on a busy machine. Containers may refuse the priority.
+  // These keep the delays exact on a busy machine. Containers may refuse them. Where the kernel
+  // schedules each session as a group, the group's priority is the one that counts.
+  std::ofstream("/proc/self/autogroup") << highest_priority;
   ::setpriority(PRIO_PROCESS, 0, highest_priority);
   ::prctl(PR_SET_TIMERSLACK, 1);
   forward_packets(network, table.get_links(), options.thread_count, [&] {
