@@ -11,6 +11,9 @@
 namespace quorate::sql {
 namespace {
 
+// Captures the text before a reference, and its OID.
+const LazyRE2 regclass_pattern = {R"((?s)(.*?)'(\d+)'::regclass)"};
+
 // Qualified only if the search path does not find it.
 std::string format_visible_name(Oid oid, const StatementContext& context) {
   return format_value(Value::from_integer(oid), types::regclass, *context.evaluation);
@@ -60,6 +63,15 @@ std::string format_stored_regclass(Oid oid) {
   return fmt::format("'{}'::regclass", oid);
 }
 
+std::vector<Oid> list_mentioned_relations(std::string_view stored_text) {
+  re2::StringPiece remaining(stored_text.data(), stored_text.size());
+  std::vector<Oid> oids;
+  for (Oid oid = 0; RE2::Consume(&remaining, *regclass_pattern, nullptr, &oid);) {
+    oids.push_back(oid);
+  }
+  return oids;
+}
+
 std::string quote_relation_name(const Catalog& catalog, const Relation& relation) {
   return quote_identifier(catalog.get_schema(relation.schema_oid).name) + "." +
          quote_identifier(relation.name);
@@ -75,7 +87,7 @@ std::string quote_column_names(const Relation& table, std::span<const ColumnInde
 
 std::string format_expression(std::string_view stored_text, const StatementContext& context,
                               bool is_pretty) {
-  static const RE2 regclass_pattern(R"((?s)(.*?)'(\d+)'::regclass)");
+  
   if (is_pretty && is_parenthesized(stored_text)) {
     stored_text = stored_text.substr(1, stored_text.size() - 2);
   }
@@ -83,7 +95,7 @@ std::string format_expression(std::string_view stored_text, const StatementConte
   std::string text;
   std::string prefix;
   Oid oid = 0;
-  while (RE2::Consume(&remaining, regclass_pattern, &prefix, &oid)) {
+  while (RE2::Consume(&remaining, *regclass_pattern, &prefix, &oid)) {
     text += fmt::format("{}{}::regclass", prefix, quote_literal(format_visible_name(oid, context)));
   }
   return text.append(remaining.data(), remaining.size());

@@ -14,6 +14,9 @@ namespace quorate::sql {
 // How stored text refers to a relation, so that the reference survives a rename.
 [[nodiscard]] std::string format_stored_regclass(Oid oid);
 
+// The relations for which `stored_text` has such a reference.
+[[nodiscard]] std::vector<Oid> list_mentioned_relations(std::string_view stored_text);
+
 // Always schema-qualified.
 [[nodiscard]] std::string quote_relation_name(const Catalog& catalog, const Relation& relation);
 // Separated by commas.

@@ -3,7 +3,7 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/standalone_context.h"
-#include "sql/catalog/system_tables.h"
+#include "sql/catalog/system/system_tables.h"
 #include "sql/ddl/change_supervisor.h"
 #include "sql/table/index_check.h"
 #include "sql/table/sequences.h"

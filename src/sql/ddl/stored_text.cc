@@ -137,9 +137,6 @@ std::string make_stored_text(const Node& node, const StatementContext& context) 
   return tree.print_text();
 }
 
-bool mentions_relation(std::string_view text, Oid relation_oid) {
-  return text.find(format_stored_regclass(relation_oid)) != std::string_view::npos;
-}
 
 void visit_expression_texts(Relation& table, absl::FunctionRef<void(std::string&)> visitor) {
   const auto visit_text = [&](std::string& text) {

@@ -14,8 +14,7 @@ namespace quorate::sql {
 // `node` is an expression or a SELECT that has been bound successfully.
 [[nodiscard]] std::string make_stored_text(const Node& node, const StatementContext& context);
 
-// Whether `text` has a regclass constant for the relation.
-[[nodiscard]] bool mentions_relation(std::string_view text, Oid relation_oid);
+
 
 // Calls `visitor` on each default, CHECK and index expression that is not empty.
 void visit_expression_texts(Relation& table, absl::FunctionRef<void(std::string&)> visitor);
