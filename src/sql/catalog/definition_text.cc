@@ -6,6 +6,8 @@
 #include <re2/re2.h>
 
 #include "sql/types/text.h"
+#include "sql/catalog/syntax_tree.h"
+#include "sql/parser/parser.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -19,24 +21,6 @@ std::string format_visible_name(Oid oid, const StatementContext& context) {
   return format_value(Value::from_integer(oid), types::regclass, *context.evaluation);
 }
 
-// Whether the parenthesis that starts `text` closes at its end.
-bool is_parenthesized(std::string_view text) {
-  int depth = 0;
-  char open_quote = '\0';
-  for (std::size_t offset = 0; offset < text.size() && text[0] == '('; ++offset) {
-    const char byte = text[offset];
-    if (open_quote != '\0') {
-      open_quote = byte == open_quote ? '\0' : open_quote;
-    } else if (byte == '\'' || byte == '"') {
-      open_quote = byte;
-    } else if (byte == '(') {
-      ++depth;
-    } else if (byte == ')' && --depth == 0) {
-      return offset + 1 == text.size();
-    }
-  }
-  return false;
-}
 
 std::string format_foreign_key(const Relation& table, const Constraint& constraint,
                                const StatementContext& context) {
@@ -87,9 +71,10 @@ std::string quote_column_names(const Relation& table, std::span<const ColumnInde
 
 std::string format_expression(std::string_view stored_text, const StatementContext& context,
                               bool is_pretty) {
-  
-  if (is_pretty && is_parenthesized(stored_text)) {
-    stored_text = stored_text.substr(1, stored_text.size() - 2);
+  std::string compact_text;
+  if (is_pretty && !stored_text.empty()) {
+    compact_text = SyntaxTree(*parse_expression(stored_text).node).print_compact_text();
+    stored_text = compact_text;
   }
   re2::StringPiece remaining(stored_text.data(), stored_text.size());
   std::string text;

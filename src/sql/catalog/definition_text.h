@@ -23,7 +23,7 @@ namespace quorate::sql {
 [[nodiscard]] std::string quote_column_names(const Relation& table,
                                              std::span<const ColumnIndex> columns);
 
-// Stored text with names in place of OIDs. `is_pretty` omits the outermost parentheses.
+// Stored text with names in place of OIDs. `is_pretty` omits redundant parentheses.
 [[nodiscard]] std::string format_expression(std::string_view stored_text,
                                             const StatementContext& context,
                                             bool is_pretty = false);

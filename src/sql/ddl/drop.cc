@@ -4,9 +4,9 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/definition_text.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/index_entry.h"
@@ -153,7 +153,8 @@ void ObjectDropper::drop_sequence_uses(const Relation& sequence, std::string_vie
   for (const Relation* table : ddl_.list_user_relations()) {
     for (const ColumnIndex column : list_all_columns(*table)) {
       if (target_oids_.contains(table->oid) ||
-          std::ranges::count(list_mentioned_relations(table->columns[column].default_expression), sequence.oid) == 0) {
+          std::ranges::count(list_mentioned_relations(table->columns[column].default_expression),
+                             sequence.oid) == 0) {
         continue;
       }
       if (table->columns[column].is_identity()) {

@@ -137,7 +137,6 @@ std::string make_stored_text(const Node& node, const StatementContext& context) 
   return tree.print_text();
 }
 
-
 void visit_expression_texts(Relation& table, absl::FunctionRef<void(std::string&)> visitor) {
   const auto visit_text = [&](std::string& text) {
     if (!text.empty()) {

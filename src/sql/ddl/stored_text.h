@@ -7,14 +7,12 @@
 #include <string_view>
 
 #include "sql/ddl/ddl_context.h"
-#include "sql/ddl/syntax_tree.h"
+#include "sql/catalog/syntax_tree.h"
 
 namespace quorate::sql {
 
 // `node` is an expression or a SELECT that has been bound successfully.
 [[nodiscard]] std::string make_stored_text(const Node& node, const StatementContext& context);
-
-
 
 // Calls `visitor` on each default, CHECK and index expression that is not empty.
 void visit_expression_texts(Relation& table, absl::FunctionRef<void(std::string&)> visitor);

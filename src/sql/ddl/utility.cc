@@ -32,9 +32,15 @@ std::string describe_statement(const Node& node) {
 }
 
 std::string make_alter_tag(PgQuery__ObjectType type) {
-  const bool is_table_member = type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN ||
-                               type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT;
-  return is_table_member ? "ALTER TABLE" : "ALTER " + get_object_type_name(type);
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT
+             ? "ALTER TABLE"
+             : "ALTER " + get_object_type_name(type);
+}
+
+std::string make_rename_tag(const PgQuery__RenameStmt& statement) {
+  return make_alter_tag(statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN
+                            ? statement.relation_type
+                            : statement.rename_type);
 }
 
 // Storage needs no maintenance and the planner keeps no statistics, so only the names are checked.
@@ -137,8 +143,7 @@ class StatementRunner {
         return run_ddl(make_alter_tag(node.alter_table_stmt->objtype), alter_table,
                        *node.alter_table_stmt);
       case PG_QUERY__NODE__NODE_RENAME_STMT:
-        return run_ddl(make_alter_tag(node.rename_stmt->rename_type), rename_object,
-                       *node.rename_stmt);
+        return run_ddl(make_rename_tag(*node.rename_stmt), rename_object, *node.rename_stmt);
       case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
         return run_ddl(make_alter_tag(node.alter_object_schema_stmt->object_type), move_object,
                        *node.alter_object_schema_stmt);

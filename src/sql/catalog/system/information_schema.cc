@@ -45,8 +45,10 @@ TypeDimensions get_type_dimensions(Type type) {
     case types::float8.oid:
       return {.precision = type.is(types::float4) ? 24 : 53, .radix = 2};
     case types::numeric.oid:
-      return modifier < 0 ? TypeDimensions{.radix = 10}
-                          : TypeDimensions{.precision = modifier >> 16, .radix = 10, .scale = modifier & 0xFFFF};
+      return modifier < 0
+                 ? TypeDimensions{.radix = 10}
+                 : TypeDimensions{
+                       .precision = modifier >> 16, .radix = 10, .scale = modifier & 0xFFFF};
     case types::date.oid:
       return {.time_precision = 0};
     case types::time.oid:
@@ -72,20 +74,27 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
     const bool is_array = is_array_type(column.type);
     const EnumDescriptor* enumeration = scan.catalog.find_enum(column.type.oid & ~1U);
     const TypeDimensions dimensions = get_type_dimensions(column.type);
-    const Value expression = make_nullable_text(format_expression(column.default_expression, scan.context));
+    const Value expression =
+        make_nullable_text(format_expression(column.default_expression, scan.context));
     const bool is_generated = column.generation == ColumnGeneration::stored;
-    const char* identity = column.generation == ColumnGeneration::identity_always ? "ALWAYS" : "BY DEFAULT";
+    const char* identity =
+        column.generation == ColumnGeneration::identity_always ? "ALWAYS" : "BY DEFAULT";
     scan.emit_row(
         {scan.get_schema_name(relation), relation.name, column.name, position,
          column.generation == ColumnGeneration::none ? expression : Value(),
          format_yes_no(!column.is_not_null),
-         is_array ? "ARRAY" : enumeration != nullptr ? "USER-DEFINED" : find_builtin_type(column.type.oid)->sql_name,
+         is_array                 ? "ARRAY"
+         : enumeration != nullptr ? "USER-DEFINED"
+                                  : find_builtin_type(column.type.oid)->sql_name,
          dimensions.character_length, dimensions.precision, dimensions.radix, dimensions.scale,
          dimensions.time_precision,
-         scan.catalog.get_schema(enumeration != nullptr ? enumeration->schema_oid : pg_catalog_schema_oid).name,
+         scan.catalog
+             .get_schema(enumeration != nullptr ? enumeration->schema_oid : pg_catalog_schema_oid)
+             .name,
          enumeration != nullptr ? (is_array ? "_" : "") + enumeration->name
                                 : find_builtin_type(column.type.oid)->name,
-         format_yes_no(column.is_identity()), make_nullable_text(column.is_identity() ? identity : ""),
+         format_yes_no(column.is_identity()),
+         make_nullable_text(column.is_identity() ? identity : ""),
          is_generated ? "ALWAYS" : "NEVER", is_generated ? expression : Value(),
          format_yes_no(relation.kind == RelationKind::table)});
   }
@@ -155,32 +164,37 @@ void scan_each_constraint(SystemScan& scan, const Relation& table) {
 
 void scan_table_constraint(SystemScan& scan, const Relation& table, const Constraint& constraint) {
   constexpr const char* kind_names[] = {"PRIMARY KEY", "UNIQUE", "CHECK", "FOREIGN KEY"};
-  scan.emit_row({scan.get_schema_name(table), constraint.name, scan.get_schema_name(table), table.name,
-                 kind_names[static_cast<int>(constraint.kind)], format_yes_no(constraint.is_deferrable),
+  scan.emit_row({scan.get_schema_name(table), constraint.name, scan.get_schema_name(table),
+                 table.name, kind_names[static_cast<int>(constraint.kind)],
+                 format_yes_no(constraint.is_deferrable),
                  format_yes_no(constraint.is_initially_deferred)});
 }
 
 void scan_key_columns(SystemScan& scan, const Relation& table, const Constraint& constraint) {
   const Relation* parent = scan.catalog.find_relation(constraint.referenced_table_oid);
-  for (std::size_t index = 0; constraint.kind != ConstraintKind::check && index < constraint.columns.size(); ++index) {
+  for (std::size_t index = 0;
+       constraint.kind != ConstraintKind::check && index < constraint.columns.size(); ++index) {
     std::optional<std::int64_t> referenced_position;
     if (parent != nullptr) {
       const std::vector<IndexKey>& keys = parent->find_index(constraint.index_oid)->keys;
       referenced_position =
-          std::ranges::find(keys, std::optional(constraint.referenced_columns[index]), &IndexKey::column) -
+          std::ranges::find(keys, std::optional(constraint.referenced_columns[index]),
+                            &IndexKey::column) -
           keys.begin() + 1;
     }
-    scan.emit_row({scan.get_schema_name(table), constraint.name, scan.get_schema_name(table), table.name,
-                   table.columns[constraint.columns[index]].name, index + 1, referenced_position});
+    scan.emit_row({scan.get_schema_name(table), constraint.name, scan.get_schema_name(table),
+                   table.name, table.columns[constraint.columns[index]].name, index + 1,
+                   referenced_position});
   }
 }
 
 void scan_used_columns(SystemScan& scan, const Relation& table, const Constraint& constraint) {
   const Relation* parent = scan.catalog.find_relation(constraint.referenced_table_oid);
   const Relation& used_table = parent != nullptr ? *parent : table;
-  for (const ColumnIndex column : parent != nullptr ? constraint.referenced_columns : constraint.columns) {
-    scan.emit_row({scan.get_schema_name(used_table), used_table.name, used_table.columns[column].name,
-                   scan.get_schema_name(table), constraint.name});
+  for (const ColumnIndex column :
+       parent != nullptr ? constraint.referenced_columns : constraint.columns) {
+    scan.emit_row({scan.get_schema_name(used_table), used_table.name,
+                   used_table.columns[column].name, scan.get_schema_name(table), constraint.name});
   }
 }
 
@@ -189,15 +203,17 @@ void scan_foreign_key(SystemScan& scan, const Relation& table, const Constraint&
     const Constraint* key = parent->find_constraint_of_index(constraint.index_oid);
     scan.emit_row({scan.get_schema_name(table), constraint.name, scan.get_schema_name(*parent),
                    make_nullable_text(key != nullptr ? key->name : ""),
-                   constraint.is_match_full ? "FULL" : "NONE", get_action_keywords(constraint.update_action),
+                   constraint.is_match_full ? "FULL" : "NONE",
+                   get_action_keywords(constraint.update_action),
                    get_action_keywords(constraint.delete_action)});
   }
 }
 
 void scan_check(SystemScan& scan, const Relation& table, const Constraint& constraint) {
   if (constraint.kind == ConstraintKind::check) {
-    scan.emit_row({scan.get_schema_name(table), constraint.name,
-                   fmt::format("({})", format_expression(constraint.check_expression, scan.context))});
+    scan.emit_row(
+        {scan.get_schema_name(table), constraint.name,
+         fmt::format("({})", format_expression(constraint.check_expression, scan.context))});
   }
 }
 
@@ -208,7 +224,8 @@ std::vector<SystemTable> list_information_schema_tables() {
       "grantor name, grantee name, table_catalog name=quorate, table_schema name, table_name name, "
       "privilege_type varchar, is_grantable varchar";
   return {
-      {0, "schemata", "catalog_name name=quorate, schema_name name, schema_owner name", scan_schemas},
+      {0, "schemata", "catalog_name name=quorate, schema_name name, schema_owner name",
+       scan_schemas},
       {0, "tables",
        "table_catalog name=quorate, table_schema name, table_name name, table_type varchar, "
        "is_insertable_into varchar, is_typed varchar=NO, commit_action varchar=",

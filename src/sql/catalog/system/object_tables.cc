@@ -11,7 +11,9 @@ void scan_schemas(SystemScan& scan) {
     // pg_dump would emit the grants of a system schema.
     const bool is_system = oid < first_user_oid && oid != public_schema_oid;
     scan.emit_row({oid, schema->name, schema->access.owner,
-                   is_system ? Value() : make_access_list(scan.catalog, schema->access, all_schema_privileges)});
+                   is_system
+                       ? Value()
+                       : make_access_list(scan.catalog, schema->access, all_schema_privileges)});
   }
 }
 
@@ -49,13 +51,14 @@ void scan_enum_labels(SystemScan& scan) {
 }
 
 Value get_password_expiry(const Role& role) {
-  return role.password_expiry ? Value::from_integer(convert_to_timestamp(*role.password_expiry)) : Value();
+  return role.password_expiry ? Value::from_integer(convert_to_timestamp(*role.password_expiry))
+                              : Value();
 }
 
 void scan_roles(SystemScan& scan) {
   for (const auto& [oid, role] : scan.catalog.get_roles()) {
-    scan.emit_row({role->name, role->is_superuser, role->inherits_privileges, role->can_create_roles,
-                   role->can_login, get_password_expiry(*role), oid});
+    scan.emit_row({role->name, role->is_superuser, role->inherits_privileges,
+                   role->can_create_roles, role->can_login, get_password_expiry(*role), oid});
   }
 }
 
@@ -76,9 +79,10 @@ void scan_memberships(SystemScan& scan) {
 }
 
 void scan_comments(SystemScan& scan) {
-  visit_comments(scan.catalog, [&](Oid oid, Oid class_oid, int column_number, const std::string& comment) {
-    scan.emit_row({oid, class_oid, column_number, comment});
-  });
+  visit_comments(scan.catalog,
+                 [&](Oid oid, Oid class_oid, int column_number, const std::string& comment) {
+                   scan.emit_row({oid, class_oid, column_number, comment});
+                 });
 }
 
 }  // namespace
@@ -95,7 +99,8 @@ std::vector<SystemTable> list_object_tables() {
        "typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, typndims int4=0, "
        "typcollation oid, typdefaultbin pg_node_tree=, typdefault text=, typacl _aclitem=",
        scan_types},
-      {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name", scan_enum_labels},
+      {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
+       scan_enum_labels},
       {0, "pg_roles",
        "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool=f, "
        "rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, "
@@ -107,15 +112,19 @@ std::vector<SystemTable> list_object_tables() {
        scan_users},
       {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool=f",
        scan_memberships},
-      {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text", scan_comments},
+      {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text",
+       scan_comments},
       {1262, "pg_database",
        "oid oid, datname name, datdba oid, encoding int4=6, datlocprovider char=c, "
        "datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, datfrozenxid xid=0, "
        "datminmxid xid=0, dattablespace oid=1663, datcollate text=C, datctype text=C, "
        "daticulocale text=, datcollversion text=, datacl _aclitem=",
-       [](SystemScan& scan) { scan.emit_row({database_oid, database_name, administrator_role_oid}); }},
+       [](SystemScan& scan) {
+         scan.emit_row({database_oid, database_name, administrator_role_oid});
+       }},
       {1213, "pg_tablespace",
-       "oid oid=1663, spcname name=pg_default, spcowner oid=10, spcacl _aclitem=, spcoptions _text=",
+       "oid oid=1663, spcname name=pg_default, spcowner oid=10, spcacl _aclitem=, spcoptions "
+       "_text=",
        [](SystemScan& scan) { scan.emit_row({}); }},
       {2601, "pg_am", "oid oid, amname name, amhandler regproc=0, amtype char",
        [](SystemScan& scan) {
@@ -203,11 +212,13 @@ std::vector<SystemTable> list_empty_tables() {
        "oid oid, subdbid oid, subname name, subowner oid, subenabled bool, subbinary bool, "
        "substream bool, subtwophasestate char, subdisableonerr bool, subconninfo text, "
        "subslotname name, subsynccommit text, subpublications _text"},
-      {3576, "pg_transform", "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc"},
+      {3576, "pg_transform",
+       "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc"},
       {2620, "pg_trigger",
        "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, "
        "tgenabled char, tgisinternal bool, tgconstrrelid oid, tgconstraint oid"},
-      {3602, "pg_ts_config", "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid"},
+      {3602, "pg_ts_config",
+       "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid"},
       {3600, "pg_ts_dict",
        "oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, "
        "dictinitoption text"},

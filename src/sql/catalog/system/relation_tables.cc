@@ -66,17 +66,18 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
     return std::ranges::count(relation.constraints, kind, &Constraint::kind);
   };
   // psql shows foreign keys only if relhastriggers is set.
-  scan.emit_row({relation.oid, relation.name, relation.schema_oid, relation.access.owner,
-                 is_table ? heap_access_method_oid : 0, !list_named_indexes(relation).empty(),
-                 get_kind_code(relation), list_numbered_columns(relation).size(),
-                 count_constraints(ConstraintKind::check), relation.kind == RelationKind::view,
-                 count_constraints(ConstraintKind::foreign_key) > 0 ||
-                     !relation.referencing_table_oids.empty(),
-                 is_table ? 'd' : 'n',
-                 relation.kind == RelationKind::virtual_table
-                     ? Value()
-                     : make_access_list(scan.catalog, relation.access, get_all_privileges(relation)),
-                 make_nullable_array(std::move(options))});
+  scan.emit_row(
+      {relation.oid, relation.name, relation.schema_oid, relation.access.owner,
+       is_table ? heap_access_method_oid : 0, !list_named_indexes(relation).empty(),
+       get_kind_code(relation), list_numbered_columns(relation).size(),
+       count_constraints(ConstraintKind::check), relation.kind == RelationKind::view,
+       count_constraints(ConstraintKind::foreign_key) > 0 ||
+           !relation.referencing_table_oids.empty(),
+       is_table ? 'd' : 'n',
+       relation.kind == RelationKind::virtual_table
+           ? Value()
+           : make_access_list(scan.catalog, relation.access, get_all_privileges(relation)),
+       make_nullable_array(std::move(options))});
   for (const Index& index : list_named_indexes(relation)) {
     scan.emit_row({index.oid, index.name, relation.schema_oid, relation.access.owner,
                    btree_access_method_oid, false, 'i', index.keys.size(), 0, false, false, 'n',
@@ -87,14 +88,14 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
 void emit_attribute(SystemScan& scan, Oid class_oid, std::size_t number, const Column& column) {
   const bool is_dropped = !column.is_visible();
   const char identity = column.generation == ColumnGeneration::identity_always ? 'a' : 'd';
-  scan.emit_row({class_oid,
-                 is_dropped ? fmt::format("........pg.dropped.{}........", number) : column.name,
-                 is_dropped ? 0 : column.type.oid, get_type_length(column.type), number,
-                 is_array_type(column.type) ? 1 : 0, column.type.typmod, get_type_alignment(column.type),
-                 get_type_storage(column.type), column.is_not_null && !is_dropped,
-                 has_shown_default(column), column.is_identity() ? identity : '\0',
-                 column.generation == ColumnGeneration::stored ? 's' : '\0', is_dropped,
-                 get_type_collation(column.type)});
+  scan.emit_row(
+      {class_oid, is_dropped ? fmt::format("........pg.dropped.{}........", number) : column.name,
+       is_dropped ? 0 : column.type.oid, get_type_length(column.type), number,
+       is_array_type(column.type) ? 1 : 0, column.type.typmod, get_type_alignment(column.type),
+       get_type_storage(column.type), column.is_not_null && !is_dropped, has_shown_default(column),
+       column.is_identity() ? identity : '\0',
+       column.generation == ColumnGeneration::stored ? 's' : '\0', is_dropped,
+       get_type_collation(column.type)});
 }
 
 void scan_attributes(SystemScan& scan, const Relation& relation) {
@@ -105,8 +106,9 @@ void scan_attributes(SystemScan& scan, const Relation& relation) {
   for (const Index& index : list_named_indexes(relation)) {
     number = 0;
     for (const IndexKey& key : index.keys) {
-      emit_attribute(scan, index.oid, ++number,
-                     {.name = key.column ? relation.columns[*key.column].name : "expr", .type = key.type});
+      emit_attribute(
+          scan, index.oid, ++number,
+          {.name = key.column ? relation.columns[*key.column].name : "expr", .type = key.type});
     }
   }
 }
@@ -137,8 +139,9 @@ void scan_indexes(SystemScan& scan, const Relation& table) {
       }
     }
     scan.emit_row({index.oid, table.oid, index.keys.size(), index.keys.size(), index.is_unique,
-                   !index.has_distinct_nulls, primary_key != nullptr && primary_key->index_oid == index.oid,
-                   index.is_ready, Value::from_array(std::move(numbers), 0),
+                   !index.has_distinct_nulls,
+                   primary_key != nullptr && primary_key->index_oid == index.oid, index.is_ready,
+                   Value::from_array(std::move(numbers), 0),
                    Value::from_array(std::move(collations), 0),
                    Value::from_array(std::vector(index.keys.size(), Value::from_integer(0)), 0),
                    Value::from_array(std::move(options), 0),
@@ -156,21 +159,25 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
     const auto get_action_code = [&](ReferentialAction action) {
       return is_foreign ? "arcnd"[static_cast<int>(action)] : ' ';
     };
-    scan.emit_row({constraint.oid, constraint.name, table.schema_oid,
-                   "pucf"[static_cast<int>(constraint.kind)], constraint.is_deferrable,
-                   constraint.is_initially_deferred, constraint.is_validated, table.oid,
-                   constraint.index_oid, constraint.referenced_table_oid,
-                   get_action_code(constraint.update_action), get_action_code(constraint.delete_action),
-                   !is_foreign ? ' ' : constraint.is_match_full ? 'f' : 's',
-                   constraint.kind != ConstraintKind::check, make_column_numbers(constraint.columns),
-                   make_column_numbers(constraint.referenced_columns),
-                   make_nullable_text(constraint.check_expression)});
+    scan.emit_row(
+        {constraint.oid, constraint.name, table.schema_oid,
+         "pucf"[static_cast<int>(constraint.kind)], constraint.is_deferrable,
+         constraint.is_initially_deferred, constraint.is_validated, table.oid, constraint.index_oid,
+         constraint.referenced_table_oid, get_action_code(constraint.update_action),
+         get_action_code(constraint.delete_action),
+         !is_foreign                ? ' '
+         : constraint.is_match_full ? 'f'
+                                    : 's',
+         constraint.kind != ConstraintKind::check, make_column_numbers(constraint.columns),
+         make_column_numbers(constraint.referenced_columns),
+         make_nullable_text(constraint.check_expression)});
   }
 }
 
 // Membership in a built-in extension keeps the schema "quorate" out of pg_dump's output.
 void scan_object_dependencies(SystemScan& scan) {
-  scan.emit_row({pg_namespace_oid, quorate_schema_oid, 0, pg_extension_oid, quorate_schema_oid, 0, 'e'});
+  scan.emit_row(
+      {pg_namespace_oid, quorate_schema_oid, 0, pg_extension_oid, quorate_schema_oid, 0, 'e'});
   for (const auto& [oid, enumeration] : scan.catalog.get_enums()) {
     scan.emit_row({pg_type_oid, oid, 0, pg_namespace_oid, enumeration->schema_oid, 0, 'n'});
     scan.emit_row({pg_type_oid, oid + 1, 0, pg_type_oid, oid, 0, 'i'});
@@ -227,7 +234,8 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
   for (const Constraint& constraint : relation.constraints) {
     scan.emit_row({pg_constraint_oid, constraint.oid, 0, pg_class_oid, oid, 0, 'a'});
     if (constraint.kind == ConstraintKind::foreign_key) {
-      scan.emit_row({pg_constraint_oid, constraint.oid, 0, pg_class_oid, constraint.index_oid, 0, 'n'});
+      scan.emit_row(
+          {pg_constraint_oid, constraint.oid, 0, pg_class_oid, constraint.index_oid, 0, 'n'});
     }
   }
 }
@@ -235,7 +243,8 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
 void scan_sequences(SystemScan& scan, const Relation& relation) {
   if (const std::optional<SequenceOptions>& sequence = relation.sequence) {
     scan.emit_row({relation.oid, sequence->type.oid, sequence->start, sequence->increment,
-                   sequence->maximum, sequence->minimum, sequence->cache_size, sequence->is_cyclic});
+                   sequence->maximum, sequence->minimum, sequence->cache_size,
+                   sequence->is_cyclic});
   }
 }
 
@@ -248,7 +257,8 @@ void scan_view_rules(SystemScan& scan, const Relation& relation) {
 void scan_table_summaries(SystemScan& scan, const Relation& relation) {
   if (get_kind_code(relation) == 'r') {
     scan.emit_row({scan.get_schema_name(relation), relation.name,
-                   scan.get_role_name(relation.access.owner), !list_named_indexes(relation).empty()});
+                   scan.get_role_name(relation.access.owner),
+                   !list_named_indexes(relation).empty()});
   }
 }
 
@@ -301,8 +311,8 @@ std::vector<SystemTable> list_relation_tables() {
        "attislocal bool=t, attinhcount int4=0, attcollation oid, attacl _aclitem=, "
        "attoptions _text=, attfdwoptions _text=, attmissingval _text=",
        nullptr, scan_attributes},
-      {pg_attrdef_oid, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree", nullptr,
-       scan_defaults},
+      {pg_attrdef_oid, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree",
+       nullptr, scan_defaults},
       {2610, "pg_index",
        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
        "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool=f, indimmediate bool=t, "

@@ -16,7 +16,8 @@ Relation make_system_table(Oid schema_oid, const SystemTable& definition) {
   std::vector<RecordField> columns;
   std::vector<Value> constant_row;
   std::vector<std::size_t> computed_columns;
-  const std::vector<std::string> specifications = absl::StrSplit(std::string(definition.columns), ", ");
+  const std::vector<std::string> specifications =
+      absl::StrSplit(std::string(definition.columns), ", ");
   for (const std::string& specification : specifications) {
     const std::vector<std::string> parts =
         absl::StrSplit(specification, absl::MaxSplits(absl::ByAnyChar(" ="), 2));
@@ -26,23 +27,23 @@ Relation make_system_table(Oid schema_oid, const SystemTable& definition) {
       computed_columns.push_back(columns.size());
     }
     const bool has_constant = parts.size() == 3 && !parts[2].empty();
-    constant_row.push_back(has_constant ? parse_text_value(parts[2] == "''" ? "" : parts[2], *type, {})
-                                        : Value());
+    constant_row.push_back(
+        has_constant ? parse_text_value(parts[2] == "''" ? "" : parts[2], *type, {}) : Value());
     columns.push_back({parts[0], *type});
   }
-  Relation table = make_virtual_table(
-      schema_oid, std::string(definition.name), columns,
-      [=](StatementContext& context, SystemScan::RowConsumer consume_row) {
-        SystemScan scan(context, constant_row, computed_columns, consume_row);
-        if (definition.scan_rows != nullptr) {
-          definition.scan_rows(scan);
-        }
-        if (definition.scan_relation != nullptr) {
-          for (const auto& [oid, relation] : scan.catalog.get_relations()) {
-            definition.scan_relation(scan, *relation);
-          }
-        }
-      });
+  Relation table =
+      make_virtual_table(schema_oid, std::string(definition.name), columns,
+                         [=](StatementContext& context, SystemScan::RowConsumer consume_row) {
+                           SystemScan scan(context, constant_row, computed_columns, consume_row);
+                           if (definition.scan_rows != nullptr) {
+                             definition.scan_rows(scan);
+                           }
+                           if (definition.scan_relation != nullptr) {
+                             for (const auto& [oid, relation] : scan.catalog.get_relations()) {
+                               definition.scan_relation(scan, *relation);
+                             }
+                           }
+                         });
   table.oid = definition.oid;
   return table;
 }
@@ -73,7 +74,8 @@ std::string SystemScan::get_role_name(Oid role_oid) const {
 }
 
 void add_system_tables(std::vector<Relation>& tables) {
-  for (const auto& definitions : {list_relation_tables(), list_object_tables(), list_empty_tables()}) {
+  for (const auto& definitions :
+       {list_relation_tables(), list_object_tables(), list_empty_tables()}) {
     for (const SystemTable& definition : definitions) {
       tables.push_back(make_system_table(pg_catalog_schema_oid, definition));
     }
@@ -104,11 +106,11 @@ Value make_access_list(const Catalog& catalog, const AccessControl& access,
   if (access.grants.empty()) {
     return {};
   }
-  std::vector<Value> items = {
-      Value::from_string(format_access_item(catalog, access.owner, access.owner, owner_privileges))};
+  std::vector<Value> items = {Value::from_string(
+      format_access_item(catalog, access.owner, access.owner, owner_privileges))};
   for (const Grant& grant : access.grants) {
-    items.push_back(
-        Value::from_string(format_access_item(catalog, grant.grantee, access.owner, grant.privileges)));
+    items.push_back(Value::from_string(
+        format_access_item(catalog, grant.grantee, access.owner, grant.privileges)));
   }
   return Value::from_array(std::move(items));
 }

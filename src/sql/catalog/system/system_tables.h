@@ -107,6 +107,7 @@ void add_system_tables(std::vector<Relation>& tables);
 // Calls `visitor` with the arguments of pg_description's columns.
 void visit_comments(const Catalog& catalog,
                     absl::FunctionRef<void(Oid object_oid, Oid class_oid, int column_number,
-                                           const std::string& comment)> visitor);
+                                           const std::string& comment)>
+                        visitor);
 
 }  // namespace quorate::sql

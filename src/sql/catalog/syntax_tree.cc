@@ -1,4 +1,4 @@
-#include "sql/ddl/syntax_tree.h"
+#include "sql/catalog/syntax_tree.h"
 
 #include <charconv>
 #include <cstring>
@@ -35,6 +35,10 @@ std::string pack_without_locations(const Node& node) {
     }
   });
   return pack_node(tree.get_root());
+}
+
+std::string deparse_root(const Node& root) {
+  return root.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ? deparse_statement(root) : deparse_expression(root);
 }
 
 bool needs_parentheses(const Node& node) {
@@ -80,9 +84,7 @@ class ParenthesizingPrinter {
       }
     });
     std::string output;
-    expand_placeholders(root.node_case == PG_QUERY__NODE__NODE_SELECT_STMT
-                            ? deparse_statement(root)
-                            : deparse_expression(root),
+    expand_placeholders(deparse_root(root),
                         output);
     return output;
   }
@@ -180,20 +182,28 @@ PgQuery__Alias& SyntaxTree::require_alias(PgQuery__RangeVar& range) {
   return *range.alias;
 }
 
-std::string SyntaxTree::print_text() const {
-  std::string text = ParenthesizingPrinter(*root_).print_tree();
-  bool is_faithful = false;
+bool SyntaxTree::parses_to_tree(const std::string& text) const {
   try {
     const ParsedStatement reparsed = root_->node_case == PG_QUERY__NODE__NODE_SELECT_STMT
                                          ? parse_statements(text).at(0)
                                          : parse_expression(text);
-    is_faithful = pack_without_locations(*reparsed.node) == pack_without_locations(*root_);
+    return pack_without_locations(*reparsed.node) == pack_without_locations(*root_);
   } catch (const SqlError& error) {
     if (error.sqlstate != SqlState::syntax_error) {
       throw;
     }
+    return false;
   }
-  if (!is_faithful) {
+}
+
+std::string SyntaxTree::print_compact_text() const {
+  std::string text = deparse_root(*root_);
+  return parses_to_tree(text) ? text : print_text();
+}
+
+std::string SyntaxTree::print_text() const {
+  std::string text = ParenthesizingPrinter(*root_).print_tree();
+  if (!parses_to_tree(text)) {
     throw make_unsupported_error("storing this syntax in the catalog")
         .with_detail(fmt::format("It is printed as {}, which is not equivalent.", text));
   }

@@ -46,8 +46,12 @@ class SyntaxTree {
   // Prints every operator expression in parentheses. Throws 0A000 unless the text parses to this
   // tree again, since libpg_query's deparser does not guarantee that.
   [[nodiscard]] std::string print_text() const;
+  // Omits redundant parentheses, where the deparser does so correctly.
+  [[nodiscard]] std::string print_compact_text() const;
 
  private:
+  [[nodiscard]] bool parses_to_tree(const std::string& text) const;
+
   TreeArena arena_;
   Node* root_;
   std::deque<std::string> strings_;
