@@ -240,8 +240,15 @@ bool verify_cluster(const Configuration& configuration) {
     }
   }
   print_table(rows);
-  const bool has_mismatch =
-      std::ranges::adjacent_find(results, std::not_equal_to()) != results.end();
+  bool has_mismatch = false;
+  bool has_index_problem = false;
+  for (const ChecksumResult& result : results) {
+    has_mismatch = has_mismatch || !result.has_same_data(results.front());
+    for (const std::string& problem : result.index_problems) {
+      has_index_problem = true;
+      fmt::print("Index check failed: {}\n", problem);
+    }
+  }
   if (has_mismatch) {
     fmt::print("The checksums differ.\n");
   } else if (results.size() < futures.size()) {
@@ -249,7 +256,7 @@ bool verify_cluster(const Configuration& configuration) {
   } else {
     fmt::print("All {} nodes agree.\n", results.size());
   }
-  return !has_mismatch && results.size() == futures.size();
+  return !has_mismatch && !has_index_problem && results.size() == futures.size();
 }
 
 }  // namespace quorate

@@ -92,7 +92,7 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
   require_ok(storage.flush());
   data_directory.clear_flag(DirectoryFlag::recovery_incomplete);
   fmt::print(
-      "Node {} holds the data through sequence number {} ({}) as the new cluster {:016x}.\n"
+      "Node {} holds the data through sequence number {} ({}) as the new cluster {}.\n"
       "Start it, and start every other configured node with an empty data directory.\n",
       node.name, state.position.sequence_number, format_time(state.timestamp), cluster_id);
 }

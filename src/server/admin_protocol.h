@@ -41,11 +41,17 @@ struct StartVerifyRequest {
 struct ChecksumResult {
   SequenceNumber sequence_number;
   DataChecksum checksum;
-  // Not empty if the data cannot be read or contradicts itself.
+  // Not empty if the data cannot be read.
   std::string error;
+  // Indexes that differ from their rows. Checksums cover index entries, so only the node that
+  // started the comparison looks for these.
+  std::vector<std::string> index_problems;
 
-  bool operator==(const ChecksumResult&) const = default;
-  void serialize(auto& archive) { archive(sequence_number, checksum, error); }
+  [[nodiscard]] bool has_same_data(const ChecksumResult& other) const {
+    return sequence_number == other.sequence_number && checksum == other.checksum &&
+           error == other.error;
+  }
+  void serialize(auto& archive) { archive(sequence_number, checksum, error, index_problems); }
 };
 
 // The response is nullopt while the computation runs. NotFound if it has not begun.

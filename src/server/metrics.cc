@@ -159,8 +159,8 @@ void add_storage_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.storage.stall_duration);
   metrics.add_value("quorate_checksum_agreements_total", "Comparisons that agreed with a quorum",
                     report.verifier.agreement_count);
-  metrics.add_value("quorate_checksum_mismatches_total", "Peers' checksums that differed",
-                    report.verifier.mismatch_count);
+  metrics.add_value("quorate_checksum_mismatches_total",
+                    "Peers' checksums and indexes that differed", report.verifier.mismatch_count);
 }
 
 void add_process_metrics(const NodeReport& report, MetricSet& metrics) {

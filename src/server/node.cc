@@ -131,10 +131,11 @@ void Node::start_services() {
   engine_options.plan_cache_size =
       std::min(engine_options.plan_cache_size, resources_.get_buffer_limit());
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
-  verifier_ = std::make_unique<Verifier>(*replica_, node_.name, settings.verify_interval, [this] {
-    has_diverged_ = true;
-    request_restart_();
-  });
+  verifier_ = std::make_unique<Verifier>(*replica_, engine_->get_schema_service(), node_.name,
+                                         settings.verify_interval, [this] {
+                                           has_diverged_ = true;
+                                           request_restart_();
+                                         });
   admin_service_ = std::make_unique<AdminService>(AdminService::Dependencies{
       .replica = *replica_,
       .log = data_directory_.get_log(),
@@ -178,13 +179,13 @@ void Node::stop_threads() {
   protocol_thread_.post([&admin_requests_ended] { admin_requests_ended.set_value(); });
   admin_requests_ended.get_future().wait();
   sql_server_.reset();
-  engine_.reset();
   if (admin_service_) {
     admin_service_->stop();
   }
   if (verifier_) {
     verifier_->stop();
   }
+  engine_.reset();
   protocol_thread_.stop();
   log_thread_.stop();
   apply_thread_.stop();

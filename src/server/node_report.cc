@@ -95,11 +95,12 @@ std::string format_status_json(const NodeReport& report) {
   for (const auto milliseconds : commit_wait_bucket_milliseconds) {
     bounds.push_back(to_seconds(std::chrono::milliseconds(milliseconds)));
   }
+  // Random 64-bit identifiers are strings, because JavaScript would round them.
   const Json document = {
       {"name", report.node.name},
       {"site", report.node.site},
       {"cluster_name", report.cluster_name},
-      {"cluster_id", fmt::format("{:016x}", status.view.cluster_id)},
+      {"cluster_id", fmt::to_string(status.view.cluster_id.value)},
       {"version", QUORATE_VERSION},
       {"state", get_state_name(status.state)},
       {"is_sequencer", status.is_sequencer},
@@ -107,8 +108,8 @@ std::string format_status_json(const NodeReport& report) {
       {"view_id", status.view.view_id},
       {"view_reason", status.view.reason},
       {"members", std::move(member_names)},
-      {"boot_id", fmt::format("{:016x}", status.boot)},
-      {"incarnation", fmt::format("{:016x}", status.incarnation)},
+      {"boot_id", fmt::to_string(status.boot.value)},
+      {"incarnation", fmt::to_string(status.incarnation.value)},
       {"first_retained_sequence_number", status.first_retained_sequence_number.value},
       {"durable_sequence_number", status.durable_sequence_number.value},
       {"stable_sequence_number", status.stable_sequence_number.value},

@@ -6,26 +6,15 @@
 #include <spdlog/spdlog.h>
 
 #include "server/errors.h"
+#include "sql/catalog/schema_service.h"
 
 namespace quorate {
 namespace {
 
 constexpr std::size_t max_comparison_count = 8;
 constexpr int max_pending_count = 4;
+constexpr Duration pacing_interval = std::chrono::milliseconds(2);
 constexpr std::uint32_t marker_format_version = 1;
-
-struct VerifyMarker {
-  std::uint32_t format_version = marker_format_version;
-  std::uint64_t comparison_id = 0;
-  bool is_periodic = false;
-  // Set in a node's answer, and empty in the request.
-  std::string node_name;
-  ChecksumResult result;
-
-  void serialize(auto& archive) {
-    archive(format_version, comparison_id, is_periodic, node_name, result);
-  }
-};
 
 // Makes scans call `should_continue` every few thousand rows, and end early if it returns false.
 class PacedSnapshot final : public Snapshot {
@@ -79,9 +68,23 @@ class PacedSnapshot final : public Snapshot {
 
 }  // namespace
 
-Verifier::Verifier(Replica& replica, std::string node_name, Duration interval,
-                   std::function<void()> handle_divergence)
+struct Verifier::Marker {
+  std::uint32_t format_version = marker_format_version;
+  std::uint64_t comparison_id = 0;
+  bool is_periodic = false;
+  std::string sender_name;
+  // Absent in the request.
+  std::optional<ChecksumResult> result;
+
+  void serialize(auto& archive) {
+    archive(format_version, comparison_id, is_periodic, sender_name, result);
+  }
+};
+
+Verifier::Verifier(Replica& replica, sql::SchemaService& schema_service, std::string node_name,
+                   Duration interval, std::function<void()> handle_divergence)
     : replica_(replica),
+      schema_service_(schema_service),
       node_name_(std::move(node_name)),
       interval_(interval),
       handle_divergence_(std::move(handle_divergence)) {
@@ -99,70 +102,97 @@ void Verifier::schedule_periodic_comparison() {
   thread_.post_after(interval_, [this] {
     if (replica_.get_status().is_sequencer && pending_count_ == 0) {
       const std::uint64_t comparison_id = SystemClock().get_wall_time().time_since_epoch().count();
-      replica_.submit_marker(
-          encode(VerifyMarker{.comparison_id = comparison_id, .is_periodic = true}), [](auto) {});
+      submit_marker(
+          {.comparison_id = comparison_id, .is_periodic = true, .sender_name = node_name_},
+          [](const Outcome&) {});
     }
     schedule_periodic_comparison();
   });
 }
 
+void Verifier::submit_marker(const Marker& marker, OutcomeCallback callback) {
+  replica_.submit_marker(encode(marker), std::move(callback));
+}
+
 void Verifier::start_comparison(std::uint64_t comparison_id, OutcomeCallback callback) {
-  replica_.submit_marker(encode(VerifyMarker{.comparison_id = comparison_id}), std::move(callback));
+  submit_marker({.comparison_id = comparison_id, .sender_name = node_name_}, std::move(callback));
 }
 
 void Verifier::handle_marker(std::string_view payload, std::shared_ptr<const Snapshot> snapshot) {
-  VerifyMarker marker;
+  Marker marker;
   try {
-    marker = decode<VerifyMarker>(payload);
+    marker = decode<Marker>(payload);
   } catch (const DecodeError& error) {
     spdlog::warn("ignoring a malformed marker: error={:?}", std::string_view(error.what()));
     return;
   }
-  if (marker.format_version != marker_format_version || marker.node_name == node_name_) {
+  if (marker.format_version != marker_format_version) {
     return;
   }
-  if (!marker.node_name.empty()) {
-    record_result(marker.comparison_id, marker.node_name, marker.result);
+  if (marker.result) {
+    if (marker.sender_name != node_name_) {
+      record_result(marker.comparison_id, marker.sender_name, *marker.result);
+    }
   } else if (replica_.get_state() == NodeState::synced && pending_count_ < max_pending_count) {
     // A node that replays old entries skips their comparisons.
-    begin_computation(marker.comparison_id, marker.is_periodic, std::move(snapshot));
+    begin_computation(marker, std::move(snapshot));
   }
 }
 
-void Verifier::begin_computation(std::uint64_t comparison_id, bool is_periodic,
-                                 std::shared_ptr<const Snapshot> snapshot) {
+void Verifier::begin_computation(const Marker& request, std::shared_ptr<const Snapshot> snapshot) {
   {
     const std::lock_guard lock(mutex_);
-    comparisons_.push_back({.id = comparison_id});
+    comparisons_.push_back({.id = request.comparison_id});
     if (comparisons_.size() > max_comparison_count) {
       comparisons_.pop_front();
     }
   }
   ++pending_count_;
-  thread_.post([this, comparison_id, is_periodic, snapshot = std::move(snapshot)] {
-    auto resume_time = std::chrono::steady_clock::now();
-    const PacedSnapshot paced_snapshot(*snapshot, [&] {
-      // A periodic comparison takes a quarter of one processor, unless another one waits for it.
-      if (is_periodic && pending_count_ == 1) {
-        std::this_thread::sleep_for(3 * (std::chrono::steady_clock::now() - resume_time));
-        resume_time = std::chrono::steady_clock::now();
-      }
-      return !is_stopping_;
-    });
-    const absl::StatusOr<DataChecksum> checksum = compute_checksum(paced_snapshot);
+  thread_.post([this, request, snapshot = std::move(snapshot)] {
+    const ChecksumResult result = compute_result(request, *snapshot);
     --pending_count_;
-    if (is_stopping_) {
-      return;
+    if (!is_stopping_) {
+      submit_marker(
+          {.comparison_id = request.comparison_id, .sender_name = node_name_, .result = result},
+          [](const Outcome&) {});
+      record_result(request.comparison_id, node_name_, result);
     }
-    const ChecksumResult result{.sequence_number = snapshot->get_sequence_number(),
-                                .checksum = checksum.value_or(DataChecksum{}),
-                                .error = get_message(checksum.status())};
-    replica_.submit_marker(
-        encode(VerifyMarker{
-            .comparison_id = comparison_id, .node_name = node_name_, .result = result}),
-        [](auto) {});
-    record_result(comparison_id, node_name_, result);
   });
+}
+
+ChecksumResult Verifier::compute_result(const Marker& request, const Snapshot& snapshot) {
+  auto resume_time = std::chrono::steady_clock::now();
+  const auto should_continue = [&] {
+    // A periodic comparison takes a quarter of one processor, unless another one waits for it.
+    const auto running_time = std::chrono::steady_clock::now() - resume_time;
+    if (request.is_periodic && pending_count_ == 1 && running_time > pacing_interval) {
+      std::this_thread::sleep_for(3 * running_time);
+      resume_time = std::chrono::steady_clock::now();
+    }
+    return !is_stopping_;
+  };
+  const absl::StatusOr<DataChecksum> checksum =
+      compute_checksum(PacedSnapshot(snapshot, should_continue));
+  ChecksumResult result{.sequence_number = snapshot.get_sequence_number(),
+                        .checksum = checksum.value_or(DataChecksum{}),
+                        .error = get_message(checksum.status())};
+  if (checksum.ok() && request.sender_name == node_name_) {
+    try {
+      result.index_problems = schema_service_.check_all_indexes([&] {
+        if (!should_continue()) {
+          throw OperationError("the node is stopping");
+        }
+      });
+      const std::lock_guard lock(mutex_);
+      statistics_.mismatch_count += result.index_problems.size();
+    } catch (const std::exception& error) {
+      result.index_problems = {fmt::format("the indexes were not checked: {}", error.what())};
+    }
+  }
+  for (const std::string& problem : result.index_problems) {
+    spdlog::error("index check failed: problem={:?}", problem);
+  }
+  return result;
 }
 
 void Verifier::record_result(std::uint64_t comparison_id, const std::string& node_name,
@@ -180,7 +210,7 @@ void Verifier::record_result(std::uint64_t comparison_id, const std::string& nod
   }
   const ChecksumResult& own_result = results[node_name_];
   for (const auto& [name, candidate] : results) {
-    if (candidate != own_result && (name == node_name || node_name == node_name_)) {
+    if (!candidate.has_same_data(own_result) && (name == node_name || node_name == node_name_)) {
       ++statistics_.mismatch_count;
       spdlog::error("checksums differ: sequence_number={} hash={:016x} peer={} peer_hash={:016x}",
                     own_result.sequence_number, own_result.checksum.hash, name,
@@ -188,14 +218,14 @@ void Verifier::record_result(std::uint64_t comparison_id, const std::string& nod
     }
     const auto agrees = [&](const ViewNode& node) {
       const auto iterator = results.find(node.descriptor.name);
-      return iterator != results.end() && iterator->second == candidate;
+      return iterator != results.end() && iterator->second.has_same_data(candidate);
     };
     if (comparison->is_decided || !candidate.error.empty() ||
         candidate.sequence_number != own_result.sequence_number || !view.is_quorum(agrees)) {
       continue;
     }
     comparison->is_decided = true;
-    if (candidate == own_result) {
+    if (candidate.has_same_data(own_result)) {
       ++statistics_.agreement_count;
     } else {
       spdlog::critical("data has diverged from the majority: sequence_number={} error={:?}",

@@ -12,10 +12,14 @@
 
 namespace quorate {
 
+namespace sql {
+class SchemaService;
+}
+
 struct VerifierStatistics {
   // Comparisons in which this node agreed with a majority.
   std::uint64_t agreement_count = 0;
-  // Results of other nodes that differed from this node's.
+  // Results of other nodes that differed from this node's, and indexes that differed from rows.
   std::uint64_t mismatch_count = 0;
 };
 
@@ -25,8 +29,8 @@ class Verifier {
  public:
   // The sequencer starts a comparison every `interval`, unless that is zero. `handle_divergence`
   // is invoked if a quorum agrees on a checksum other than this node's.
-  Verifier(Replica& replica, std::string node_name, Duration interval,
-           std::function<void()> handle_divergence);
+  Verifier(Replica& replica, sql::SchemaService& schema_service, std::string node_name,
+           Duration interval, std::function<void()> handle_divergence);
   ~Verifier() { stop(); }
 
   void start_comparison(std::uint64_t comparison_id, OutcomeCallback callback);
@@ -40,6 +44,7 @@ class Verifier {
   void stop();
 
  private:
+  struct Marker;
   struct Comparison {
     std::uint64_t id = 0;
     bool is_decided = false;
@@ -48,12 +53,14 @@ class Verifier {
   };
 
   void schedule_periodic_comparison();
-  void begin_computation(std::uint64_t comparison_id, bool is_periodic,
-                         std::shared_ptr<const Snapshot> snapshot);
+  void submit_marker(const Marker& marker, OutcomeCallback callback);
+  void begin_computation(const Marker& request, std::shared_ptr<const Snapshot> snapshot);
+  ChecksumResult compute_result(const Marker& request, const Snapshot& snapshot);
   void record_result(std::uint64_t comparison_id, const std::string& node_name,
                      const ChecksumResult& result);
 
   Replica& replica_;
+  sql::SchemaService& schema_service_;
   const std::string node_name_;
   const Duration interval_;
   std::function<void()> handle_divergence_;

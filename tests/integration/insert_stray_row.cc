@@ -13,10 +13,17 @@ int main(int argument_count, char** argument_values) {
   absl::Status status = storage.status();
   if (status.ok()) {
     const quorate::StorageState state = (*storage)->get_applied_state();
+    // The position must stay one that the log has, so the rows are written again at that position.
     std::string mutations;
+    const auto snapshot = (*storage)->get_snapshot();
+    const auto rows = snapshot->scan({}, quorate::ScanDirection::forward);
+    while (const quorate::StoredRow* row = rows->read_next()) {
+      quorate::append_mutation(mutations, {.key = row->key, .value = row->value});
+    }
     quorate::append_mutation(mutations, {.key = "\xFE stray", .value = "value"});
+    status = (*storage)->discard_all();
     const quorate::CommittedMutations commit{state.position.sequence_number, mutations};
-    status = (*storage)->apply({&commit, 1}, state);
+    status.Update((*storage)->apply({&commit, 1}, state));
     status.Update((*storage)->flush());
   }
   fmt::print("{}\n", status.ToString());

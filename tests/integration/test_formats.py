@@ -40,7 +40,8 @@ def write_fixture(directory, archive_path):
 
     def anonymize_entry(entry):
         is_needed = not Path(entry.name).name.startswith(("LOG", "OPTIONS", "spare"))
-        return entry.replace(uid=0, gid=0, uname="", gname="") if is_needed else None
+        entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+        return entry if is_needed else None
 
     with tarfile.open(archive_path, "w:xz") as archive:
         for name in ("data", "backup"):

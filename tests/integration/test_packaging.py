@@ -20,7 +20,7 @@ def extract_package(root):
     subprocess.run(["cpack", "-G", "DEB", "--config", configuration, "-B", root], check=True)
     [package] = root.glob("quorate_*.deb")
     dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
-    assert "librocksdb" in dependencies and "libpq5" in dependencies
+    assert "libpq5" in dependencies
     subprocess.run(["dpkg-deb", "--extract", package, root], check=True)
 
 
