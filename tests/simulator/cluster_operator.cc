@@ -43,8 +43,8 @@ void ClusterOperator::supervise_nodes() {
           environment_.model.list_possible_configurations(),
           [&](const Configuration& configuration) { return !configuration.nodes[index]; });
       recovering_nodes_[index] =
-          may_be_removed || rolled_back_incarnations_.contains(status.incarnation) ||
-          entry == nullptr || !entry->is_voter || entry->incarnation != status.incarnation ||
+          may_be_removed || faulty_incarnations_.contains(status.incarnation) || entry == nullptr ||
+          !entry->is_voter || entry->incarnation != status.incarnation ||
           status.applied_sequence_number < view.sequence_number;
     }
   }

@@ -27,10 +27,10 @@ class ClusterOperator {
 
   // Call when the node's disk may have forgotten something.
   void record_disk_loss(std::size_t node_index);
-  // A disk that returns with this incarnation can be admitted again, and still be withdrawn later
-  // when a peer presents an old record of it. So it never counts as recovered.
-  void record_rolled_back_incarnation(Incarnation incarnation) {
-    rolled_back_incarnations_.insert(incarnation);
+  // The node may find out at any later time that this disk is damaged or rolled back, so it does
+  // not count as recovered while it has this incarnation.
+  void record_faulty_incarnation(Incarnation incarnation) {
+    faulty_incarnations_.insert(incarnation);
   }
   // True if `nodes`, without those that are recovering from a disk loss, are a quorum of every
   // configuration that may take effect.
@@ -53,7 +53,7 @@ class ClusterOperator {
   NodeSet provisioned_nodes_;
   // Until a node is a voter, and synced, on its current disk.
   NodeSet recovering_nodes_;
-  std::set<Incarnation> rolled_back_incarnations_;
+  std::set<Incarnation> faulty_incarnations_;
   std::array<Duration, max_node_count> restart_times_{};
   Duration next_initialization_time_{0};
 };

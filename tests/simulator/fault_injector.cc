@@ -212,7 +212,9 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   if (kind == FaultKind::damaged_disk && !node.is_running()) {
     return;
   }
-  crash_node(node, false);
+  if (kind != FaultKind::damaged_disk || random.draw_percent(70)) {
+    crash_node(node, false);
+  }
   operator_.record_disk_loss(index);
   if (kind == FaultKind::restored_disk || kind == FaultKind::rolled_back_disk) {
     restore_backup(node, kind == FaultKind::rolled_back_disk);
@@ -279,8 +281,7 @@ void FaultInjector::restore_backup(SimulatedNode& node, bool keeps_identity) {
   spdlog::info("simulator: restore_disk node=n{} keeps_identity={}", node.get_index(),
                keeps_identity);
   std::optional<Backup>& backup = backups_[node.get_index()];
-  operator_.record_rolled_back_incarnation(
-      inspect_log(backup->log_files).durable_state.incarnation);
+  operator_.record_faulty_incarnation(inspect_log(backup->log_files).durable_state.incarnation);
   SimulatedFileSystem& directory = *node.get_disk().log_directory;
   keeps_identity ? directory.roll_back_contents(backup->log_files)
                  : directory.restore_contents(backup->log_files);
@@ -295,7 +296,9 @@ void FaultInjector::damage_log(SimulatedNode& node) {
   SimulatedFileSystem& directory = *node.get_disk().log_directory;
   SimulatedFileSystem::Contents files = directory.copy_contents();
   node.expect_disk_errors();
-  const std::uint64_t choice = random.draw_below(10);
+  operator_.record_faulty_incarnation(inspect_log(files).durable_state.incarnation);
+  // A running node's damage is in a closed segment, for the reason given in lose_disk().
+  const std::uint64_t choice = node.is_running() ? 9 : random.draw_below(10);
   if (choice == 0) {
     spdlog::info("simulator: damage node=n{} file=manifests", node.get_index());
     directory.overwrite_file("manifest-a", "");
@@ -305,6 +308,9 @@ void FaultInjector::damage_log(SimulatedNode& node) {
   std::erase_if(files, [](const auto& file) {
     return !file.first.ends_with(".segment") || file.second.empty();
   });
+  if (node.is_running() && !files.empty()) {
+    files.erase(std::prev(files.end()));
+  }
   if (files.empty()) {
     return;
   }

@@ -167,6 +167,16 @@ void Model::record_installed_checkpoint(std::size_t node_index, const Storage& s
   transition_observer_(node_index);
 }
 
+void Model::record_marker(std::size_t node_index, std::string_view payload,
+                          const Snapshot& snapshot) {
+  const SequenceNumber number = snapshot.get_sequence_number();
+  const SequenceNumber expected =
+      marker_sequence_numbers_.try_emplace(std::string(payload), number).first->second;
+  QUORATE_EXPECT(number == expected, "P2", "n{} sees marker {} at entry {}, expected {}",
+                 node_index, payload, number, expected);
+  check_snapshot(node_index, snapshot, "P2");
+}
+
 void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,
                            std::string_view property) const {
   const SequenceNumber number = snapshot.get_sequence_number();

@@ -69,6 +69,7 @@ class Model {
   std::uint64_t add_transaction(Transaction transaction);
   void record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
                       SequenceNumber origin_sequence_number);
+  void record_marker(std::size_t node_index, std::string_view payload, const Snapshot& snapshot);
   // Compares every row with the reference at the snapshot's sequence number.
   void check_snapshot(std::size_t node_index, const Snapshot& snapshot,
                       std::string_view property) const;
@@ -126,6 +127,7 @@ class Model {
   WallTime decided_timestamp_;
   std::array<std::vector<Write>, max_key_count> writes_;
   std::vector<Transaction> transactions_;
+  std::map<std::string, SequenceNumber> marker_sequence_numbers_;
   SequenceNumber acknowledged_;
   std::uint64_t commit_count_ = 0;
   std::uint64_t epoch_count_ = 0;

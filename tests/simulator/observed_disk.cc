@@ -84,12 +84,17 @@ class ObservedFileSystem final : public FileSystem {
   std::size_t node_index_;
 };
 
+absl::Status make_transfer_error() {
+  return absl::ResourceExhaustedError("simulated storage error");
+}
+
 class ObservedStorage final : public Storage {
  public:
-  ObservedStorage(MemoryStorage& storage, Executor& flush_executor, Model& model,
-                  std::size_t node_index)
+  ObservedStorage(MemoryStorage& storage, Executor& flush_executor,
+                  std::function<bool()> draw_transfer_error, Model& model, std::size_t node_index)
       : storage_(storage),
         flush_executor_(flush_executor),
+        draw_transfer_error_(std::move(draw_transfer_error)),
         model_(model),
         node_index_(node_index) {}
 
@@ -132,19 +137,24 @@ class ObservedStorage final : public Storage {
     return storage_.get_statistics();
   }
   absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() override {
-    return storage_.create_checkpoint();
+    return draw_transfer_error_() ? make_transfer_error() : storage_.create_checkpoint();
   }
   absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
-    return storage_.begin_staging(manifest);
+    return draw_transfer_error_() ? make_transfer_error() : storage_.begin_staging(manifest);
   }
   absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override {
-    return storage_.stage_chunk(offset, chunk);
+    if (!draw_transfer_error_()) {
+      return storage_.stage_chunk(offset, chunk);
+    }
+    return draw_transfer_error_() ? storage_.stage_chunk(offset, std::string(chunk.size(), '?'))
+                                  : make_transfer_error();
   }
   absl::Status discard_all() override { return storage_.discard_all(); }
 
  private:
   MemoryStorage& storage_;
   Executor& flush_executor_;
+  std::function<bool()> draw_transfer_error_;
   Model& model_;
   std::size_t node_index_;
 };
@@ -157,8 +167,10 @@ std::unique_ptr<FileSystem> observe_file_system(FileSystem& file_system, Model& 
 }
 
 std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, Executor& flush_executor,
-                                         Model& model, std::size_t node_index) {
-  return std::make_unique<ObservedStorage>(storage, flush_executor, model, node_index);
+                                         std::function<bool()> draw_transfer_error, Model& model,
+                                         std::size_t node_index) {
+  return std::make_unique<ObservedStorage>(storage, flush_executor, std::move(draw_transfer_error),
+                                           model, node_index);
 }
 
 }  // namespace quorate::simulation

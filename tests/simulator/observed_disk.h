@@ -2,6 +2,8 @@
 
 // Decorators that report one node's disk activity to the model.
 
+#include <functional>
+
 #include "log/file_system.h"
 #include "model.h"
 #include "storage/memory_storage.h"
@@ -13,8 +15,10 @@ std::unique_ptr<FileSystem> observe_file_system(FileSystem& file_system, Model& 
                                                 std::size_t node_index);
 
 // Reports applied entries and installed checkpoints. Completes requested flushes on
-// flush_executor.
+// flush_executor. An operation on a checkpoint fails or corrupts it if draw_transfer_error returns
+// true.
 std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, Executor& flush_executor,
-                                         Model& model, std::size_t node_index);
+                                         std::function<bool()> draw_transfer_error, Model& model,
+                                         std::size_t node_index);
 
 }  // namespace quorate::simulation

@@ -87,6 +87,10 @@ const std::vector<Scenario>& list_scenarios() {
        .fault_kinds = {wiped_disk, restored_disk, damaged_disk, partition, crash, pause},
        .loses_any_disk = true},
       {"rollback", {rolled_back_disk, rolled_back_disk, partition, crash, total_power_loss}},
+      {.name = "snapshots",
+       .fault_kinds = {crash, crash, partition, partition, wiped_disk, pause, hung_disk,
+                       degraded_network, graceful_restart},
+       .forces_snapshots = true},
       {"all-disks-copied", {all_disks_copied, crash, partition, crash_during_disk_write}},
       {"reconfiguration",
        {configuration_change, configuration_change, configuration_change, partition, crash}},
@@ -116,7 +120,18 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
       .mean_request_interval = draw_one_of<Duration>(random, {40ms, 120ms, 120ms, 500ms}),
       .key_count = draw_one_of<std::size_t>(random, {2, 8, max_key_count}),
       .max_padding_size = draw_one_of<std::size_t>(random, {0, 40, 400}),
+      .transfer_error_percent = draw_one_of<std::uint64_t>(random, {0, 0, 10}),
   };
+  if (scenario.forces_snapshots || random.draw_percent(10)) {
+    parameters.replica_options.log_retention_byte_count = 0;
+    parameters.replica_options.transfer_timeout = 300ms;
+    parameters.replica_options.transfer_chunk_size = 500;
+    parameters.replica_options.pin_timeout = 1500ms;
+    parameters.log_options.segment_size = 1200;
+    parameters.mean_request_interval = 40ms;
+    parameters.key_count = max_key_count;
+    parameters.max_padding_size = 400;
+  }
   return parameters;
 }
 

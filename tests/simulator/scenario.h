@@ -42,6 +42,8 @@ struct Scenario {
   std::size_t max_node_count = 5;
   // Disks are lost even if no quorum keeps its data. Then only safety is checked.
   bool loses_any_disk = false;
+  // The log is evicted at once, and a snapshot takes many round trips.
+  bool forces_snapshots = false;
 };
 
 const std::vector<Scenario>& list_scenarios();
@@ -65,6 +67,8 @@ struct Parameters {
   Duration mean_request_interval{0};
   std::size_t key_count = 0;
   std::size_t max_padding_size = 0;
+  // Checkpoint operations that fail, or corrupt a chunk, while faults are injected.
+  std::uint64_t transfer_error_percent = 0;
 };
 
 Parameters draw_parameters(const Scenario& scenario, Random& random);

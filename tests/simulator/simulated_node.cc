@@ -57,8 +57,13 @@ struct SimulatedNode::Process {
         endpoint(node.environment_.network, node.index_, *protocol_thread),
         file_system(
             observe_file_system(*node.disk_.log_directory, node.environment_.model, node.index_)),
-        storage(observe_storage(*node.disk_.storage, *flush_thread, node.environment_.model,
-                                node.index_)) {}
+        storage(observe_storage(
+            *node.disk_.storage, *flush_thread,
+            [&node] {
+              return node.environment_.scheduler.get_random().draw_percent(
+                  node.transfer_error_percent_);
+            },
+            node.environment_.model, node.index_)) {}
 
   ~Process() {
     for (const auto& thread : {protocol_thread, rerun_thread, log_thread, apply_thread,
@@ -91,7 +96,9 @@ struct SimulatedNode::Process {
 };
 
 SimulatedNode::SimulatedNode(const Environment& environment, std::size_t index)
-    : environment_(environment), index_(index) {
+    : environment_(environment),
+      index_(index),
+      transfer_error_percent_(environment.parameters.transfer_error_percent) {
   wipe_disk();
 }
 
@@ -132,7 +139,11 @@ absl::Status SimulatedNode::open_replica() {
       {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
        *process.log_thread, *process.apply_thread, *process.background_thread},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
-       .handle_state_change = [this](NodeState state) { handle_state_change(state); }});
+       .handle_state_change = [this](NodeState state) { handle_state_change(state); },
+       .handle_marker =
+           [this](std::string_view payload, const std::shared_ptr<const Snapshot>& snapshot) {
+             environment_.model.record_marker(index_, payload, *snapshot);
+           }});
   if (!replica.ok()) {
     return replica.status();
   }
@@ -220,6 +231,7 @@ void SimulatedNode::clear_faults() {
     crash(true);
   }
   disk_.log_directory->clear_failure();
+  transfer_error_percent_ = 0;
   set_paused(false);
   set_disk_hung(false);
   set_disk_full(false);

@@ -76,6 +76,7 @@ class SimulatedNode {
 
   Environment environment_;
   std::size_t index_;
+  std::uint64_t transfer_error_percent_;
   Disk disk_;
   std::unique_ptr<Process> process_;
   std::uint64_t generation_ = 0;

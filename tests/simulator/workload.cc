@@ -32,8 +32,12 @@ void Workload::submit_requests() {
       submit_write_set(node, random.draw_percent(10) ? draw_duration(random, 0s, 2s) : 0s);
     } else if (choice < 75) {
       submit_forwarded_request(node);
-    } else if (choice < 95) {
+    } else if (choice < 93) {
       submit_barrier(node);
+    } else if (choice < 95) {
+      std::string payload = std::to_string(next_request_id_);
+      node.get_replica().submit_marker(std::move(payload),
+                                       track_request(node, [](const Outcome&) {}));
     } else if (node.is_synced()) {
       environment_.model.check_snapshot(node.get_index(), *node.get_disk().storage->get_snapshot(),
                                         "P4");

@@ -8,8 +8,8 @@
 
 namespace quorate::simulation {
 
-// Clients on every node: writes, forwarded requests, linearizable reads and prefix reads. Checks
-// each reply, and that nodes without a quorum refuse in time.
+// Clients on every node: writes, forwarded requests, markers, linearizable reads and prefix reads.
+// Checks each reply, and that nodes without a quorum refuse in time.
 class Workload {
  public:
   Workload(const Environment& environment, const NodeList& nodes)
