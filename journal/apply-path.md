@@ -75,6 +75,23 @@ noise: transparent huge pages for jemalloc, hash indexes in data blocks, and a b
 the size (20.0 against 22.1 us). Memory-mapped reads gave 13.8 against 22.1 us once and 29.8 against
 24.3 us another time, and turn I/O errors into signals.
 
+## The row cache
+
+I first judged a row cache not worth its code, at a guessed 2% of all CPU. A profile of a node under
+`evening-sort` then showed 18% in RocksDB's `Get`. Its block cache and its own row cache are keyed by
+file, and compaction replaces the parcels' files every minute or so. Ours is keyed by row, and each
+flush writes through it. One comparison makes it safe for snapshots: it answers only readers at or
+after the last flush that it has begun, and those have already looked in that flush's table.
+
+A bucket that has never had to refuse or evict a row also proves that a key is absent, which is the
+event insert's uniqueness check. That gain fades, bucket by bucket, as the data outgrows the cache; at
+400 GB it is zero, and only the hits on busy parcels remain.
+
+| At 150,000/s, 12 GB budget, one simultaneous pair | Absent | Parcel | Background |
+|---|---|---|---|
+| Block cache only | 4.5 us | 19.0 us | 5.0 us |
+| Half of it as row cache | 1.4 us | 2.3 us | 4.4 us |
+
 ## Reads that wait
 
 SQL runs on event loops, so a read from disk would delay every connection of its loop. RocksDB's

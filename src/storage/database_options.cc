@@ -37,7 +37,8 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
 MemoryPlan::MemoryPlan(std::size_t memory_budget)
     : recent_table_size(std::min(memory_budget / 10, max_recent_table_size)),
       // An eighth remains for compaction buffers and the filters being built.
-      block_cache_size(memory_budget - memory_budget / 8 - 4 * recent_table_size) {}
+      block_cache_size((memory_budget - memory_budget / 8 - 4 * recent_table_size) / 2),
+      row_cache_size(block_cache_size) {}
 
 rocksdb::Options make_database_options(const DiskStorageOptions& storage_options) {
   const MemoryPlan plan(storage_options.memory_budget);

@@ -13,6 +13,7 @@ struct MemoryPlan {
   // Four recent tables fit: one being filled, two being flushed, one kept for old snapshots.
   std::size_t recent_table_size;
   std::size_t block_cache_size;
+  std::size_t row_cache_size;
 };
 
 // Copies share one block cache.

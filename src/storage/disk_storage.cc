@@ -17,6 +17,8 @@
 #include "storage/database_options.h"
 #include "storage/layered_snapshot.h"
 #include "storage/retired_tables.h"
+#include "storage/row_cache.h"
+#include "storage/row_cache_loader.h"
 
 namespace quorate {
 namespace {
@@ -86,6 +88,7 @@ class DiskStorage final : public Storage {
   absl::Status switch_database(absl::StatusOr<std::shared_ptr<Database>> database);
   void run_flush_thread();
   absl::Status flush_oldest_table();
+  bool continue_loading_cache();
   void run_reclamation_thread();
   [[nodiscard]] std::shared_ptr<Database> get_database() const {
     const std::scoped_lock lock(mutex_);
@@ -105,10 +108,12 @@ class DiskStorage final : public Storage {
 
   // Held while the database's contents change or must not. Acquired before mutex_.
   std::mutex ingestion_mutex_;
+  RowCacheLoader cache_loader_;
   // Never held during I/O or insertion.
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::shared_ptr<Database> database_;
+  std::shared_ptr<RowCache> cache_;
   StorageState flushed_state_;
   std::shared_ptr<const Snapshot> flushed_snapshot_;
   std::deque<UnflushedTable> sealed_;
@@ -168,7 +173,12 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
     previous->stop_background_work();
     previous->mark_obsolete();
   }
+  const std::shared_ptr<RowCache> previous_cache = cache_;
+  auto cache = std::make_shared<RowCache>(MemoryPlan(options_.memory_budget).row_cache_size);
+  cache->begin_flush(*state, {});
+  cache_loader_.start(*cache, (*database)->get_statistics().disk_byte_count);
   const std::scoped_lock lock(mutex_);
+  cache_ = std::move(cache);
   database_ = *std::move(database);
   flushed_state_ = active_.state = *state;
   flushed_snapshot_ = database_->take_snapshot(*state);
@@ -206,7 +216,7 @@ void DiskStorage::seal_if_due() {
 }
 
 void DiskStorage::rebuild_layers() {
-  auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_});
+  auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_, .cache = cache_});
   const auto add_table = [&](const UnflushedTable& table) {
     layers->tables.push_back(table.rows);
     std::ranges::copy(table.discarded_ranges, std::back_inserter(layers->discarded_ranges));
@@ -288,15 +298,16 @@ absl::Status DiskStorage::flush() {
 void DiskStorage::run_flush_thread() {
   pthread_setname_np(pthread_self(), "storage-flush");
   std::unique_lock lock(mutex_);
-  while (!is_stopping_ && failure_.ok()) {
+  for (bool is_loading_cache = true; !is_stopping_ && failure_.ok();) {
     is_flush_requested_ |= has_active_changes_ && SteadyClock::now() >= flush_deadline_;
     seal_if_due();
-    if (sealed_.empty()) {
+    if (sealed_.empty() && !is_loading_cache) {
       changed_.wait_for(lock, poll_interval);
     }
     lock.unlock();
     const absl::Status status = flush_oldest_table();
     retired_.release_memory();
+    is_loading_cache = status.ok() && continue_loading_cache();
     lock.lock();
     if (absl::IsUnavailable(status) || absl::IsResourceExhausted(status)) {
       changed_.wait_for(lock,
@@ -320,8 +331,11 @@ absl::Status DiskStorage::flush_oldest_table() {
   const std::shared_ptr<Database> database = database_;
   lock.unlock();
 
-  const auto rows = table.rows->scan({}, ScanDirection::forward,
-                                     {.through = table.state.position.sequence_number});
+  cache_->begin_flush(table.state, table.discarded_ranges);
+  const auto rows =
+      write_through_cache(table.rows->scan({}, ScanDirection::forward,
+                                           {.through = table.state.position.sequence_number}),
+                          *cache_, table.discarded_ranges);
   if (absl::Status status = database->ingest(*rows, table.discarded_ranges, table.state);
       !status.ok()) {
     spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,
@@ -342,6 +356,13 @@ absl::Status DiskStorage::flush_oldest_table() {
   return absl::OkStatus();
 }
 
+// Precondition: the cache holds nothing of a flush that has failed.
+bool DiskStorage::continue_loading_cache() {
+  // Both members change only under this mutex as well.
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  return cache_loader_.load_next_rows(*flushed_snapshot_, *cache_);
+}
+
 void DiskStorage::run_reclamation_thread() {
   pthread_setname_np(pthread_self(), "storage-reclaim");
   std::unique_lock lock(mutex_);
@@ -359,7 +380,8 @@ StorageStatistics DiskStorage::get_statistics() const {
   for (const UnflushedTable& table : sealed_) {
     statistics.unflushed_byte_count += table.used_size;
   }
-  statistics.memory_byte_count += statistics.unflushed_byte_count + retired_.get_memory_usage();
+  statistics.memory_byte_count +=
+      statistics.unflushed_byte_count + retired_.get_memory_usage() + cache_->get_memory_usage();
   statistics.stall_duration = stall_duration_;
   return statistics;
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "storage/overlay_iterator.h"
+#include "storage/row_cache.h"
 
 namespace quorate {
 namespace {
@@ -60,9 +61,15 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::strin
       return row->version;
     }
   }
-  absl::StatusOr<RowVersion> version = layers_->base->get(key, value);
+  RowCache* cache = layers_->cache.get();
+  const std::optional<RowVersion> cached =
+      cache != nullptr ? cache->find(key, interval_.through, value) : std::nullopt;
+  absl::StatusOr<RowVersion> version = cached ? *cached : layers_->base->get(key, value);
   if (version.ok() && !is_visible({.key = key, .version = *version})) {
     return RowVersion{};
+  }
+  if (version.ok() && cache != nullptr && !cached && value != nullptr) {
+    cache->fill({key, *value, *version}, interval_.through);
   }
   return version;
 }

@@ -9,12 +9,16 @@
 
 namespace quorate {
 
+class RowCache;
+
 // A snapshot, and tables that hold the commits after it. Immutable once shared.
 struct Layers {
   std::shared_ptr<const Snapshot> base;
   // At least one, oldest first. Versions at or before the base's sequence number are ignored.
   std::vector<std::shared_ptr<const RecentTable>> tables;
   std::vector<DiscardedRange> discarded_ranges;
+  // Optional. Holds no row older than the base's.
+  std::shared_ptr<RowCache> cache;
 };
 
 [[nodiscard]] bool is_discarded(const std::vector<DiscardedRange>& ranges, const StoredRow& row);

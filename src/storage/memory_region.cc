@@ -19,14 +19,14 @@ constexpr std::size_t small_page_prefix_size = std::size_t{1} << 20U;
 
 }  // namespace
 
-MemoryRegion::MemoryRegion(std::size_t size)
+MemoryRegion::MemoryRegion(std::size_t size, bool uses_huge_pages)
     : data_(static_cast<char*>(mmap(nullptr, size, PROT_READ | PROT_WRITE,
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
       size_(size) {
   if (data_ == MAP_FAILED) {
     throw std::bad_alloc();
   }
-  if (size > small_page_prefix_size) {
+  if (uses_huge_pages && size > small_page_prefix_size) {
     madvise(data_ + small_page_prefix_size, size - small_page_prefix_size, MADV_HUGEPAGE);
   }
 }

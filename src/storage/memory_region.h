@@ -10,8 +10,8 @@ namespace quorate {
 // Contiguous zeroed address space. Only touched pages use memory.
 class MemoryRegion {
  public:
-  // Throws std::bad_alloc.
-  explicit MemoryRegion(std::size_t size);
+  // Huge pages suit a region that fills from its start. Throws std::bad_alloc.
+  MemoryRegion(std::size_t size, bool uses_huge_pages);
   ~MemoryRegion();
   MemoryRegion(const MemoryRegion&) = delete;
   MemoryRegion& operator=(const MemoryRegion&) = delete;

@@ -222,7 +222,8 @@ std::size_t RecentTable::get_max_growth(std::size_t mutation_byte_count) {
   return 24 * mutation_byte_count + 3 * nodes_per_chunk * sizeof(InnerNode);
 }
 
-RecentTable::RecentTable(std::size_t reserved_size) : region_(reserved_size + get_max_growth(0)) {
+RecentTable::RecentTable(std::size_t reserved_size)
+    : region_(reserved_size + get_max_growth(0), /*uses_huge_pages=*/true) {
   QUORATE_ASSERT(region_.get_size() / offset_unit <= std::numeric_limits<Offset>::max(),
                  "reserved_size={} exceeds the range of offsets", reserved_size);
   clear();

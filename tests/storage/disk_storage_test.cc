@@ -93,16 +93,20 @@ class DiskStorageTest : public testing::Test {
       apply(transactions);
     }
   }
+  static void expect_equal_rows(const Snapshot& actual, const Snapshot& expected,
+                                std::string_view key) {
+    std::string actual_value;
+    std::string expected_value;
+    const RowVersion version = expected.get(key, &expected_value).value();
+    ASSERT_EQ(actual.get(key, &actual_value).value(), version);
+    ASSERT_TRUE(!version.is_present() || actual_value == expected_value);
+  }
   void expect_equal_snapshots(const Snapshot& actual, const Snapshot& expected) {
     ASSERT_EQ(actual.get_sequence_number(), expected.get_sequence_number());
     ASSERT_EQ(compute_checksum(actual).value(), compute_checksum(expected).value());
     for (int count = 0; count < 10; ++count) {
       const std::string key = make_key();
-      std::string actual_value;
-      std::string expected_value;
-      const RowVersion version = expected.get(key, &expected_value).value();
-      ASSERT_EQ(actual.get(key, &actual_value).value(), version);
-      ASSERT_TRUE(!version.is_present() || actual_value == expected_value);
+      expect_equal_rows(actual, expected, key);
       const std::string end = make_key();
       const auto direction = count % 2 == 0 ? ScanDirection::forward : ScanDirection::reverse;
       ASSERT_EQ(read_rows(actual, {key, end}, direction),
@@ -224,6 +228,26 @@ TEST_F(DiskStorageTest, RestartRecoversTheFlushedState) {
   storage = open_storage("node");
   EXPECT_EQ(storage->get_applied_state(), flushed_state);
   expect_equal_snapshots(*storage->get_snapshot(), *expected);
+}
+
+// Point reads go through the row cache, which evicts with the small budget and not with the large.
+TEST_F(DiskStorageTest, PointReadsMatchTheModelAcrossFlushesAndRestarts) {
+  for (const std::size_t memory_budget : {1U << 20U, 64U << 20U, 1U << 20U, 64U << 20U}) {
+    ASSERT_OK(storage->flush());
+    storage.reset();
+    storage = open_disk_storage({root / "node", memory_budget}).value();
+    for (int round = 0; round < 30; ++round) {
+      const std::pair old_snapshots(storage->get_snapshot(), model->get_snapshot());
+      apply_random_batches(10);
+      storage->request_flush();
+      for (const auto& [actual, expected] :
+           {old_snapshots, std::pair(storage->get_snapshot(), model->get_snapshot())}) {
+        for (int count = 0; count < 3000; ++count) {
+          ASSERT_NO_FATAL_FAILURE(expect_equal_rows(*actual, *expected, make_key()));
+        }
+      }
+    }
+  }
 }
 
 TEST_F(DiskStorageTest, AppliesACommitLargerThanATable) {

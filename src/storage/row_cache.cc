@@ -1,0 +1,284 @@
+#include "storage/row_cache.h"
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "storage/layered_snapshot.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t slots_per_bucket = 6;
+constexpr std::size_t no_slot = slots_per_bucket;
+constexpr std::size_t capacity_per_bucket = 768;
+constexpr std::size_t max_row_size = 4096;
+// The cache misses of this many writes overlap.
+constexpr std::size_t write_group_size = 32;
+
+std::size_t get_row_size(const StoredRow& row) {
+  return row.key.size() + row.value.size();
+}
+
+class WriteThroughIterator final : public RowIterator {
+ public:
+  WriteThroughIterator(std::unique_ptr<RowIterator> rows, RowCache& cache,
+                       const std::vector<DiscardedRange>& discarded_ranges)
+      : rows_(std::move(rows)), cache_(cache), discarded_ranges_(discarded_ranges) {}
+
+  const StoredRow* read_next() override {
+    const StoredRow* row = rows_->read_next();
+    if (row != nullptr && !is_discarded(discarded_ranges_, *row)) {
+      pending_rows_.push_back(*row);
+    }
+    if (row == nullptr || pending_rows_.size() == write_group_size) {
+      cache_.write_rows(pending_rows_);
+      pending_rows_.clear();
+    }
+    return row;
+  }
+  [[nodiscard]] absl::Status get_status() const override { return rows_->get_status(); }
+
+ private:
+  std::unique_ptr<RowIterator> rows_;
+  RowCache& cache_;
+  const std::vector<DiscardedRange>& discarded_ranges_;
+  std::vector<StoredRow> pending_rows_;
+};
+
+}  // namespace
+
+// The key and the value follow it.
+struct RowCache::Entry {
+  RowVersion version;
+  std::uint16_t key_size;
+  std::uint16_t value_size;
+
+  // Includes an allocator's typical rounding.
+  static std::size_t get_charge(std::size_t row_size) {
+    return (sizeof(Entry) + row_size) * 9 / 8 + 8;
+  }
+  [[nodiscard]] char* get_bytes() { return reinterpret_cast<char*>(this + 1); }
+  [[nodiscard]] StoredRow get_row() {
+    return {{get_bytes(), key_size}, {get_bytes() + key_size, value_size}, version};
+  }
+};
+
+// One cache line, valid when zeroed. It is its own spin lock.
+struct alignas(64) RowCache::Bucket {
+  bool is_locked;
+  // A live row that belongs here is not here.
+  bool is_incomplete;
+  // One bit per slot: read since the last eviction passed over it.
+  std::uint8_t referenced_slots;
+  std::array<std::uint16_t, slots_per_bucket> tags;
+  std::array<Entry*, slots_per_bucket> entries;
+
+  void lock() {
+    while (std::atomic_ref(is_locked).exchange(true, std::memory_order_acquire)) {
+      std::this_thread::yield();
+    }
+  }
+  void unlock() { std::atomic_ref(is_locked).store(false, std::memory_order_release); }
+  [[nodiscard]] std::size_t find_slot(const auto& matches) const {
+    std::size_t slot = 0;
+    while (slot < slots_per_bucket && !matches(slot)) {
+      ++slot;
+    }
+    return slot;
+  }
+  [[nodiscard]] std::size_t find_free_slot() const {
+    return find_slot([this](std::size_t slot) { return entries[slot] == nullptr; });
+  }
+};
+
+struct RowCache::Location {
+  Bucket* bucket = nullptr;
+  // Not zero, which marks a free slot.
+  std::uint16_t tag = 0;
+
+  [[nodiscard]] std::size_t find_key(std::string_view key) const {
+    return bucket->find_slot([&](std::size_t slot) {
+      return bucket->tags[slot] == tag && bucket->entries[slot]->get_row().key == key;
+    });
+  }
+};
+
+RowCache::RowCache(std::size_t capacity)
+    : region_(std::max<std::size_t>(capacity / capacity_per_bucket, 1) * sizeof(Bucket),
+              /*uses_huge_pages=*/false),
+      buckets_(reinterpret_cast<Bucket*>(region_.get_data()), region_.get_size() / sizeof(Bucket)),
+      row_capacity_(capacity - std::min(capacity, region_.get_size())) {}
+
+RowCache::~RowCache() {
+  for (auto bucket = buckets_.begin(); row_memory_usage_ > 0; ++bucket) {
+    for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
+      free_entry(*bucket, slot);
+    }
+  }
+}
+
+RowCache::Location RowCache::locate_key(std::string_view key) const {
+  const std::uint64_t hash = XXH3_64bits(key.data(), key.size());
+  return {&buckets_[(static_cast<unsigned __int128>(hash) * buckets_.size()) >> 64U],
+          static_cast<std::uint16_t>(hash | 1U)};
+}
+
+bool RowCache::has_room_for(const StoredRow& row) const {
+  return row_memory_usage_.load(std::memory_order_relaxed) + Entry::get_charge(get_row_size(row)) <=
+         row_capacity_;
+}
+
+void RowCache::free_entry(Bucket& bucket, std::size_t slot) {
+  if (Entry* entry = bucket.entries[slot]; entry != nullptr) {
+    row_memory_usage_ -= Entry::get_charge(get_row_size(entry->get_row()));
+    operator delete(entry);
+    bucket.entries[slot] = nullptr;
+    bucket.tags[slot] = 0;
+    bucket.referenced_slots &= ~(1U << slot);
+  }
+}
+
+// Precondition: the slot is free, or holds a row of the same size.
+void RowCache::store_entry(const Location& location, std::size_t slot, const StoredRow& row) {
+  Entry*& entry = location.bucket->entries[slot];
+  if (entry == nullptr) {
+    entry = static_cast<Entry*>(operator new(sizeof(Entry) + get_row_size(row)));
+    row_memory_usage_ += Entry::get_charge(get_row_size(row));
+  }
+  *entry = {row.version, static_cast<std::uint16_t>(row.key.size()),
+            static_cast<std::uint16_t>(row.value.size())};
+  std::ranges::copy(row.value, std::ranges::copy(row.key, entry->get_bytes()).out);
+  location.bucket->tags[slot] = location.tag;
+}
+
+std::optional<RowVersion> RowCache::find(std::string_view key, SequenceNumber snapshot,
+                                         std::string* value) {
+  const Location location = locate_key(key);
+  Bucket& bucket = *location.bucket;
+  const std::scoped_lock lock(bucket);
+  if (sequence_number_.load() > snapshot) {
+    return std::nullopt;
+  }
+  const std::size_t slot = location.find_key(key);
+  if (slot == no_slot) {
+    return is_loaded_ && !bucket.is_incomplete ? std::optional(RowVersion{}) : std::nullopt;
+  }
+  bucket.referenced_slots |= 1U << slot;
+  const StoredRow row = bucket.entries[slot]->get_row();
+  if (value != nullptr) {
+    value->assign(row.value);
+  }
+  return row.version;
+}
+
+void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
+  const Location location = locate_key(row.key);
+  Bucket& bucket = *location.bucket;
+  const std::scoped_lock lock(bucket);
+  if (get_row_size(row) > max_row_size || sequence_number_.load() > snapshot ||
+      location.find_key(row.key) != no_slot) {
+    return;
+  }
+  while (bucket.find_free_slot() == no_slot || !has_room_for(row)) {
+    const std::size_t victim = bucket.find_slot([&](std::size_t slot) {
+      return bucket.entries[slot] != nullptr && (bucket.referenced_slots >> slot & 1U) == 0;
+    });
+    if (victim == no_slot) {
+      bucket.referenced_slots = 0;
+      return;
+    }
+    bucket.is_incomplete = true;
+    free_entry(bucket, victim);
+  }
+  const std::size_t slot = bucket.find_free_slot();
+  store_entry(location, slot, row);
+  bucket.referenced_slots |= 1U << slot;
+}
+
+void RowCache::begin_flush(const StorageState& state,
+                           const std::vector<DiscardedRange>& discarded_ranges) {
+  sequence_number_ = std::max(sequence_number_.load(), state.position.sequence_number);
+  timestamp_ = state.timestamp;
+  if (discarded_ranges.empty()) {
+    return;
+  }
+  for (Bucket& bucket : buckets_) {
+    const std::scoped_lock lock(bucket);
+    for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
+      if (bucket.entries[slot] != nullptr &&
+          is_discarded(discarded_ranges, bucket.entries[slot]->get_row())) {
+        free_entry(bucket, slot);
+      }
+    }
+  }
+}
+
+void RowCache::write_rows(std::span<const StoredRow> rows) {
+  std::array<Location, write_group_size> locations;
+  while (!rows.empty()) {
+    const std::size_t count = std::min(rows.size(), write_group_size);
+    for (std::size_t index = 0; index < count; ++index) {
+      locations[index] = locate_key(rows[index].key);
+      __builtin_prefetch(locations[index].bucket, 1);
+    }
+    for (const Location& location : std::span(locations).first(count)) {
+      Bucket& bucket = *location.bucket;
+      const std::scoped_lock lock(bucket);
+      const bool is_full = bucket.find_free_slot() == no_slot;
+      for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
+        if (is_full || bucket.tags[slot] == location.tag) {
+          __builtin_prefetch(bucket.entries[slot]);
+        }
+      }
+    }
+    for (std::size_t index = 0; index < count; ++index) {
+      write_row(locations[index], rows[index]);
+    }
+    rows = rows.subspan(count);
+  }
+}
+
+void RowCache::write_row(const Location& location, const StoredRow& row) {
+  Bucket& bucket = *location.bucket;
+  const std::scoped_lock lock(bucket);
+  // No reader that the cache answers has an earlier timestamp.
+  const bool is_live = row.version.is_live_at(timestamp_);
+  std::size_t slot = location.find_key(row.key);
+  if (slot != no_slot) {
+    if (is_live && get_row_size(bucket.entries[slot]->get_row()) == get_row_size(row)) {
+      store_entry(location, slot, row);
+      return;
+    }
+    free_entry(bucket, slot);
+  }
+  if (!is_live) {
+    return;
+  }
+  if (bucket.find_free_slot() == no_slot) {
+    for (slot = 0; slot < slots_per_bucket; ++slot) {
+      if (!bucket.entries[slot]->version.is_live_at(timestamp_)) {
+        free_entry(bucket, slot);
+      }
+    }
+  }
+  slot = bucket.find_free_slot();
+  if (slot != no_slot && get_row_size(row) <= max_row_size && has_room_for(row)) {
+    store_entry(location, slot, row);
+  } else {
+    bucket.is_incomplete = true;
+  }
+}
+
+std::unique_ptr<RowIterator> write_through_cache(
+    std::unique_ptr<RowIterator> rows, RowCache& cache,
+    const std::vector<DiscardedRange>& discarded_ranges) {
+  return std::make_unique<WriteThroughIterator>(std::move(rows), cache, discarded_ranges);
+}
+
+}  // namespace quorate

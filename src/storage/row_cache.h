@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/memory_region.h"
+#include "storage/recent_table.h"
+#include "storage/snapshot.h"
+
+namespace quorate {
+
+// The latest flushed version of some rows of one database. Flushes write through it, so unlike
+// RocksDB's caches it survives compactions. While it has had room for every row of a hash bucket,
+// it also knows which keys of that bucket are absent. Thread-safe.
+//
+// A reader passes its snapshot's sequence number, and must have found no version of the key in
+// its recent tables. The cache answers only if it holds no change after that snapshot.
+class RowCache {
+ public:
+  explicit RowCache(std::size_t capacity);
+  ~RowCache();
+
+  // Nullopt if unknown. The row may have expired.
+  [[nodiscard]] std::optional<RowVersion> find(std::string_view key, SequenceNumber snapshot,
+                                               std::string* value);
+  // Adds a row that the reader got from the database, evicting others if necessary.
+  void fill(const StoredRow& row, SequenceNumber snapshot);
+
+  // The remaining methods belong to one thread at a time.
+
+  // Announces the changes through state.position, and drops the discarded rows. Then pass every
+  // changed row to write_rows(), before any reader's recent tables lack it.
+  void begin_flush(const StorageState& state, const std::vector<DiscardedRange>& discarded_ranges);
+  // Replaces or removes cached rows. Adds others only where there is room.
+  void write_rows(std::span<const StoredRow> rows);
+  // Call once write_rows() has received every row of the database.
+  void mark_loaded() { is_loaded_ = true; }
+
+  [[nodiscard]] std::size_t get_capacity() const { return row_capacity_; }
+  [[nodiscard]] std::size_t get_memory_usage() const {
+    return region_.get_size() + row_memory_usage_;
+  }
+
+ private:
+  struct Entry;
+  struct Bucket;
+  struct Location;
+
+  [[nodiscard]] Location locate_key(std::string_view key) const;
+  void write_row(const Location& location, const StoredRow& row);
+  void store_entry(const Location& location, std::size_t slot, const StoredRow& row);
+  void free_entry(Bucket& bucket, std::size_t slot);
+  [[nodiscard]] bool has_room_for(const StoredRow& row) const;
+
+  MemoryRegion region_;
+  std::span<Bucket> buckets_;
+  std::size_t row_capacity_;
+  std::atomic<SequenceNumber> sequence_number_{};
+  std::atomic<bool> is_loaded_ = false;
+  alignas(64) WallTime timestamp_ = WallTime::min();
+  std::atomic<std::size_t> row_memory_usage_ = 0;
+};
+
+// Passes `rows` through, and writes those not discarded to `cache` by the time it returns null.
+// The views of `rows` must stay valid. `cache` and `discarded_ranges` must outlive the result.
+std::unique_ptr<RowIterator> write_through_cache(
+    std::unique_ptr<RowIterator> rows, RowCache& cache,
+    const std::vector<DiscardedRange>& discarded_ranges);
+
+}  // namespace quorate
