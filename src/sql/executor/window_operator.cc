@@ -2,6 +2,7 @@
 
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/window_aggregate.h"
+#include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
@@ -26,6 +27,19 @@ WindowFunction identify_function(const FunctionDefinition& definition) {
       "row_number", "rank", "dense_rank",  "percent_rank", "cume_dist", "ntile",
       "lag",        "lead", "first_value", "last_value",   "nth_value"};
   return static_cast<WindowFunction>(std::ranges::find(names, definition.name) - names.begin());
+}
+
+void check_offset_range(const Value& offset, Type type, const EvaluationContext& context) {
+  const auto compare_with = [&](std::string_view text) {
+    return compare_values(offset, parse_text_value(text, type.drop_typmod(), context));
+  };
+  const bool has_special_values = type.is(types::float8) || type.is(types::numeric);
+  if (compare_with("0") < 0 || (has_special_values && compare_with("NaN") == 0)) {
+    throw SqlError(SqlState::invalid_preceding_or_following_size, "invalid preceding or following size in window function");
+  }
+  if (has_special_values && compare_with("Infinity") == 0) {
+    throw_unsupported("an infinite RANGE offset");
+  }
 }
 
 class WindowCallState {
@@ -64,13 +78,7 @@ class WindowCallState {
       if (offset.is_null()) {
         throw_sql_error(SqlState::null_value_not_allowed, "frame {} offset must not be null", name);
       }
-      const Value zero = resolve_cast(types::unknown, bound->definition->offset->type.drop_typmod(),
-                                      CastContext::implicit)
-                             .apply(Value::from_string("0"), *instance_.frame.evaluation);
-      if (compare_values(offset, zero) < 0) {
-        throw_sql_error(SqlState::invalid_preceding_or_following_size,
-                        "frame {} offset must not be negative", name);
-      }
+      check_offset_range(offset, bound->definition->offset->type, *instance_.frame.evaluation);
       if (call_.unit != FrameUnit::range) {
         const Position distance = std::min<Position>(offset.get_integer(), INT64_MAX / 4);
         bound->offset = bound->definition->kind == FrameBoundKind::preceding ? -distance : distance;

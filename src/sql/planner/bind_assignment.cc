@@ -74,11 +74,17 @@ std::vector<ColumnIndex> Binder::bind_insert_columns(const Relation& table, Node
   return columns;
 }
 
-ExpressionList Binder::bind_insert_row(NodeList nodes) {
+ExpressionList Binder::bind_row_values(NodeList nodes, bool allows_default) {
   ExpressionList values;
   values.reserve(nodes.size());
   for (const Node* node : nodes) {
-    values.push_back(is_default_keyword(*node) ? nullptr : bind_expression(*node));
+    if (node->node_case == PG_QUERY__NODE__NODE_COLUMN_REF || node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) {
+      std::vector<ScopeColumn> fields;
+      append_expanded_columns(fields, *node);
+      std::ranges::transform(fields, std::back_inserter(values), &ScopeColumn::expression);
+    } else {
+      values.push_back(allows_default && is_default_keyword(*node) ? nullptr : bind_expression(*node));
+    }
   }
   return values;
 }
@@ -193,15 +199,7 @@ ExpressionList Binder::bind_multiple_assignment(const PgQuery__MultiAssignRef& a
   const Node& source = *assignment.source;
   ExpressionList values;
   if (source.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
-    for (const Node* node : QUORATE_NODES(*source.row_expr, args)) {
-      std::vector<ScopeColumn> fields;
-      if (is_default_keyword(*node)) {
-        fields.emplace_back();
-      } else {
-        append_expanded_columns(fields, *node);
-      }
-      std::ranges::transform(fields, std::back_inserter(values), &ScopeColumn::expression);
-    }
+    values = bind_row_values(QUORATE_NODES(*source.row_expr, args), /*allows_default=*/true);
   } else if (source.node_case == PG_QUERY__NODE__NODE_SUB_LINK &&
              source.sub_link->sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
     const BoundQuery query = bind_subquery_body(*source.sub_link->subselect);

@@ -89,10 +89,15 @@ ExpressionPtr Binder::bind_whole_row(const RangeEntry& entry) {
   if (entry.is_scalar_function) {
     return entry.columns[0].expression;
   }
-  for (const ScopeColumn& column : entry.columns) {
-    use_column(column);
+  std::vector<ScopeColumn> fields = entry.columns;
+  for (ScopeColumn& field : fields) {
+    use_column(field);
+    // Column aliases do not rename the fields of a table's row type.
+    if (entry.relation != nullptr) {
+      field.name = entry.relation->columns[field.column_index].name;
+    }
   }
-  ExpressionPtr row = make_row(entry.columns);
+  ExpressionPtr row = make_row(fields);
   if (entry.presence_test == nullptr) {
     return row;
   }

@@ -225,6 +225,7 @@ Binder::FromItem Binder::bind_from_subquery(const PgQuery__RangeSubselect& range
   const ScopedAssignment hidden(scope_->hides_entries, range.lateral == 0);
   FromItem item = make_derived_table(
       bind_query(*range.subquery->select_stmt, {.inherits_lock = scope_->is_locked(alias)}), alias);
+  item.entries[0].is_subquery = true;
   apply_alias(item.entries[0], range.alias);
   return item;
 }

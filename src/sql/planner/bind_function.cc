@@ -240,11 +240,8 @@ ExpressionPtr Binder::add_aggregate(const PgQuery__FuncCall& call, ResolvedFunct
     throw SqlError(SqlState::grouping_error,
                    "aggregate function calls cannot contain window function calls");
   }
-  for (const PendingSetFunction& pending : scope_->set_functions) {
-    if (input_slots.contains(pending.call.first_slot)) {
-      throw SqlError(SqlState::feature_not_supported,
-                     "aggregate function calls cannot contain set-returning function calls");
-    }
+  if (scope_->reads_set_function(input_slots)) {
+    throw SqlError(SqlState::feature_not_supported, "aggregate function calls cannot contain set-returning function calls");
   }
 
   const Type type = aggregate.function.result_type;
@@ -306,10 +303,8 @@ ExpressionPtr Binder::add_set_function(ResolvedFunction function, ExpressionList
         are_expression_lists_equal(call.arguments, arguments)) {
       first_slot = call.first_slot;
     }
-    for (Slot offset = 0; offset < call.column_count; ++offset) {
-      if (argument_slots.contains(call.first_slot + offset)) {
-        level = std::max(level, pending.level + 1);
-      }
+    if (pending.is_read_by(argument_slots)) {
+ level = std::max(level, pending.level + 1);
     }
   }
 

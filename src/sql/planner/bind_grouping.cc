@@ -142,9 +142,7 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
   std::vector<PendingSetFunction> early_functions;
   for (std::size_t index = scope.set_functions.size(); index-- > 0;) {
     const SetFunctionCall& call = scope.set_functions[index].call;
-    if (std::ranges::any_of(key_input_slots, [&](Slot slot) {
-          return slot >= call.first_slot && slot < call.first_slot + call.column_count;
-        })) {
+    if (scope.set_functions[index].is_read_by(key_input_slots)) {
       key_input_slots.insert_all(collect_slots(call.arguments));
       early_functions.push_back(std::move(scope.set_functions[index]));
       scope.set_functions.erase(scope.set_functions.begin() + static_cast<std::ptrdiff_t>(index));

@@ -52,7 +52,7 @@ BoundQuery Binder::bind_insert(const PgQuery__InsertStmt& insert) {
         scope_->clause, {.name = "VALUES", .allows_set_functions = row_nodes.size() == 1});
     std::vector<ExpressionList> rows;
     for (const Node* node : row_nodes) {
-      ExpressionList row = bind_insert_row(get_list_items(*node));
+      ExpressionList row = bind_row_values(get_list_items(*node), /*allows_default=*/true);
       if (!rows.empty() && row.size() != rows[0].size()) {
         throw SqlError(SqlState::syntax_error, "VALUES lists must all be the same length");
       }
@@ -137,7 +137,7 @@ BoundQuery Binder::bind_merge(const PgQuery__MergeStmt& merge) {
       const ScopedAssignment values_clause(scope_->clause, {.name = "VALUES"});
       const std::vector<ColumnIndex> columns =
           bind_insert_columns(table, QUORATE_NODES(clause, target_list));
-      ExpressionList values = bind_insert_row(QUORATE_NODES(clause, values));
+      ExpressionList values = bind_row_values(QUORATE_NODES(clause, values), /*allows_default=*/true);
       convert_insert_row(values, table, columns, clause.n_target_list > 0, clause.override);
       action = make_insert_action(table, columns, values);
       join.kind = JoinKind::left;

@@ -89,8 +89,19 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
     root = add_aggregation(root, grouping, targets, having);
   }
   root = add_window_nodes(root);
-  root = add_set_function_nodes(root, scope.set_functions);
+  // As in PostgreSQL, set-returning functions that no key reads run after ORDER BY and DISTINCT ON.
+  const auto reads_set_function = [&](std::size_t index) {
+    return scope.reads_set_function(targets.columns[index].expression->slots);
+  };
+  const bool orders_first = !orders.empty() && std::ranges::none_of(distinct_indexes, reads_set_function) &&
+      std::ranges::none_of(orders, reads_set_function, &TargetOrder::target_index);
+  if (!orders_first) {
+    root = add_set_function_nodes(root, scope.set_functions);
+  }
   root = add_ordering(root, targets, orders, distinct_indexes, is_distinct_on);
+  if (orders_first) {
+    root = add_set_function_nodes(root, scope.set_functions);
+  }
   root = add_lock(root, select, is_grouped);
   if (limit.count != nullptr || limit.offset != nullptr) {
     if (select.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) {
@@ -109,7 +120,7 @@ BoundQuery Binder::bind_values(NodeList row_nodes) {
   const ScopedAssignment clause(scope_->clause, {.name = "VALUES"});
   std::vector<ExpressionList> rows;
   for (const Node* node : row_nodes) {
-    rows.push_back(bind_expressions(get_list_items(*node)));
+    rows.push_back(bind_row_values(get_list_items(*node), /*allows_default=*/false));
     if (rows.back().size() != rows[0].size()) {
       throw SqlError(SqlState::syntax_error, "VALUES lists must all be the same length");
     }
@@ -320,7 +331,11 @@ PlanNodePtr Binder::add_lock(PlanNodePtr input, const PgQuery__SelectStmt& selec
   }
   for (const Node* clause : scope_->locking_clauses) {
     for (const Node* relation : QUORATE_NODES(*clause->locking_clause, locked_rels)) {
-      if (scope_->find_entry(relation->range_var->relname) == nullptr) {
+      const RangeEntry* entry = scope_->find_entry(relation->range_var->relname);
+      if (entry != nullptr && entry->relation == nullptr && !entry->is_subquery) {
+        throw SqlError(SqlState::feature_not_supported, "FOR UPDATE cannot be applied to a join, a function or a WITH query");
+      }
+      if (entry == nullptr) {
         throw_sql_error(SqlState::undefined_table,
                         "relation \"{}\" in FOR UPDATE clause not found in FROM clause",
                         relation->range_var->relname);

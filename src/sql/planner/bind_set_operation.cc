@@ -171,18 +171,12 @@ void Binder::bind_with_clause(const PgQuery__WithClause* clause) {
 BoundQuery Binder::bind_recursive_query(const PgQuery__CommonTableExpr& definition,
                                         CommonTableBinding& binding) {
   const Node& statement = *definition.ctequery;
-  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
-    throw_sql_error(SqlState::invalid_recursion,
-                    "recursive query \"{}\" must not contain data-modifying statements",
-                    binding.name);
+  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
+    // It is valid only if an inner WITH query hides its name.
+    binding.state = CommonTableBinding::State::in_other_statement;
+    return bind_statement(statement);
   }
   const PgQuery__SelectStmt& select = *statement.select_stmt;
-  if (select.op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
-    throw_sql_error(SqlState::invalid_recursion,
-                    "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] "
-                    "recursive-term",
-                    binding.name);
-  }
   if (select.n_sort_clause > 0 || select.limit_count != nullptr || select.limit_offset != nullptr ||
       select.n_locking_clause > 0) {
     throw_unsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query");
@@ -195,7 +189,10 @@ BoundQuery Binder::bind_recursive_query(const PgQuery__CommonTableExpr& definiti
                        fmt::format("WITH query \"{}\"", binding.name));
 
   binding.state = CommonTableBinding::State::in_recursive_term;
-  binding.columns = initial.columns;
+  for (const ScopeColumn& column : initial.columns) {
+    // Only the type carries over: later iterations may yield records with other fields.
+    binding.columns.push_back({column.name, make_constant({}, column.expression->type)});
+  }
   binding.subquery_depth = subquery_depth_;
   binding.work_table = {.name = binding.name,
                         .iteration_slot = allocate_slot(),
@@ -248,6 +245,11 @@ std::optional<Binder::FromItem> Binder::bind_common_table_reference(std::string_
   }
   if (binding == nullptr) {
     return std::nullopt;
+  }
+  if (binding->state == CommonTableBinding::State::in_other_statement) {
+    throw_sql_error(SqlState::invalid_recursion,
+                    "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] "
+                    "recursive-term", name);
   }
   if (!binding->has_returning) {
     throw_sql_error(SqlState::feature_not_supported,

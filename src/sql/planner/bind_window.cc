@@ -85,11 +85,8 @@ ExpressionPtr Binder::add_window_call(const PgQuery__FuncCall& call, ResolvedFun
   if (argument_slots.intersects(scope_->collect_window_slots())) {
     throw SqlError(SqlState::windowing_error, "window function calls cannot be nested");
   }
-  for (const PendingSetFunction& pending : scope_->set_functions) {
-    if (argument_slots.contains(pending.call.first_slot)) {
-      throw SqlError(SqlState::feature_not_supported,
-                     "window function calls cannot contain set-returning function calls");
-    }
+  if (scope_->reads_set_function(argument_slots)) {
+    throw SqlError(SqlState::feature_not_supported, "window function calls cannot contain set-returning function calls");
   }
   WindowCall window_call{.function = std::move(function), .arguments = std::move(arguments)};
   if (call.agg_filter != nullptr) {

@@ -259,8 +259,8 @@ class Binder {
   // bind_assignment.cc
   ExpressionPtr bind_default_value(const Relation& table, ColumnIndex column_index);
   std::vector<ColumnIndex> bind_insert_columns(const Relation& table, NodeList names);
-  // A null element stands for DEFAULT.
-  ExpressionList bind_insert_row(NodeList nodes);
+  // Expands `alias.*`. A null element stands for DEFAULT.
+  ExpressionList bind_row_values(NodeList nodes, bool allows_default);
   // Converts `values` to the types of `columns`, and replaces DEFAULT.
   void convert_insert_row(ExpressionList& values, const Relation& table,
                           const std::vector<ColumnIndex>& columns, bool has_column_list,

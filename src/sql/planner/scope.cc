@@ -20,6 +20,12 @@ ExpressionList BoundQuery::get_expressions() const {
   return expressions;
 }
 
+bool PendingSetFunction::is_read_by(const SlotSet& slots) const {
+  return std::ranges::any_of(slots, [&](Slot slot) {
+    return slot >= call.first_slot && slot < call.first_slot + call.column_count;
+  });
+}
+
 bool Scope::is_locked(std::string_view alias) const {
   return inherits_lock || std::ranges::any_of(locking_clauses, [&](const Node* node) {
            const NodeList relations = QUORATE_NODES(*node->locking_clause, locked_rels);
@@ -48,6 +54,10 @@ SlotSet Scope::collect_window_slots() const {
     }
   }
   return slots;
+}
+
+bool Scope::reads_set_function(const SlotSet& slots) const {
+  return std::ranges::any_of(set_functions, [&](const PendingSetFunction& function) { return function.is_read_by(slots); });
 }
 
 const RangeEntry* Scope::find_entry(std::string_view alias) const {

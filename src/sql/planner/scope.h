@@ -41,6 +41,7 @@ struct RangeEntry {
   // On the nullable side of an outer join: false for the row of NULLs.
   ExpressionPtr presence_test;
   bool has_explicit_alias = false;
+  bool is_subquery = false;
   // False for the inputs of a join, which only qualified names reach.
   bool exposes_columns = true;
   // The alias alone then means the only column rather than a record.
@@ -48,7 +49,7 @@ struct RangeEntry {
 };
 
 struct CommonTableBinding {
-  enum class State : std::uint8_t { in_initial_term, in_recursive_term, complete };
+  enum class State : std::uint8_t { in_initial_term, in_recursive_term, in_other_statement, complete };
 
   std::string name;
   State state = State::complete;
@@ -74,6 +75,8 @@ struct PendingSetFunction {
   SetFunctionCall call;
   // One more than the level of the calls in its arguments.
   std::size_t level = 0;
+
+  [[nodiscard]] bool is_read_by(const SlotSet& slots) const;
 };
 
 struct Scope {
@@ -102,6 +105,7 @@ struct Scope {
   [[nodiscard]] bool is_locked(std::string_view alias) const;
   [[nodiscard]] SlotSet collect_aggregate_slots() const;
   [[nodiscard]] SlotSet collect_window_slots() const;
+  [[nodiscard]] bool reads_set_function(const SlotSet& slots) const;
 
   // These search this level only. find_column() throws 42702 for an ambiguous name.
   [[nodiscard]] const RangeEntry* find_entry(std::string_view alias) const;
