@@ -21,9 +21,9 @@ class ModifyOperator final : public Operator {
         old_row_(frame.slots + modify_.old_row_slot, modify_.table->columns.size()),
         new_row_(frame.slots + modify_.new_row_slot, old_row_.size()),
         is_top_level_(&node == plan_instance.get_body().root.get()),
-        may_repeat_rows_(
-            !yields_each_row_once(*node.children[0]) ||
+        has_writing_common_table_(
             std::ranges::any_of(plan_instance.get_body().common_tables, &CommonTable::is_writing)),
+        may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])),
         increment_writer_(IncrementWriter::create(plan_instance.get_body(), node)) {}
 
   void open() override {
@@ -83,6 +83,14 @@ class ModifyOperator final : public Operator {
       return true;
     }
     compute_row(action, new_row_, old_row_);
+    return update_row();
+  }
+
+  bool update_row() {
+    // An assignment's subquery may have run a data-modifying WITH query that changed the row.
+    if (has_writing_common_table_ && writer_->is_modified_by_statement(old_row_)) {
+      return false;
+    }
     compute_generated_columns();
     writer_->update_row(old_row_, new_row_);
     return true;
@@ -129,9 +137,7 @@ class ModifyOperator final : public Operator {
     updated_values_.resize(new_row_.size());
     compute_row(action, updated_values_, old_row_);
     std::ranges::move(updated_values_, new_row_.begin());
-    compute_generated_columns();
-    writer_->update_row(old_row_, new_row_);
-    return true;
+    return update_row();
   }
 
   // Columns without a value come from `base_row`, or are NULL if it is empty.
@@ -157,6 +163,7 @@ class ModifyOperator final : public Operator {
   std::span<Value> old_row_;
   std::span<Value> new_row_;
   bool is_top_level_;
+  bool has_writing_common_table_;
   // The statement may reach a row that it has already changed.
   bool may_repeat_rows_;
   std::optional<IncrementWriter> increment_writer_;

@@ -35,7 +35,8 @@ void check_offset_range(const Value& offset, Type type, const EvaluationContext&
   };
   const bool has_special_values = type.is(types::float8) || type.is(types::numeric);
   if (compare_with("0") < 0 || (has_special_values && compare_with("NaN") == 0)) {
-    throw SqlError(SqlState::invalid_preceding_or_following_size, "invalid preceding or following size in window function");
+    throw SqlError(SqlState::invalid_preceding_or_following_size,
+                   "invalid preceding or following size in window function");
   }
   if (has_special_values && compare_with("Infinity") == 0) {
     throw_unsupported("an infinite RANGE offset");

@@ -12,14 +12,6 @@ bool is_default_keyword(const Node& node) {
   return node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT;
 }
 
-ColumnIndex resolve_target_column(const Relation& table, const PgQuery__ResTarget& target) {
-  if (const std::optional<ColumnIndex> index = table.find_column(target.name)) {
-    return *index;
-  }
-  throw_sql_error(SqlState::undefined_column, "column \"{}\" of relation \"{}\" does not exist",
-                  target.name, table.name);
-}
-
 std::string describe_generation(const Column& column) {
   return fmt::format(
       column.generation == ColumnGeneration::stored
@@ -36,6 +28,23 @@ bool contains_all(const ExpressionList& list, const ExpressionList& elements) {
 
 }  // namespace
 
+ColumnIndex Binder::ModifyTarget::get_table_column(std::size_t position) const {
+  if (!table_columns[position]) {
+    throw_sql_error(SqlState::feature_not_supported,
+                    "cannot write to computed column \"{}\" of view \"{}\"",
+                    old_row.columns[position].name, old_row.relation->name);
+  }
+  return *table_columns[position];
+}
+
+ColumnIndex Binder::ModifyTarget::resolve_table_column(std::string_view name) const {
+  if (const ScopeColumn* column = find_named_column(old_row.columns, name)) {
+    return get_table_column(column - old_row.columns.data());
+  }
+  throw_sql_error(SqlState::undefined_column, "column \"{}\" of relation \"{}\" does not exist",
+                  name, old_row.relation->name);
+}
+
 ExpressionPtr Binder::bind_default_value(const Relation& table, ColumnIndex column_index) {
   const Column& column = table.columns[column_index];
   if (column.default_expression.empty() || column.generation == ColumnGeneration::stored) {
@@ -48,14 +57,15 @@ ExpressionPtr Binder::bind_default_value(const Relation& table, ColumnIndex colu
   return value;
 }
 
-std::vector<ColumnIndex> Binder::bind_insert_columns(const Relation& table, NodeList names) {
+std::vector<ColumnIndex> Binder::bind_insert_columns(const ModifyTarget& target, NodeList names,
+                                                     std::size_t value_count) {
   std::vector<ColumnIndex> columns;
   for (const Node* node : names) {
     try {
       if (node->res_target->n_indirection > 0) {
         throw_unsupported("inserting into an element or a field of a column");
       }
-      const ColumnIndex index = resolve_target_column(table, *node->res_target);
+      const ColumnIndex index = target.resolve_table_column(node->res_target->name);
       if (std::ranges::count(columns, index) > 0) {
         throw_sql_error(SqlState::duplicate_column, "column \"{}\" specified more than once",
                         node->res_target->name);
@@ -66,10 +76,20 @@ std::vector<ColumnIndex> Binder::bind_insert_columns(const Relation& table, Node
       throw;
     }
   }
-  for (ColumnIndex index = 0; names.empty() && index < table.columns.size(); ++index) {
-    if (table.columns[index].is_visible()) {
-      columns.push_back(index);
+  const std::size_t column_count =
+      names.empty() ? std::min(value_count, target.table_columns.size()) : names.size();
+  while (columns.size() < column_count) {
+    const ColumnIndex index = target.get_table_column(columns.size());
+    if (std::ranges::count(columns, index) > 0) {
+      throw_sql_error(SqlState::syntax_error, "multiple assignments to same column \"{}\"",
+                      target.node.table->columns[index].name);
     }
+    columns.push_back(index);
+  }
+  if (value_count != columns.size()) {
+    throw SqlError(SqlState::syntax_error, value_count > columns.size()
+                                               ? "INSERT has more expressions than target columns"
+                                               : "INSERT has more target columns than expressions");
   }
   return columns;
 }
@@ -78,26 +98,22 @@ ExpressionList Binder::bind_row_values(NodeList nodes, bool allows_default) {
   ExpressionList values;
   values.reserve(nodes.size());
   for (const Node* node : nodes) {
-    if (node->node_case == PG_QUERY__NODE__NODE_COLUMN_REF || node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) {
+    if (node->node_case == PG_QUERY__NODE__NODE_COLUMN_REF ||
+        node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) {
       std::vector<ScopeColumn> fields;
       append_expanded_columns(fields, *node);
       std::ranges::transform(fields, std::back_inserter(values), &ScopeColumn::expression);
     } else {
-      values.push_back(allows_default && is_default_keyword(*node) ? nullptr : bind_expression(*node));
+      values.push_back(allows_default && is_default_keyword(*node) ? nullptr
+                                                                   : bind_expression(*node));
     }
   }
   return values;
 }
 
 void Binder::convert_insert_row(ExpressionList& values, const Relation& table,
-                                const std::vector<ColumnIndex>& columns, bool has_column_list,
+                                const std::vector<ColumnIndex>& columns,
                                 PgQuery__OverridingKind overriding) {
-  if (values.size() > columns.size()) {
-    throw SqlError(SqlState::syntax_error, "INSERT has more expressions than target columns");
-  }
-  if (has_column_list && values.size() < columns.size()) {
-    throw SqlError(SqlState::syntax_error, "INSERT has more target columns than expressions");
-  }
   for (std::size_t position = 0; position < values.size(); ++position) {
     const Column& column = table.columns[columns[position]];
     ExpressionPtr& value = values[position];
@@ -136,9 +152,9 @@ ModifyAction Binder::make_insert_action(const Relation& table,
   return action;
 }
 
-ModifyAction Binder::bind_update_action(const RangeEntry& target, NodeList assignments) {
-  const Relation& table = *target.relation;
-  require_relation_privilege(table, Privilege::update);
+ModifyAction Binder::bind_update_action(const ModifyTarget& target, NodeList assignments) {
+  const Relation& table = *target.node.table;
+  require_target_privilege(target, Privilege::update);
   const ScopedAssignment clause(scope_->clause, {.name = "UPDATE"});
   ModifyAction action{.command = CommandKind::update,
                       .values = ExpressionList(table.columns.size())};
@@ -158,7 +174,7 @@ ModifyAction Binder::bind_update_action(const RangeEntry& target, NodeList assig
         value = bind_expression(*assignment.val);
       }
 
-      const ColumnIndex index = resolve_target_column(table, assignment);
+      const ColumnIndex index = target.resolve_table_column(assignment.name);
       const Column& column = table.columns[index];
       ExpressionPtr& column_value = action.values[index];
       if (value != nullptr && (column.generation == ColumnGeneration::stored ||
@@ -178,7 +194,7 @@ ModifyAction Binder::bind_update_action(const RangeEntry& target, NodeList assig
             ExpressionKind::element_update, column.type,
             {column_value != nullptr
                  ? column_value
-                 : make_slot_reference(target.table->first_slot + index, column.type),
+                 : make_slot_reference(target.node.old_row_slot + index, column.type),
              bind_array_position(*step.a_indices->uidx), coerce_to_column(value, element)});
       } else if (column_value != nullptr) {
         throw_sql_error(SqlState::syntax_error, "multiple assignments to same column \"{}\"",
@@ -241,7 +257,7 @@ void Binder::bind_conflict_clause(const PgQuery__OnConflictClause& clause, Modif
     column.relation = nullptr;
   }
   scope_->entries.push_back(std::move(excluded));
-  ModifyAction action = bind_update_action(target.old_row, QUORATE_NODES(clause, target_list));
+  ModifyAction action = bind_update_action(target, QUORATE_NODES(clause, target_list));
   if (clause.where_clause != nullptr) {
     action.condition = bind_condition(*clause.where_clause, {.name = "WHERE"});
   }
@@ -250,7 +266,7 @@ void Binder::bind_conflict_clause(const PgQuery__OnConflictClause& clause, Modif
 
 std::vector<const Index*> Binder::infer_arbiters(const PgQuery__InferClause& clause,
                                                  const RangeEntry& target) {
-  const Relation& table = *target.relation;
+  const Relation& table = *target.table->relation;
   if (*clause.conname != '\0') {
     const Constraint* constraint = table.find_constraint(clause.conname);
     if (constraint == nullptr) {

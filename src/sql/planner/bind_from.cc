@@ -175,31 +175,36 @@ BoundIndex Binder::bind_index(const Index& index, const RangeEntry& entry) {
   return bound;
 }
 
-Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias) {
-  if (std::ranges::count(open_views_, &view) > 0) {
+Binder::OpenView::OpenView(Binder& binder, const Relation& view)
+    : binder_(binder),
+      statement_(parse_statements(view.view_query).at(0)),
+      source_text_(binder.source_text_, {}),
+      owner_oid_(binder.view_owner_oid_, view.access.owner),
+      isolated_scope_(binder, nullptr) {
+  check_stack_space();
+  if (std::ranges::count(binder.open_views_, &view) > 0) {
     throw_sql_error(SqlState::invalid_object_definition,
                     "infinite recursion detected in rules for relation \"{}\"", view.name);
   }
-  const std::vector<ParsedStatement> statements = parse_statements(view.view_query);
+  binder.open_views_.push_back(&view);
+}
+
+Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias) {
   const bool is_locked = scope_->is_locked(alias);
-  BoundQuery query;
-  {
-    const ScopedAssignment source(source_text_, {});
-    const ScopedAssignment owner(view_owner_oid_, view.access.owner);
-    const NestedScope isolated_scope(*this, nullptr);
-    open_views_.push_back(&view);
-    query = bind_query(*statements.at(0).node->select_stmt, {.inherits_lock = is_locked});
-    open_views_.pop_back();
-  }
-  query.columns.resize(view.columns.size());
-  for (ColumnIndex index = 0; index < view.columns.size(); ++index) {
-    const Column& column = view.columns[index];
-    query.columns[index] = {column.name, coerce(query.columns[index].expression, column.type),
-                            &view, index};
-  }
+  const OpenView open_view(*this, view);
+  BoundQuery query = bind_query(open_view.get_query(), {.inherits_lock = is_locked});
+  convert_view_columns(query.columns, view);
   FromItem item = make_derived_table(std::move(query), alias);
   item.entries[0].relation = &view;
   return item;
+}
+
+void Binder::convert_view_columns(std::vector<ScopeColumn>& columns, const Relation& view) {
+  columns.resize(view.columns.size());
+  for (ColumnIndex index = 0; index < view.columns.size(); ++index) {
+    const Column& column = view.columns[index];
+    columns[index] = {column.name, coerce(columns[index].expression, column.type), &view, index};
+  }
 }
 
 Binder::FromItem Binder::make_derived_table(BoundQuery query, std::string_view alias) {

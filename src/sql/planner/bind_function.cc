@@ -241,7 +241,8 @@ ExpressionPtr Binder::add_aggregate(const PgQuery__FuncCall& call, ResolvedFunct
                    "aggregate function calls cannot contain window function calls");
   }
   if (scope_->reads_set_function(input_slots)) {
-    throw SqlError(SqlState::feature_not_supported, "aggregate function calls cannot contain set-returning function calls");
+    throw SqlError(SqlState::feature_not_supported,
+                   "aggregate function calls cannot contain set-returning function calls");
   }
 
   const Type type = aggregate.function.result_type;
@@ -304,7 +305,7 @@ ExpressionPtr Binder::add_set_function(ResolvedFunction function, ExpressionList
       first_slot = call.first_slot;
     }
     if (pending.is_read_by(argument_slots)) {
- level = std::max(level, pending.level + 1);
+      level = std::max(level, pending.level + 1);
     }
   }
 

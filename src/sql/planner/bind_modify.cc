@@ -37,10 +37,13 @@ BoundQuery Binder::bind_insert(const PgQuery__InsertStmt& insert) {
   bind_with_clause(insert.with_clause);
   ModifyTarget target = bind_target_table(*insert.relation, CommandKind::insert);
   const Relation& table = *target.node.table;
-  require_relation_privilege(table, Privilege::insert);
-  const std::vector<ColumnIndex> columns = bind_insert_columns(table, QUORATE_NODES(insert, cols));
+  require_target_privilege(target, Privilege::insert);
+  std::vector<ColumnIndex> columns;
   const auto convert_row = [&](ExpressionList row) {
-    convert_insert_row(row, table, columns, insert.n_cols > 0, insert.override);
+    if (columns.empty()) {
+      columns = bind_insert_columns(target, QUORATE_NODES(insert, cols), row.size());
+    }
+    convert_insert_row(row, table, columns, insert.override);
     return row;
   };
 
@@ -85,8 +88,7 @@ BoundQuery Binder::bind_update(const PgQuery__UpdateStmt& update) {
   ModifyTarget target = bind_target_table(*update.relation, CommandKind::update);
   const PlanNodePtr input =
       bind_target_rows(target, QUORATE_NODES(update, from_clause), update.where_clause);
-  target.node.actions.push_back(
-      bind_update_action(target.old_row, QUORATE_NODES(update, target_list)));
+  target.node.actions.push_back(bind_update_action(target, QUORATE_NODES(update, target_list)));
   scope_->entries[0] = target.new_row;
   return finish_modification(std::move(target), input, QUORATE_NODES(update, returning_list));
 }
@@ -94,7 +96,7 @@ BoundQuery Binder::bind_update(const PgQuery__UpdateStmt& update) {
 BoundQuery Binder::bind_delete(const PgQuery__DeleteStmt& statement) {
   bind_with_clause(statement.with_clause);
   ModifyTarget target = bind_target_table(*statement.relation, CommandKind::remove);
-  require_relation_privilege(*target.node.table, Privilege::delete_rows);
+  require_target_privilege(target, Privilege::delete_rows);
   const PlanNodePtr input =
       bind_target_rows(target, QUORATE_NODES(statement, using_clause), statement.where_clause);
   target.node.actions.push_back({.command = CommandKind::remove});
@@ -133,18 +135,19 @@ BoundQuery Binder::bind_merge(const PgQuery__MergeStmt& merge) {
     }
     ModifyAction action{.command = CommandKind::select};
     if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_INSERT) {
-      require_relation_privilege(table, Privilege::insert);
+      require_target_privilege(target, Privilege::insert);
       const ScopedAssignment values_clause(scope_->clause, {.name = "VALUES"});
+      ExpressionList values =
+          bind_row_values(QUORATE_NODES(clause, values), /*allows_default=*/true);
       const std::vector<ColumnIndex> columns =
-          bind_insert_columns(table, QUORATE_NODES(clause, target_list));
-      ExpressionList values = bind_row_values(QUORATE_NODES(clause, values), /*allows_default=*/true);
-      convert_insert_row(values, table, columns, clause.n_target_list > 0, clause.override);
+          bind_insert_columns(target, QUORATE_NODES(clause, target_list), values.size());
+      convert_insert_row(values, table, columns, clause.override);
       action = make_insert_action(table, columns, values);
       join.kind = JoinKind::left;
     } else if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_UPDATE) {
-      action = bind_update_action(target.old_row, QUORATE_NODES(clause, target_list));
+      action = bind_update_action(target, QUORATE_NODES(clause, target_list));
     } else if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_DELETE) {
-      require_relation_privilege(table, Privilege::delete_rows);
+      require_target_privilege(target, Privilege::delete_rows);
       action.command = CommandKind::remove;
     }
     action.condition = make_junction(ExpressionKind::logical_and, std::move(conditions));
@@ -156,8 +159,9 @@ BoundQuery Binder::bind_merge(const PgQuery__MergeStmt& merge) {
 Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
                                                CommandKind command) {
   const Relation& table = resolve_relation(range);
+  const std::string_view alias = range.alias != nullptr ? range.alias->aliasname : range.relname;
   if (table.kind == RelationKind::view) {
-    throw_unsupported(fmt::format("writing through view \"{}\"", table.name));
+    return bind_target_view(table, alias, command);
   }
   if (table.kind == RelationKind::sequence) {
     throw_sql_error(SqlState::wrong_object_type, "cannot change sequence \"{}\"", table.name);
@@ -165,13 +169,16 @@ Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
   if (table.kind != RelationKind::table) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for table {}", table.name);
   }
-  const std::string_view alias = range.alias != nullptr ? range.alias->aliasname : range.relname;
   ModifyTarget target{.node = {.command = command,
                                .table = &table,
                                .write_plan = create_write_plan(table, context_)},
                       .old_row = make_table_entry(table, alias),
                       .new_row = make_table_entry(table, alias)};
   target.old_row.has_explicit_alias = target.new_row.has_explicit_alias = range.alias != nullptr;
+  target.relations = {{&table, view_owner_oid_}};
+  for (const ScopeColumn& column : target.old_row.columns) {
+    target.table_columns.emplace_back(column.column_index);
+  }
   target.node.old_row_slot = target.old_row.table->first_slot;
   target.node.new_row_slot = target.new_row.table->first_slot;
   for (ColumnIndex index = 0; index < table.columns.size(); ++index) {
@@ -186,12 +193,81 @@ Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
   return target;
 }
 
+Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_view alias,
+                                              CommandKind command) {
+  if (command == CommandKind::merge) {
+    throw_unsupported("MERGE into a view");
+  }
+  const Oid writer_oid = view_owner_oid_;
+  const OpenView open_view(*this, view);
+  const PgQuery__SelectStmt& select = open_view.get_query();
+  const auto require_updatable = [&](bool is_updatable) {
+    if (!is_updatable) {
+      throw SqlError(SqlState::object_not_in_prerequisite_state,
+                     fmt::format("cannot write to view \"{}\"", view.name))
+          .with_detail(
+              "Only a view of one table or view, without grouping, window functions, set-returning "
+              "functions, DISTINCT, LIMIT or WITH, is automatically updatable.");
+    }
+  };
+  require_updatable(select.n_from_clause == 1 &&
+                    select.from_clause[0]->node_case == PG_QUERY__NODE__NODE_RANGE_VAR &&
+                    select.with_clause == nullptr && select.n_distinct_clause == 0 &&
+                    select.n_group_clause == 0 && select.having_clause == nullptr &&
+                    select.limit_count == nullptr && select.limit_offset == nullptr);
+  const PgQuery__RangeVar& range = *select.from_clause[0]->range_var;
+  ModifyTarget target = bind_target_table(range, command);
+  target.relations.emplace_back(&view, writer_oid);
+
+  // Replaces `row` by the view's columns over it, and returns the table's column for each.
+  const auto project_row = [&](RangeEntry& row) {
+    if (range.alias != nullptr) {
+      apply_column_aliases(row.columns, QUORATE_NODES(*range.alias, colnames), "table");
+    }
+    scope_->entries = {row};
+    std::vector<ScopeColumn> columns =
+        bind_targets(QUORATE_NODES(select, target_list), {"SELECT", true, true, true});
+    require_updatable(scope_->aggregates.empty() && scope_->windows.empty() &&
+                      scope_->set_functions.empty());
+    std::vector<std::optional<ColumnIndex>> table_columns;
+    for (const ScopeColumn& column : std::span(columns).first(view.columns.size())) {
+      const auto source =
+          std::ranges::find(row.columns, column.column_index, &ScopeColumn::column_index);
+      table_columns.push_back(column.relation == row.relation
+                                  ? target.table_columns[source - row.columns.begin()]
+                                  : std::nullopt);
+    }
+    convert_view_columns(columns, view);
+    row = {.alias = std::string(alias),
+           .columns = std::move(columns),
+           .relation = &view,
+           .table = row.table};
+    return table_columns;
+  };
+  project_row(target.new_row);
+  target.table_columns = project_row(target.old_row);
+  if (select.where_clause != nullptr) {
+    append_conjuncts(target.view_conditions,
+                     bind_condition(*select.where_clause, {.name = "WHERE"}));
+  }
+  return target;
+}
+
+void Binder::require_target_privilege(const ModifyTarget& target, Privilege privilege) {
+  for (const auto& [relation, role_oid] : target.relations) {
+    const ScopedAssignment role(view_owner_oid_, role_oid);
+    require_relation_privilege(*relation, privilege);
+  }
+}
+
 PlanNodePtr Binder::bind_target_rows(const ModifyTarget& target, NodeList from_items,
                                      const Node* condition) {
   const PlanNodePtr scan = make_node(ScanNode{.table = target.old_row.table});
   scope_->entries.push_back(target.old_row);
   scope_->input_slots = scan->produced_slots;
-  return add_filter(bind_from_clause(from_items, scan), condition);
+  return add_filter(
+      bind_from_clause(from_items, make_node(FilterNode{target.view_conditions}, {scan})),
+      condition);
 }
 
 BoundQuery Binder::finish_modification(ModifyTarget target, PlanNodePtr input,

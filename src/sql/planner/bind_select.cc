@@ -93,7 +93,8 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
   const auto reads_set_function = [&](std::size_t index) {
     return scope.reads_set_function(targets.columns[index].expression->slots);
   };
-  const bool orders_first = !orders.empty() && std::ranges::none_of(distinct_indexes, reads_set_function) &&
+  const bool orders_first =
+      !orders.empty() && std::ranges::none_of(distinct_indexes, reads_set_function) &&
       std::ranges::none_of(orders, reads_set_function, &TargetOrder::target_index);
   if (!orders_first) {
     root = add_set_function_nodes(root, scope.set_functions);
@@ -333,7 +334,8 @@ PlanNodePtr Binder::add_lock(PlanNodePtr input, const PgQuery__SelectStmt& selec
     for (const Node* relation : QUORATE_NODES(*clause->locking_clause, locked_rels)) {
       const RangeEntry* entry = scope_->find_entry(relation->range_var->relname);
       if (entry != nullptr && entry->relation == nullptr && !entry->is_subquery) {
-        throw SqlError(SqlState::feature_not_supported, "FOR UPDATE cannot be applied to a join, a function or a WITH query");
+        throw SqlError(SqlState::feature_not_supported,
+                       "FOR UPDATE cannot be applied to a join, a function or a WITH query");
       }
       if (entry == nullptr) {
         throw_sql_error(SqlState::undefined_table,

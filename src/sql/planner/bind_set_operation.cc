@@ -171,7 +171,8 @@ void Binder::bind_with_clause(const PgQuery__WithClause* clause) {
 BoundQuery Binder::bind_recursive_query(const PgQuery__CommonTableExpr& definition,
                                         CommonTableBinding& binding) {
   const Node& statement = *definition.ctequery;
-  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || statement.select_stmt->op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
+  if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT ||
+      statement.select_stmt->op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
     // It is valid only if an inner WITH query hides its name.
     binding.state = CommonTableBinding::State::in_other_statement;
     return bind_statement(statement);
@@ -249,7 +250,8 @@ std::optional<Binder::FromItem> Binder::bind_common_table_reference(std::string_
   if (binding->state == CommonTableBinding::State::in_other_statement) {
     throw_sql_error(SqlState::invalid_recursion,
                     "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] "
-                    "recursive-term", name);
+                    "recursive-term",
+                    name);
   }
   if (!binding->has_returning) {
     throw_sql_error(SqlState::feature_not_supported,

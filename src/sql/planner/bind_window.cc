@@ -86,7 +86,8 @@ ExpressionPtr Binder::add_window_call(const PgQuery__FuncCall& call, ResolvedFun
     throw SqlError(SqlState::windowing_error, "window function calls cannot be nested");
   }
   if (scope_->reads_set_function(argument_slots)) {
-    throw SqlError(SqlState::feature_not_supported, "window function calls cannot contain set-returning function calls");
+    throw SqlError(SqlState::feature_not_supported,
+                   "window function calls cannot contain set-returning function calls");
   }
   WindowCall window_call{.function = std::move(function), .arguments = std::move(arguments)};
   if (call.agg_filter != nullptr) {

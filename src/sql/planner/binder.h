@@ -11,6 +11,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/functions/registry.h"
+#include "sql/parser/parser.h"
 #include "sql/planner/plan_body.h"
 #include "sql/planner/scope.h"
 #include "sql/planner/standalone_expression.h"
@@ -54,6 +55,25 @@ class Binder {
     std::unique_ptr<Scope> scope_ = std::make_unique<Scope>();
     ScopedAssignment<Scope*> current_;
   };
+  // Until the end of the enclosing block, names resolve as they do in the view's definition.
+  class OpenView {
+   public:
+    OpenView(Binder& binder, const Relation& view);
+    OpenView(const OpenView&) = delete;
+    OpenView& operator=(const OpenView&) = delete;
+    ~OpenView() { binder_.open_views_.pop_back(); }
+
+    [[nodiscard]] const PgQuery__SelectStmt& get_query() const {
+      return *statement_.node->select_stmt;
+    }
+
+   private:
+    Binder& binder_;
+    ParsedStatement statement_;
+    ScopedAssignment<std::string_view> source_text_;
+    ScopedAssignment<Oid> owner_oid_;
+    NestedScope isolated_scope_;
+  };
   struct FromItem {
     PlanNodePtr node;
     std::vector<RangeEntry> entries;
@@ -67,10 +87,19 @@ class Binder {
     std::size_t target_index = 0;
     KeyOrder order;
   };
+  // A table, or an automatically updatable view of it.
   struct ModifyTarget {
     ModifyNode node;
     RangeEntry old_row;
     RangeEntry new_row;
+    // The table's column for each of old_row.columns; nullopt for a computed column of a view.
+    std::vector<std::optional<ColumnIndex>> table_columns;
+    ExpressionList view_conditions;
+    // The views and the table, each with the role whose privileges it needs.
+    std::vector<std::pair<const Relation*, Oid>> relations;
+
+    [[nodiscard]] ColumnIndex get_table_column(std::size_t position) const;
+    [[nodiscard]] ColumnIndex resolve_table_column(std::string_view name) const;
   };
   using GroupingSets = std::vector<std::vector<std::size_t>>;
   struct Grouping {
@@ -199,6 +228,7 @@ class Binder {
   FromItem make_table_scan(const Relation& relation, std::string_view alias);
   BoundIndex bind_index(const Index& index, const RangeEntry& entry);
   FromItem bind_view(const Relation& view, std::string_view alias);
+  void convert_view_columns(std::vector<ScopeColumn>& columns, const Relation& view);
   FromItem make_derived_table(BoundQuery query, std::string_view alias);
   FromItem bind_from_subquery(const PgQuery__RangeSubselect& range);
   FromItem bind_from_function(const PgQuery__RangeFunction& range);
@@ -252,22 +282,25 @@ class Binder {
   BoundQuery bind_delete(const PgQuery__DeleteStmt& statement);
   BoundQuery bind_merge(const PgQuery__MergeStmt& merge);
   ModifyTarget bind_target_table(const PgQuery__RangeVar& range, CommandKind command);
+  ModifyTarget bind_target_view(const Relation& view, std::string_view alias, CommandKind command);
+  void require_target_privilege(const ModifyTarget& target, Privilege privilege);
   PlanNodePtr bind_target_rows(const ModifyTarget& target, NodeList from_items,
                                const Node* condition);
   BoundQuery finish_modification(ModifyTarget target, PlanNodePtr input, NodeList returning_list);
 
   // bind_assignment.cc
   ExpressionPtr bind_default_value(const Relation& table, ColumnIndex column_index);
-  std::vector<ColumnIndex> bind_insert_columns(const Relation& table, NodeList names);
+  std::vector<ColumnIndex> bind_insert_columns(const ModifyTarget& target, NodeList names,
+                                               std::size_t value_count);
   // Expands `alias.*`. A null element stands for DEFAULT.
   ExpressionList bind_row_values(NodeList nodes, bool allows_default);
   // Converts `values` to the types of `columns`, and replaces DEFAULT.
   void convert_insert_row(ExpressionList& values, const Relation& table,
-                          const std::vector<ColumnIndex>& columns, bool has_column_list,
+                          const std::vector<ColumnIndex>& columns,
                           PgQuery__OverridingKind overriding);
   ModifyAction make_insert_action(const Relation& table, const std::vector<ColumnIndex>& columns,
                                   const ExpressionList& values);
-  ModifyAction bind_update_action(const RangeEntry& target, NodeList assignments);
+  ModifyAction bind_update_action(const ModifyTarget& target, NodeList assignments);
   ExpressionList bind_multiple_assignment(const PgQuery__MultiAssignRef& assignment);
   void bind_conflict_clause(const PgQuery__OnConflictClause& clause, ModifyTarget& target);
   std::vector<const Index*> infer_arbiters(const PgQuery__InferClause& clause,

@@ -57,7 +57,9 @@ SlotSet Scope::collect_window_slots() const {
 }
 
 bool Scope::reads_set_function(const SlotSet& slots) const {
-  return std::ranges::any_of(set_functions, [&](const PendingSetFunction& function) { return function.is_read_by(slots); });
+  return std::ranges::any_of(set_functions, [&](const PendingSetFunction& function) {
+    return function.is_read_by(slots);
+  });
 }
 
 const RangeEntry* Scope::find_entry(std::string_view alias) const {

@@ -49,7 +49,12 @@ struct RangeEntry {
 };
 
 struct CommonTableBinding {
-  enum class State : std::uint8_t { in_initial_term, in_recursive_term, in_other_statement, complete };
+  enum class State : std::uint8_t {
+    in_initial_term,
+    in_recursive_term,
+    in_other_statement,
+    complete
+  };
 
   std::string name;
   State state = State::complete;

@@ -198,3 +198,21 @@ SELECT * FROM json_to_recordset('[1]') AS t(a int);
 --> ERROR 22023
 SELECT * FROM json_to_record('{"a": "long"}') AS t(a varchar(2));
 --> ERROR 22001
+SELECT DISTINCT ON (region) region, generate_series(1, 2) FROM depots ORDER BY region, id;
+--> region:25 generate_series:23
+--> east|1
+--> east|2
+--> west|1
+--> west|2
+--> NULL|1
+--> NULL|2
+SELECT v.*, to_json(d) FROM depots d(a), LATERAL (VALUES (d.*)) v WHERE a = 1;
+--> column1:23 column2:25 column3:25 column4:23 to_json:114
+--> 1|hub|east|NULL|{"id":1,"name":"hub","region":"east","parent_id":null}
+SELECT 1 FROM (depots a JOIN depots b USING (id)) j FOR UPDATE OF j;
+--> ERROR 0A000
+WITH RECURSIVE w AS (WITH w AS (SELECT 1) SELECT * FROM w) SELECT * FROM w;
+--> ?column?:23
+--> 1
+WITH RECURSIVE w AS (SELECT * FROM w) SELECT * FROM w;
+--> ERROR 42P19

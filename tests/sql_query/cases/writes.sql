@@ -208,3 +208,41 @@ FETCH 1 FROM reader;
 --> FETCH 1
 COMMIT;
 --> COMMIT
+
+CREATE VIEW east AS SELECT upper(name) AS title, name AS label, id FROM depots WHERE region = 'east';
+--> CREATE VIEW
+CREATE VIEW small_east (number, text) AS SELECT id, label FROM east e WHERE id < 100;
+--> CREATE VIEW
+INSERT INTO small_east VALUES (50, 'new'), (12, 'old') ON CONFLICT (number) DO UPDATE SET text = excluded.text || small_east.text RETURNING *;
+--> number:23 text:25
+--> 12|oldport
+--> 50|new
+--> INSERT 0 2
+UPDATE east SET label = title || '!' RETURNING *;
+--> title:25 label:25 id:23
+--> OLDPORT!|OLDPORT!|12
+--> UPDATE 1
+DELETE FROM small_east s USING parcels p WHERE p.id = s.number RETURNING s.*;
+--> number:23 text:25
+--> 12|OLDPORT!
+--> DELETE 1
+SELECT * FROM depots;
+--> id:23 name:25 region:25 parent_id:23
+--> 11|east|hub|NULL
+--> 13|mill|west|1
+--> 14|dock|NULL|2
+--> 50|new|NULL|NULL
+UPDATE east SET title = 'x';
+--> ERROR 0A000
+CREATE VIEW totals AS SELECT count(*) FROM depots;
+--> CREATE VIEW
+DELETE FROM totals;
+--> ERROR 55000
+WITH d AS (DELETE FROM parcels WHERE id = 10 RETURNING id) UPDATE parcels SET depot_id = (SELECT id FROM d) WHERE id < 12 RETURNING id, depot_id;
+--> id:20 depot_id:23
+--> 11|10
+--> UPDATE 1
+SELECT id FROM parcels WHERE depot_id = 10;
+--> id:20
+--> 11
+--> 14
