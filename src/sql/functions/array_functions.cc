@@ -171,6 +171,17 @@ Value trim_array(const FunctionCall& call) {
   return join_elements(elements.first(elements.size() - trimmed_count), {}, Value());
 }
 
+Value find_threshold_bucket(const FunctionCall& call) {
+  const std::span<const Value> thresholds = call[1].get_elements();
+  if (std::ranges::any_of(thresholds, &Value::is_null)) {
+    throw_sql_error(SqlState::null_value_not_allowed, "thresholds array must not contain NULLs");
+  }
+  const auto bound = std::ranges::partition_point(thresholds, [&call](const Value& threshold) {
+    return compare_values(threshold, call[0]) <= 0;
+  });
+  return Value::from_integer(bound - thresholds.begin());
+}
+
 // A row of two columns also gets the element's one-based position.
 class ElementGenerator final : public RowGenerator {
  public:
@@ -263,6 +274,7 @@ void register_array_functions(FunctionRegistry& registry) {
               return call[0].is_null() ? Value() : Value::from_array(find_positions(call));
             },
             non_strict_options),
+        &registry.add_function("width_bucket", {element, array}, int4, find_threshold_bucket),
         &registry.add_function("array_remove", {array, element}, array, replace_elements,
                                non_strict_options),
         &registry.add_function("array_replace", {array, element, element}, array, replace_elements,

@@ -158,6 +158,13 @@ void register_binary_functions(FunctionRegistry& registry) {
   registry.add_function("decode", {text, text}, bytea, decode_bytes);
   registry.add_function("convert_from", {bytea, name}, text, convert_utf8, stable_options);
   registry.add_function("convert_to", {text, name}, bytea, convert_utf8, stable_options);
+  registry.add_function(
+      "length", {bytea, name}, int4,
+      [](const FunctionCall& call) {
+        return Value::from_integer(
+            static_cast<std::int64_t>(count_characters(convert_utf8(call).get_string())));
+      },
+      stable_options);
   registry.add_function("get_byte", {bytea, int4}, int4, get_byte);
   registry.add_function("get_bit", {bytea, int8}, int4, get_bit);
   registry.add_function("set_byte", {bytea, int4, int4}, bytea, set_byte);

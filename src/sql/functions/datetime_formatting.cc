@@ -313,6 +313,9 @@ class FormattedInputParser {
                                 !next_token.keyword.empty() &&
                                 (count_fraction_digits(next_token.keyword) > 0 ||
                                  get_number_field(next_token.keyword, {.date = 0}));
+    if (input_.find_first_of("+-") == 0) {
+      throw_unsupported(fmt::format("a signed value for the format field \"{}\"", token.text));
+    }
     std::size_t remaining_count = is_fixed_width ? width : input_.size();
     const std::string_view digits =
         consume_while(input_, [&](char digit) { return is_digit(digit) && remaining_count-- > 0; });

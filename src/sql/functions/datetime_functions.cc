@@ -96,14 +96,11 @@ Value justify_interval(const FunctionCall& call) {
       make_interval(days / days_per_month, days % days_per_month, span % microseconds_per_day));
 }
 
-void require_finite_timestamps(std::int64_t left, std::int64_t right) {
-  if (!is_finite_timestamp(left) || !is_finite_timestamp(right)) {
+Value subtract_timestamps(const FunctionCall& call) {
+  if (!is_finite_timestamp(call.get_integer(0)) || !is_finite_timestamp(call.get_integer(1))) {
     throw_sql_error(SqlState::datetime_field_overflow, "cannot subtract infinite timestamps");
   }
-}
 
-Value subtract_timestamps(const FunctionCall& call) {
-  require_finite_timestamps(call.get_integer(0), call.get_integer(1));
   return Value::from_interval(
       justify_hours(0, 0, Int128{call.get_integer(0)} - call.get_integer(1)));
 }
@@ -117,7 +114,9 @@ Value compute_age(const FunctionCall& call) {
         convert_to_timestamp(call.context.transaction_time), call.context.time_zone));
     later = convert_local_to_utc(make_timestamp(today, 0), zone);
   }
-  require_finite_timestamps(later, earlier);
+  if (!is_finite_timestamp(later) || !is_finite_timestamp(earlier)) {
+    throw_unsupported("age() of an infinite timestamp");
+  }
   const bool is_negative = later < earlier;
   if (is_negative) {
     std::swap(later, earlier);

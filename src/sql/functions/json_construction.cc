@@ -70,11 +70,8 @@ void append_member(std::string& output, const FunctionCall& call, std::size_t ke
   const Value& key = call[key_index];
   const Type key_type = call.function.argument_types[key_index];
   if (key.is_null() || is_composite(key) || is_json_type(key_type)) {
-    const bool is_json_null_key =
-        key.is_null() && call.function.definition->name == "json_build_object";
-    throw_sql_error(
-        is_json_null_key ? SqlState::null_value_not_allowed : SqlState::invalid_parameter_value,
-        "argument {}: key must be a scalar that is not null", key_index + 1);
+    throw_sql_error(SqlState::invalid_parameter_value,
+                    "argument {}: key must be a scalar that is not null", key_index + 1);
   }
   append_json_string(output, format_scalar(key, key_type, call.context));
   append_argument(output.append(" : "), call, key_index + 1);

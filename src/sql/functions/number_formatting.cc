@@ -1,6 +1,7 @@
 // to_char() of numbers, for formats made of 9, 0, separators, FM, a leading S and literal text.
 
 #include <algorithm>
+#include <cmath>
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -85,6 +86,9 @@ Value format_number(const FunctionCall& call) {
   const bool is_zero = number.digits.empty();
   std::string& digits = number.digits;
   const bool overflows = digits.size() > integer_width + scale;
+  if (overflows && call[0].get_kind() == ValueKind::floating) {
+    throw_unsupported("a floating-point value that overflows its number format");
+  }
   if (overflows) {
     digits.assign(integer_width + scale, '#');
   }
@@ -106,8 +110,8 @@ Value format_number(const FunctionCall& call) {
   }
   const std::size_t padding_size =
       format.is_fill_mode ? 0 : format.integer_pattern.size() - body.size();
-  const bool is_negative =
-      number.is_negative || (call[0].get_kind() == ValueKind::floating && call.get_double(0) < 0);
+  const bool is_negative = number.is_negative || (call[0].get_kind() == ValueKind::floating &&
+                                                  std::signbit(call.get_double(0)));
   const std::string_view sign = is_negative           ? "-"
                                 : format.shows_plus   ? "+"
                                 : format.is_fill_mode ? ""

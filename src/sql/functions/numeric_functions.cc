@@ -102,10 +102,12 @@ Value find_bucket(const FunctionCall& call) {
   if (!is_before(call[2])) {
     return Value::from_integer(check_integer_range(bucket_count + 1, types::int4));
   }
-  const Value index = divide_numerics_integral(
+  const Value position = divide_numerics(
       multiply_numerics(subtract_numerics(call[0], call[1]), make_numeric(bucket_count)),
       subtract_numerics(call[2], call[1]));
-  return Value::from_integer(convert_numeric_to_integer(index, types::int4) + 1);
+  return Value::from_integer(check_integer_range(
+      convert_numeric_to_integer(round_numeric(position, 0, RoundingMode::floor), types::int4) + 1,
+      types::int4));
 }
 
 }  // namespace

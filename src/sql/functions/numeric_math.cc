@@ -96,7 +96,12 @@ int estimate_logarithm_weight(const Value& value) {
                ? 0
                : static_cast<int>(difference.digits.size()) - difference.scale - 1;
   }
-  return static_cast<int>(std::log10(std::abs(estimate_log10(value) * std::numbers::ln10)));
+  // PostgreSQL estimates from two base-10000 digits, which matters near e^10.
+  const Value leading_digits =
+      round_numeric(value, std::min(4 - 4 * get_leading_group(value).weight, max_numeric_scale),
+                    RoundingMode::toward_zero);
+  return static_cast<int>(
+      std::log10(std::abs(estimate_log10(leading_digits) * std::numbers::ln10)));
 }
 
 // Bounds the work for arguments that are extremely close to 1.
@@ -296,6 +301,10 @@ Value compute_power(const Value& base, const Value& exponent) {
   const double exact_digit_count =
       std::abs(approximate_exponent) * (number.scale + std::max(estimate_log10(base), 0.0));
   if (exact_digit_count > max_numeric_integer_digit_count) {
+    if (result_log10 * std::numbers::ln10 >= max_exponential_argument &&
+        result_log10 < max_numeric_integer_digit_count) {
+      throw_unsupported("a power of a fraction with a result of more than 2,600 digits");
+    }
     return raise_by_logarithm(base, exponent, result_log10, integer_power_scale);
   }
   const auto power = static_cast<unsigned>(std::abs(approximate_exponent));

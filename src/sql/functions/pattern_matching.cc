@@ -13,6 +13,11 @@ namespace {
 
 constexpr std::size_t interrupt_check_interval = 1U << 14U;
 
+[[noreturn]] void throw_trailing_escape() {
+  throw_sql_error(SqlState::invalid_escape_sequence,
+                  "LIKE pattern must not end with escape character");
+}
+
 // Only the latest % is retried: whatever an earlier one could match, the latest can match too.
 bool match_like(std::string_view text, std::string_view pattern, const FunctionCall& call) {
   const bool is_binary = call.function.argument_types[0].is(types::bytea);
@@ -34,8 +39,7 @@ bool match_like(std::string_view text, std::string_view pattern, const FunctionC
     } else if (consume_character(pattern, '_')) {
       skip_character(text);
     } else if (consume_character(pattern, '\\') && pattern.empty()) {
-      throw_sql_error(SqlState::invalid_escape_sequence,
-                      "LIKE pattern must not end with escape character");
+      throw_trailing_escape();
     } else if (consume_character(pattern, text[0])) {
       text.remove_prefix(1);
     } else if (retry_pattern) {
@@ -45,6 +49,11 @@ bool match_like(std::string_view text, std::string_view pattern, const FunctionC
     } else {
       return false;
     }
+  }
+  // PostgreSQL also reports an escape that directly follows the wildcards that ended the text.
+  if (retry_pattern && pattern.ends_with('\\') && pattern.find('_') == std::string_view::npos &&
+      retry_pattern->find_first_not_of("%_") == retry_pattern->size() - 1) {
+    throw_trailing_escape();
   }
   return pattern.find_first_not_of('%') == std::string_view::npos;
 }

@@ -15,6 +15,7 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::size_t max_pattern_size = 1U << 20U;
+constexpr int max_repetition_count = 255;
 constexpr std::size_t cache_capacity = 16;
 constexpr std::int64_t max_program_memory = 2 << 20;
 
@@ -31,7 +32,8 @@ std::string_view consume_one_character(std::string_view& input) {
 // Rewrites an advanced regular expression in RE2's syntax.
 class PatternTranslator {
  public:
-  PatternTranslator(std::string_view pattern, std::string_view flags) : input_(pattern) {
+  PatternTranslator(std::string_view pattern, std::string_view flags)
+      : pattern_(pattern), input_(pattern) {
     apply_flags(flags);
     if (!is_literal_ && input_.starts_with("(?") && input_.size() > 2 && is_letter(input_[2])) {
       input_.remove_prefix(2);
@@ -84,9 +86,24 @@ class PatternTranslator {
 
   void append_literal(std::string_view character, bool is_in_brackets) {
     // Under collation "C", only ASCII letters have another case.
-    const bool disables_folding = ignores_case_ && character.size() > 1 && !is_in_brackets;
+    const bool disables_folding = ignores_case_ && character.size() > 1;
+    if (disables_folding && is_in_brackets) {
+      throw_unsupported("a non-ASCII character in a case-insensitive bracket expression");
+    }
     output_ += fmt::format(fmt::runtime(disables_folding ? "(?-i:\\x{{{:x}}})" : "\\x{{{:x}}}"),
                            static_cast<std::uint32_t>(decode_code_point(character)));
+  }
+
+  // RE2 has one assertion for both ends of a word, so a mandatory word character must be adjacent.
+  void translate_word_constraint(bool is_word_start) {
+    static const re2::RE2 word_follows(R"(^(\w|\\[wd])($|[^*?{]))");
+    static const re2::RE2 word_precedes(R"(((^|[^\\])\w|\\[wd])\+?\\M$)");
+    if (is_word_start ? !re2::RE2::PartialMatch(input_, word_follows)
+                      : !re2::RE2::PartialMatch(pattern_.substr(0, pattern_.size() - input_.size()),
+                                                word_precedes)) {
+      throw_unsupported("\\m or \\M that is not next to a word character");
+    }
+    output_ += "\\b";
   }
 
   void translate_escape(bool is_in_brackets) {
@@ -109,15 +126,18 @@ class PatternTranslator {
       throw_unsupported("a back-reference in a regular expression");
     }
     if ((letter == 'm' || letter == 'M') && !is_in_brackets) {
-      // RE2 has one assertion for both ends of a word; the neighboring atom decides which it is.
-      output_ += "\\b";
+      return translate_word_constraint(letter == 'm');
+    }
+    if (letter == 's' || letter == 'S') {
+      // RE2's own class omits the vertical tab.
+      output_ += fmt::format(fmt::runtime(is_in_brackets ? "[:{}space:]" : "[[:{}space:]]"),
+                             letter == 'S' ? "^" : "");
       return;
     }
     static constexpr std::pair<char, std::string_view> translations[] = {
-        {'0', "\\0"}, {'a', "\\a"}, {'b', "\\x08"}, {'B', "\\\\"}, {'e', "\\x1b"},
-        {'f', "\\f"}, {'n', "\\n"}, {'r', "\\r"},   {'t', "\\t"},  {'v', "\\v"},
-        {'d', "\\d"}, {'D', "\\D"}, {'s', "\\s"},   {'S', "\\S"},  {'w', "\\w"},
-        {'W', "\\W"}, {'A', "\\A"}, {'Z', "\\z"},   {'y', "\\b"},  {'Y', "\\B"}};
+        {'0', "\\0"}, {'a', "\\a"}, {'b', "\\x08"}, {'B', "\\\\"}, {'e', "\\x1b"}, {'f', "\\f"},
+        {'n', "\\n"}, {'r', "\\r"}, {'t', "\\t"},   {'v', "\\v"},  {'d', "\\d"},   {'D', "\\D"},
+        {'w', "\\w"}, {'W', "\\W"}, {'A', "\\A"},   {'Z', "\\z"},  {'y', "\\b"},   {'Y', "\\B"}};
     for (const auto& [escape_letter, translation] : translations) {
       if (escape_letter == letter) {
         output_ += translation;
@@ -154,6 +174,9 @@ class PatternTranslator {
   }
 
   void translate_quantifier(std::string_view quantifier) {
+    if (output_.ends_with('^') || output_.ends_with('$')) {
+      throw_invalid_pattern("quantifier operand invalid");
+    }
     const bool is_greedy = !consume_character(input_, '?');
     output_.append(quantifier).append(is_greedy ? "" : "?");
     if (!prefers_longest_ &&
@@ -179,6 +202,10 @@ class PatternTranslator {
       if (!consume_character(input_, '}')) {
         throw_invalid_pattern("braces {} not balanced");
       }
+      if (int count = 0;
+          re2::RE2::PartialMatch(bounds, R"((\d+),?$)", &count) && count > max_repetition_count) {
+        throw_invalid_pattern("invalid repetition count(s)");
+      }
       translate_quantifier(fmt::format("{{{}}}", bounds));
     } else if (first_byte == '(' && consume_character(input_, '?')) {
       if (input_.find_first_of("=!<") == 0) {
@@ -195,6 +222,7 @@ class PatternTranslator {
     }
   }
 
+  std::string_view pattern_;
   std::string_view input_;
   std::string output_;
   bool ignores_case_ = false;

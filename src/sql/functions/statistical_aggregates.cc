@@ -70,10 +70,14 @@ class MomentAccumulator final : public Accumulator {
     // These are 0 for a finite first row, and NaN for any row that is not finite.
     const double deviation_x = x * moments_.count - moments_.sum_x;
     const double deviation_y = y * moments_.count - moments_.sum_y;
-    const double weight = 1 / (moments_.count * std::max(previous_count, 1.0));
-    moments_.sum_xx += deviation_x * deviation_x * weight;
-    moments_.sum_yy += deviation_y * deviation_y * weight;
-    moments_.sum_xy += deviation_x * deviation_y * weight;
+    const double divisor = moments_.count * std::max(previous_count, 1.0);
+    // The two forms round differently; this choice reproduces PostgreSQL's last digit.
+    const auto scale_product = [&](double product) {
+      return call.get_argument_count() == 1 ? product / divisor : product * (1 / divisor);
+    };
+    moments_.sum_xx += scale_product(deviation_x * deviation_x);
+    moments_.sum_yy += scale_product(deviation_y * deviation_y);
+    moments_.sum_xy += scale_product(deviation_x * deviation_y);
     for (double* sum : {&moments_.sum_xx, &moments_.sum_yy, &moments_.sum_xy}) {
       if (std::isinf(*sum)) {
         if (are_inputs_finite) {

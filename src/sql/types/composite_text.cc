@@ -76,9 +76,13 @@ class ArraySplitter {
   }
 
   std::int64_t consume_bound() {
-    return parse_integer(
-        consume_while(input_, [](char character) { return character != ':' && character != ']'; }),
-        types::int4);
+    const std::string_view digits = consume_while(input_, [](char character) {
+      return is_digit(character) || character == '-' || character == '+';
+    });
+    if (digits.empty() || input_.find_first_of(":]") != 0) {
+      throw_malformed();
+    }
+    return parse_integer(digits, types::int4);
   }
 
   char read_character() {

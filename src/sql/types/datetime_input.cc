@@ -208,7 +208,8 @@ class DatetimeParser {
       return;
     }
     const std::string_view digits = consume_while(input_, is_digit);
-    int hours = convert_digits(digits);
+    // Seven digits are already out of range.
+    int hours = convert_digits(digits.substr(0, 7));
     int minutes = 0;
     int seconds = 0;
     if (consume_character(input_, ':')) {
@@ -281,7 +282,9 @@ class DatetimeParser {
   void parse_word() {
     const std::string_view start = input_;
     const std::string_view word = consume_while(input_, is_letter);
-    if (try_parse_keyword(convert_to_lower_case(word))) {
+    // As in PostgreSQL, "PM-08:00" after a date is one POSIX zone.
+    const bool is_posix_zone = has_date() && input_.starts_with('-');
+    if (!is_posix_zone && try_parse_keyword(convert_to_lower_case(word))) {
       return;
     }
     input_ = start;
@@ -290,7 +293,7 @@ class DatetimeParser {
              std::string_view("/_+-:").find(character) != std::string_view::npos;
     });
     const std::optional<TimeZone> zone = TimeZone::find_by_name(name);
-    if (!zone && name != word && (month_ || type_.is(types::time))) {
+    if (!zone && name != word && ((month_ && day_) || type_.is(types::time))) {
       throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
                       convert_to_lower_case(name));
     }

@@ -179,6 +179,10 @@ class IntervalParser {
       case TimeUnit::millisecond:
         return add_time(quantity, 1000);
       case TimeUnit::second:
+        if (quantity.fraction != 0) {
+          mark_unit(TimeUnit::millisecond);
+          mark_unit(TimeUnit::microsecond);
+        }
         return add_time(quantity, microseconds_per_second);
       case TimeUnit::minute:
         return add_time(quantity, microseconds_per_minute);
@@ -224,6 +228,7 @@ class IntervalParser {
     add_quantity(hours, TimeUnit::hour);
     add_quantity(minutes, TimeUnit::minute);
     add_quantity({seconds.whole, 0}, TimeUnit::second);
+    mark_unit(TimeUnit::millisecond);
     add_quantity({std::llrint(seconds.fraction * 1e6), 0}, TimeUnit::microsecond);
   }
 
@@ -259,7 +264,7 @@ class IntervalParser {
       if (months.whole * sign > 11) {
         throw_field_overflow();
       }
-      if (quantity.fraction != 0 || months.fraction != 0) {
+      if (quantity.fraction != 0 || months.fraction != 0 || input_.starts_with('-')) {
         throw_invalid_syntax();
       }
       add_quantity({quantity.whole * 12 + months.whole, 0}, TimeUnit::month);

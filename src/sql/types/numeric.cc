@@ -291,6 +291,7 @@ Value parse_numeric(std::string_view text) {
     throw_invalid_input("numeric", text);
   }
   if (consume_character(input, 'e') || consume_character(input, 'E')) {
+    consume_while(input, is_whitespace);
     const bool is_exponent_negative = consume_sign(input);
     const std::string_view digits = consume_while(input, is_digit);
     int exponent = 0;
