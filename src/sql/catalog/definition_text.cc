@@ -1,13 +1,14 @@
 #include "sql/catalog/definition_text.h"
 
+#include <algorithm>
 #include <vector>
 
 #include <fmt/format.h>
 #include <re2/re2.h>
 
-#include "sql/types/text.h"
 #include "sql/catalog/syntax_tree.h"
 #include "sql/parser/parser.h"
+#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -20,7 +21,6 @@ const LazyRE2 regclass_pattern = {R"((?s)(.*?)'(\d+)'::regclass)"};
 std::string format_visible_name(Oid oid, const StatementContext& context) {
   return format_value(Value::from_integer(oid), types::regclass, *context.evaluation);
 }
-
 
 std::string format_foreign_key(const Relation& table, const Constraint& constraint,
                                const StatementContext& context) {
@@ -39,6 +39,42 @@ std::string format_foreign_key(const Relation& table, const Constraint& constrai
   text += constraint.is_deferrable ? " DEFERRABLE" : "";
   text += constraint.is_initially_deferred ? " INITIALLY DEFERRED" : "";
   return text;
+}
+
+// Replaces each relation that has gained columns by a subquery without them, so that `*` in the
+// printed definition expands as it does in the view.
+std::string hide_later_columns(const Relation& view, const Catalog& catalog) {
+  if (view.view_query.find('*') == std::string::npos) {
+    return view.view_query;
+  }
+  SyntaxTree tree(*parse_statements(view.view_query).at(0).node);
+  visit_all_messages(tree.get_root().base, [&](ProtobufCMessage& message) {
+    Node* node = cast_message<Node>(message, pg_query__node__descriptor);
+    if (node == nullptr || node->node_case != PG_QUERY__NODE__NODE_RANGE_VAR) {
+      return;
+    }
+    PgQuery__RangeVar& range = *node->range_var;
+    const Relation* relation = catalog.find_relation({range.schemaname, range.relname}, {});
+    const auto dependency =
+        std::ranges::find(view.view_dependencies, relation != nullptr ? relation->oid : 0,
+                          &ViewDependency::relation_oid);
+    if (dependency == view.view_dependencies.end() ||
+        dependency->column_count == relation->columns.size()) {
+      return;
+    }
+    std::vector<ColumnIndex> columns;
+    for (ColumnIndex column = 0; column < dependency->column_count; ++column) {
+      if (relation->columns[column].is_visible()) {
+        columns.push_back(column);
+      }
+    }
+    const std::string query = fmt::format("SELECT FROM (SELECT {} FROM {}) source",
+                                          quote_column_names(*relation, columns),
+                                          quote_relation_name(catalog, *relation));
+    *node = *tree.copy_node(*parse_statements(query).at(0).node->select_stmt->from_clause[0]);
+    node->range_subselect->alias = &tree.require_alias(range);
+  });
+  return tree.print_text();
 }
 
 }  // namespace
@@ -136,7 +172,8 @@ std::string format_constraint_definition(const Relation& table, const Constraint
 }
 
 std::string format_view_definition(const Relation& view, const StatementContext& context) {
-  return fmt::format(" {};", format_expression(view.view_query, context));
+  return fmt::format(" {};",
+                     format_expression(hide_later_columns(view, *context.catalog), context));
 }
 
 std::string_view get_action_keywords(ReferentialAction action) {

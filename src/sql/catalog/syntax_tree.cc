@@ -38,7 +38,8 @@ std::string pack_without_locations(const Node& node) {
 }
 
 std::string deparse_root(const Node& root) {
-  return root.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ? deparse_statement(root) : deparse_expression(root);
+  return root.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ? deparse_statement(root)
+                                                            : deparse_expression(root);
 }
 
 bool needs_parentheses(const Node& node) {
@@ -84,8 +85,7 @@ class ParenthesizingPrinter {
       }
     });
     std::string output;
-    expand_placeholders(deparse_root(root),
-                        output);
+    expand_placeholders(deparse_root(root), output);
     return output;
   }
 

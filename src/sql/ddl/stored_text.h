@@ -6,8 +6,8 @@
 #include <string>
 #include <string_view>
 
-#include "sql/ddl/ddl_context.h"
 #include "sql/catalog/syntax_tree.h"
+#include "sql/ddl/ddl_context.h"
 
 namespace quorate::sql {
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/ddl/existing_rows.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/types/value_io.h"
 
@@ -79,11 +80,14 @@ void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options, bool is
   if (options.empty()) {
     return;
   }
+  bool changes_expiry = false;
   ddl.editor.edit_relation(table_oid, [&](Relation& table) {
     for (const Node* node : options) {
       const PgQuery__DefElem& option = *node->def_elem;
       const std::string name = option.defname;
-      if (name != "ttl" && name != "ttl_column") {
+      if (name == "ttl" || name == "ttl_column") {
+        changes_expiry = true;
+      } else {
         require_ignorable_option(option);
       }
       if (is_reset) {
@@ -94,6 +98,11 @@ void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options, bool is
     }
     derive_expiry(table, *ddl.context.evaluation);
   });
+  const Relation& table = ddl.catalog.get_relation(table_oid);
+  if (changes_expiry && measure_table(ddl.context, table, 0) > 0) {
+    ddl.send_notice(fmt::format(
+        "existing rows of table \"{}\" keep their deadlines until they are updated", table.name));
+  }
 }
 
 }  // namespace quorate::sql

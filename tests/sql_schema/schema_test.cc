@@ -1,0 +1,272 @@
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "sql/catalog/schema_service.h"
+#include "sql/ddl/copy_format.h"
+#include "sql/table/row_codec.h"
+#include "test_client.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate::sql {
+namespace {
+
+using pgwire::TestClient;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class SchemaTest : public testing::Test {
+ protected:
+  static void run_sql(TestClient& client, const std::string& text) {
+    ASSERT_THAT(client.run_query(text), Not(HasSubstr("E("))) << text;
+  }
+
+  // The first row's values, or the SQLSTATE.
+  std::string query_value(const std::string& text) {
+    const std::string summary = client.run_query(text);
+    const std::size_t start = summary.find('(') + 1;
+    return summary.substr(start, summary.find(')') - start);
+  }
+
+  // Opens both transactions on one snapshot, commits the first, and tries to commit the second.
+  bool does_second_commit(const std::string& first_sql, const std::string& second_sql) {
+    run_sql(client, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + first_sql);
+    run_sql(other_client, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + second_sql);
+    run_sql(client, "COMMIT");
+    const std::string result = other_client.run_query("COMMIT");
+    EXPECT_THAT(result, testing::AnyOf("C(COMMIT) Z(I)", "E(40001) Z(I)"));
+    return result == "C(COMMIT) Z(I)";
+  }
+
+  Transaction begin_transaction() { return node.database.get_transaction_manager().begin(); }
+
+  // The keys of all rows and index entries.
+  std::vector<std::string> list_data_keys() {
+    Transaction transaction = begin_transaction();
+    std::vector<std::string> keys;
+    for (Cursor cursor = transaction.scan({make_storage_prefix({1})}); cursor.next();) {
+      keys.emplace_back(cursor.get_key());
+    }
+    return keys;
+  }
+
+  // The log's clock reaches a snapshot with the next commit.
+  void advance_clock(Duration duration) {
+    node.database.advance_clock(duration);
+    run_sql(client, "COMMENT ON SCHEMA public IS NULL");
+  }
+
+  std::vector<std::string> check_indexes() {
+    return node.engine.get_schema_service().check_all_indexes();
+  }
+
+  pgwire::TestDatabase node;
+  TestClient client{node.engine};
+  TestClient other_client{node.engine};
+};
+
+TEST(RowCodecTest, StoragePrefixesAreOrderedAndDistinct) {
+  std::string previous_prefix = "\x01\xFF";
+  for (const std::uint64_t id : {1UL, 200UL, 201UL, 255UL, 256UL, 65536UL, UINT64_MAX}) {
+    const std::string prefix = make_storage_prefix({id});
+    EXPECT_GE(prefix, get_prefix_end(previous_prefix));
+    EXPECT_LT(prefix, key_space_end);
+    const std::string key = prefix + "rest";
+    std::string_view remaining = key;
+    EXPECT_EQ(read_storage_prefix(remaining).value, id);
+    EXPECT_EQ(remaining, "rest");
+    previous_prefix = prefix;
+  }
+}
+
+TEST(CopyReaderTest, RefusesAnEndlessRecord) {
+  const std::string chunk(std::size_t{1} << 20U, 'x');
+  CopyReader reader({}, [&] { return std::optional<std::string_view>(chunk); });
+  EXPECT_THAT([&] { std::ignore = reader.read_record(); },
+              testing::Throws<SqlError>(
+                  testing::Field(&SqlError::sqlstate, SqlState::program_limit_exceeded)));
+}
+
+TEST_F(SchemaTest, SchemaChangeAbortsOnlyUsersOfItsTable) {
+  run_sql(client, "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)");
+  EXPECT_TRUE(does_second_commit("CREATE INDEX ON a (id)", "INSERT INTO b VALUES (1)"));
+  EXPECT_FALSE(does_second_commit("CREATE INDEX ON a (id)", "INSERT INTO a VALUES (1)"));
+  EXPECT_FALSE(does_second_commit("INSERT INTO a VALUES (1)", "CREATE INDEX ON a (id)"));
+  EXPECT_FALSE(does_second_commit("INSERT INTO a VALUES (9)", "ALTER TABLE a ADD CHECK (id < 5)"));
+  EXPECT_FALSE(does_second_commit("TRUNCATE a", "INSERT INTO b SELECT id + 1 FROM a"));
+  EXPECT_FALSE(does_second_commit("CREATE TABLE c ()", "CREATE TABLE c (id int)"));
+  EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
+TEST_F(SchemaTest, ConstraintsAreCertifiedUnderSnapshotIsolation) {
+  run_sql(client,
+          "CREATE TABLE p (id int PRIMARY KEY, code int UNIQUE, note text);"
+          "CREATE TABLE c (p int REFERENCES p ON DELETE CASCADE, code int REFERENCES p (code));"
+          "INSERT INTO p SELECT i, i FROM generate_series(1, 9) i");
+  EXPECT_FALSE(
+      does_second_commit("INSERT INTO p VALUES (10, 10)", "INSERT INTO p VALUES (11, 10)"));
+  EXPECT_TRUE(does_second_commit("UPDATE p SET note = 'x'", "INSERT INTO c VALUES (1, 1)"));
+  EXPECT_TRUE(does_second_commit("INSERT INTO c VALUES (1, 1)", "UPDATE p SET note = 'y'"));
+  EXPECT_FALSE(does_second_commit("DELETE FROM p WHERE id = 2", "INSERT INTO c VALUES (2)"));
+  EXPECT_FALSE(does_second_commit("INSERT INTO c VALUES (3)", "DELETE FROM p WHERE id = 3"));
+  EXPECT_FALSE(
+      does_second_commit("UPDATE p SET code = 44 WHERE id = 4", "INSERT INTO c VALUES (NULL, 4)"));
+  EXPECT_FALSE(does_second_commit("CREATE TABLE d (p int REFERENCES p); INSERT INTO d VALUES (5)",
+                                  "DELETE FROM p WHERE id = 5"));
+}
+
+TEST_F(SchemaTest, UpdateLeavesUnchangedIndexEntriesAlone) {
+  run_sql(client,
+          "CREATE TABLE t (id int PRIMARY KEY, a int, b int); CREATE INDEX ON t (a);"
+          "INSERT INTO t VALUES (1, 1, 1)");
+  const std::string entry_key = list_data_keys().at(1);
+  Transaction observer = begin_transaction();
+  observer.certify_key(entry_key);
+  observer.require_certification();
+  run_sql(client, "UPDATE t SET a = a, b = 2");
+  EXPECT_NO_THROW(observer.commit());
+}
+
+TEST_F(SchemaTest, DroppedDataIsReclaimed) {
+  run_sql(client,
+          "CREATE TABLE t (id serial, a int); CREATE INDEX i ON t (a);"
+          "INSERT INTO t (a) VALUES (1), (1)");
+  EXPECT_EQ(list_data_keys().size(), 4);
+  EXPECT_EQ(query_value("CREATE UNIQUE INDEX ON t (a)"), "23505");
+  run_sql(client, "ALTER TABLE t ADD PRIMARY KEY (id)");
+  run_sql(client, "BEGIN; TRUNCATE t; ROLLBACK");
+  run_sql(client, "BEGIN; SAVEPOINT s; DROP TABLE t; ROLLBACK TO s; DROP INDEX i; COMMIT");
+  EXPECT_EQ(list_data_keys().size(), 2);
+  run_sql(client, "INSERT INTO t (a) VALUES (2); TRUNCATE t; INSERT INTO t (a) VALUES (3)");
+  EXPECT_EQ(list_data_keys().size(), 1);
+  run_sql(client, "DROP TABLE t");
+  Transaction transaction = begin_transaction();
+  EXPECT_FALSE(transaction.scan({"\x01"}).next());
+}
+
+TEST_F(SchemaTest, RowsExpireWithTheirIndexEntries) {
+  run_sql(client,
+          "CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, v int) WITH (ttl = '1 hour');"
+          "INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)");
+  advance_clock(std::chrono::minutes(40));
+  run_sql(client, "UPDATE t SET v = 1 WHERE id = 2");
+  run_sql(client, "CREATE INDEX ON t (v)");
+  advance_clock(std::chrono::minutes(40));
+  EXPECT_EQ(query_value("SELECT count(*), min(id) FROM t WHERE u > 0"), "1,2");
+  EXPECT_EQ(list_data_keys().size(), 3);
+  run_sql(client, "INSERT INTO t VALUES (1, 1, 5)");
+  run_sql(client, "ALTER TABLE t RESET (ttl); UPDATE t SET v = 6 WHERE id = 1");
+  advance_clock(std::chrono::hours(2));
+  EXPECT_EQ(query_value("SELECT count(*), min(v) FROM t WHERE u > 0"), "1,6");
+  EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
+TEST_F(SchemaTest, ExpiryFollowsAColumn) {
+  run_sql(
+      client,
+      "CREATE TABLE t (id int UNIQUE, seen timestamptz) WITH (ttl = '1 day', ttl_column = seen);"
+      "INSERT INTO t VALUES (1, now() - interval '23 hours'), (2, now()), (3, NULL),"
+      "(4, 'infinity'), (5, '-infinity'); ALTER TABLE t RENAME seen TO scanned");
+  advance_clock(std::chrono::hours(2));
+  EXPECT_EQ(query_value("SELECT string_agg(id::text, ' ' ORDER BY id) FROM t"), "2 3 4");
+  EXPECT_EQ(query_value("ALTER TABLE t DROP scanned"), "2BP01");
+  EXPECT_EQ(query_value("ALTER TABLE t SET (ttl_column = id)"), "42804");
+  EXPECT_EQ(query_value("ALTER TABLE t SET (ttl = '-1 day')"), "22023");
+  EXPECT_EQ(query_value("CREATE TABLE c (id int REFERENCES t (id))"), "0A000");
+  EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
+TEST_F(SchemaTest, IndexCheckFindsMissingAndAlteredEntries) {
+  run_sql(client, "CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE); INSERT INTO t VALUES (1, 1)");
+  const std::string entry_key = list_data_keys().at(1);
+  Transaction alteration = begin_transaction();
+  alteration.put(entry_key, "other row");
+  alteration.commit();
+  EXPECT_THAT(check_indexes(), ElementsAre(HasSubstr("t_u_key")));
+  Transaction removal = begin_transaction();
+  removal.remove(entry_key);
+  removal.commit();
+  EXPECT_THAT(check_indexes(), ElementsAre(HasSubstr("expected 1 entries, found 0")));
+}
+
+TEST_F(SchemaTest, OversizedKeysAreRefusedButCanBeSearched) {
+  run_sql(
+      client,
+      "CREATE TABLE t (k text PRIMARY KEY, v text); INSERT INTO t VALUES ('a', repeat('x', 9000))");
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (repeat('x', 9000))"), "54000");
+  EXPECT_EQ(query_value("CREATE INDEX ON t (v)"), "54000");
+  EXPECT_EQ(query_value("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), "1");
+  EXPECT_EQ(query_value("DELETE FROM t WHERE k = repeat('x', 9000)"), "DELETE 0");
+  EXPECT_EQ(query_value("DELETE FROM t WHERE k < repeat('x', 9000)"), "DELETE 1");
+}
+
+TEST_F(SchemaTest, SetvalInsideASchemaChangeIsRefused) {
+  run_sql(client, "CREATE SEQUENCE s");
+  EXPECT_EQ(query_value("CREATE TABLE t AS SELECT setval('s', 9)"), "0A000");
+  EXPECT_EQ(query_value("SELECT nextval('s')"), "1");
+}
+
+TEST_F(SchemaTest, ViewDefinitionKeepsItsColumns) {
+  run_sql(client,
+          "CREATE TABLE a (x int); CREATE TABLE b (y int); CREATE VIEW v AS SELECT * FROM a, b;"
+          "ALTER TABLE a ADD z int");
+  EXPECT_THAT(client.run_query("SELECT pg_get_viewdef('v')"),
+              HasSubstr("SELECT * FROM (SELECT x FROM public.a) a, public.b;"));
+}
+
+TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
+  constexpr int row_count = 3000;
+  run_sql(client, fmt::format("CREATE TABLE t (id int, u int, v int, w int UNIQUE);"
+                              "INSERT INTO t SELECT i, i, i % 7, i FROM generate_series(1, {}) i; "
+                              "CREATE INDEX by_id ON t (id)",
+                              row_count));
+  std::atomic<bool> is_finished = false;
+  std::atomic<int> deleted_count = 0;
+  const auto write_rows = [&](unsigned seed) {
+    TestClient writer(node.engine);
+    std::mt19937 generator(seed);
+    while (!is_finished) {
+      const unsigned id = generator() % row_count + 1;
+      switch (generator() % 4) {
+        case 0:
+          writer.run_query(fmt::format("UPDATE t SET u = -u, v = v + 1 WHERE id = {}", id));
+          break;
+        case 1:
+          writer.run_query(fmt::format("UPDATE t SET id = -id WHERE id IN ({0}, -{0})", id));
+          break;
+        case 2:
+          writer.run_query(fmt::format(
+              "WITH d AS (DELETE FROM t WHERE id = {} RETURNING *) INSERT INTO t TABLE d", id));
+          break;
+        default:
+          if (id % 8 == 0 && writer.run_query(fmt::format("DELETE FROM t WHERE id = {}", id))
+                                 .starts_with("C(DELETE 1)")) {
+            ++deleted_count;
+          }
+      }
+    }
+  };
+  {
+    const std::jthread first_writer(write_rows, 1);
+    const std::jthread second_writer(write_rows, 2);
+    for (const char* statement :
+         {"CREATE UNIQUE INDEX ON t (u)", "CREATE INDEX ON t (v) WHERE u > 0",
+          "ALTER TABLE t ADD PRIMARY KEY (id)", "ALTER TABLE t ALTER v SET NOT NULL",
+          "ALTER TABLE t ADD CHECK (v >= 0)", "CREATE INDEX ON t ((u + v))"}) {
+      run_sql(client, statement);
+    }
+    EXPECT_EQ(query_value("CREATE UNIQUE INDEX ON t (v)"), "23505");
+    is_finished = true;
+  }
+  EXPECT_THAT(check_indexes(), IsEmpty());
+  EXPECT_EQ(query_value("SELECT count(DISTINCT abs(id)), count(*) FROM t"),
+            fmt::format("{0},{0}", row_count - deleted_count));
+  EXPECT_EQ(query_value("SELECT count(*), bool_and(indisvalid) FROM pg_index"), "6,t");
+}
+
+}  // namespace
+}  // namespace quorate::sql
