@@ -118,7 +118,8 @@ class ValueLiteralFinder {
       case PG_QUERY__NODE__NODE_TYPE_CAST:
         // Only 'value'::type. A modifier can change how the text is read, as for interval.
         if (const PgQuery__TypeCast& cast = *node->type_cast;
-            is_string(*cast.arg) && cast.type_name->n_typmods == 0 && cast.location > get_node_location(*cast.arg)) {
+            is_string(*cast.arg) && cast.type_name->n_typmods == 0 &&
+            cast.location > get_node_location(*cast.arg)) {
           visit_expression(cast.arg, accepts_constant);
         }
         break;

@@ -10,7 +10,8 @@ void SessionTransaction::fail_block() {
     discard_snapshot();
   }
   if (initial_settings_) {
-    environment_.use_settings(savepoints_.empty() ? initial_settings_ : savepoints_.back().settings);
+    environment_.use_settings(savepoints_.empty() ? initial_settings_
+                                                  : savepoints_.back().settings);
   }
 }
 
