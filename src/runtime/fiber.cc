@@ -40,6 +40,8 @@ namespace context = boost::context::detail;
 
 constexpr std::size_t guard_size = std::size_t{64} << 10U;
 constexpr std::size_t max_pooled_fiber_count = 2048;
+// A pooled stack keeps at most this many bytes of memory, as far as its probe can tell.
+constexpr std::size_t retained_stack_size = std::size_t{256} << 10U;
 constexpr int calls_per_clock_check = 32;
 constexpr Duration time_slice{250};
 
@@ -130,6 +132,20 @@ class Fiber {
     finish_switch_in(context::jump_fcontext(caller_context_, nullptr), fake_stack);
   }
 
+  // Returns the pages that a deep recursion touched. Reading an untouched page allocates nothing.
+  __attribute__((no_sanitize("address", "thread"))) void trim_stack() {
+    const std::size_t trimmed_size = fiber_stack_size - retained_stack_size;
+    const auto* probe =
+        reinterpret_cast<const volatile std::uint64_t*>(stack_bottom_ + trimmed_size);
+    std::uint64_t written_bits = 0;
+    for (int index = 1; index <= 32; ++index) {
+      written_bits |= probe[-index];
+    }
+    if (written_bits != 0) [[unlikely]] {
+      madvise(stack_bottom_, trimmed_size, MADV_DONTNEED);
+    }
+  }
+
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] Executor& get_executor() const { return *executor_; }
   [[nodiscard]] const char* get_stack_bottom() const { return stack_bottom_; }
@@ -186,6 +202,7 @@ class FiberPool {
   void release_fiber(Fiber& fiber) {
     std::unique_ptr<Fiber> owner(&fiber);
     if (idle_fibers_.size() < max_pooled_fiber_count) {
+      fiber.trim_stack();
       idle_fibers_.push_back(std::move(owner));
     }
   }

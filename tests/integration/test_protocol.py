@@ -185,7 +185,7 @@ SCRIPTS: dict[str, list[Step]] = {
         "SELECT set_config('search_path', '', false); SELECT current_schema",
         make_bind(statement="s") + SYNC,
         "RESET search_path; SET ROLE clerk; SELECT current_user, session_user, current_catalog",
-        make_bind(statement="s") + make_execute() + SYNC,
+        "EXECUTE s",
         "SET ROLE absent",
         "RESET ROLE",
     ],

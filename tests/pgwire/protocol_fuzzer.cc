@@ -43,6 +43,7 @@ constexpr std::array statement_texts{
     "SET LOCAL quorate.read_consistency = linearizable",
     "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
     "SHOW ALL",
+    "SELECT $1",
 };
 
 // Mostly valid messages, so that sequences reach deep session states.
@@ -59,12 +60,26 @@ std::string generate_message(FuzzedDataProvider& input) {
   };
   const char type = input.PickValueInArray({'Q', 'P', 'B', 'E', 'D', 'C', 'S', 'H', 'c', 'd', '?'});
   std::string body;
+  if (type == 'Q' && input.ConsumeBool()) {
+    // Exercises the scanner for literals. The alphabet cannot spell a call that runs for long.
+    std::string text = "UPDATE t SET note = 'x' WHERE id = ";
+    for (const unsigned char byte : input.ConsumeRandomLengthString(12)) {
+      constexpr std::string_view alphabet = "0129-+.,'\"()$;/*: e\n";
+      text.push_back(alphabet[byte % alphabet.size()]);
+    }
+    return make_query(text);
+  }
   if (type == 'Q') {
     return make_query(input.PickValueInArray(statement_texts));
   }
   if (type == 'P') {
     body = pick_name();
-    body += input.PickValueInArray(statement_texts) + std::string(3, '\0');
+    body += input.PickValueInArray(statement_texts) + std::string(1, '\0');
+    const std::size_t count = pick_count();
+    body += encode_integer(count, 2);
+    for (std::size_t index = 0; index < count; ++index) {
+      body += encode_integer(input.ConsumeIntegral<std::uint16_t>(), 4);
+    }
   } else if (type == 'B') {
     body = pick_name();
     body += pick_name();

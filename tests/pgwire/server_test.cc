@@ -126,6 +126,14 @@ TEST_F(ServerTest, LongQueryDoesNotBlockItsThread) {
   EXPECT_THAT(read_until_closed(PQsocket(busy.get())), HasSubstr("E(57P01)"));
 }
 
+TEST_F(ServerTest, ParsesALongTextOnAnotherThread) {
+  start_server();
+  const PgConnection connection = open_connection();
+  const std::string padding(100'000, ' ');
+  EXPECT_EQ(run_query(connection, padding + "SELECT 7"), "7");
+  EXPECT_EQ(run_query(connection, padding + "SELEC 7"), "42601");
+}
+
 TEST_F(ServerTest, DrainLetsOpenTransactionsFinish) {
   start_server();
   const PgConnection idle = open_connection();

@@ -1,9 +1,12 @@
+#include <algorithm>
 #include <atomic>
 #include <numeric>
 #include <stdexcept>
 #include <vector>
 
+#include <alloca.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include "runtime/event_loop.h"
 #include "runtime/fiber.h"
@@ -96,6 +99,24 @@ TYPED_TEST(ExecutorTest, TimeSliceLetsOtherTasksRun) {
     done.signal();
   });
   done.wait();
+}
+
+TYPED_TEST(ExecutorTest, PoolReturnsTheMemoryOfADeepStack) {
+  constexpr std::size_t page_size = 4096;
+  std::uintptr_t deep_page = 0;
+  spawn_fiber(this->loop, [&] {
+    constexpr std::size_t size = fiber_stack_size / 2;
+    auto* bytes = static_cast<volatile char*>(alloca(size));
+    std::fill_n(bytes, size, 1);
+    deep_page = (reinterpret_cast<std::uintptr_t>(bytes) / page_size + 1) * page_size;
+  });
+  OneShotEvent done;
+  this->loop.post([&] { done.signal(); });
+  done.wait();
+  unsigned char residency = 1;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  ASSERT_EQ(mincore(reinterpret_cast<void*>(deep_page), page_size, &residency), 0);
+  EXPECT_EQ(residency & 1U, 0);
 }
 
 TYPED_TEST(ExecutorTest, EachFiberRethrowsItsOwnException) {

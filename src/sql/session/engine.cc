@@ -1,5 +1,7 @@
 #include "sql/session/engine.h"
 
+#include "runtime/fiber.h"
+#include "runtime/one_shot_event.h"
 #include "sql/planner/plan.h"
 #include "sql/session/engine_state.h"
 #include "sql/session/forwarded_transaction.h"
@@ -12,6 +14,8 @@ namespace {
 
 // The plan cache's budget is divided for this many threads.
 constexpr std::size_t expected_shard_count = 4;
+// A few milliseconds of parsing.
+constexpr std::size_t max_inline_parse_size = std::size_t{16} << 10U;
 
 const FunctionRegistry& get_function_registry() {
   static const FunctionRegistry registry = [] {
@@ -54,6 +58,29 @@ EngineShard& Engine::State::get_thread_shard() {
     shard = std::make_unique<EngineShard>(options.plan_cache_size / expected_shard_count);
   }
   return *shard;
+}
+
+std::vector<ParsedStatement> Engine::State::parse_text(std::string_view text) {
+  if (text.size() <= max_inline_parse_size || get_current_fiber() == nullptr) {
+    return parse_statements(text);
+  }
+  std::vector<ParsedStatement> statements;
+  std::exception_ptr error;
+  OneShotEvent is_parsed;
+  // A fiber, because only its stack is known to be large enough.
+  spawn_fiber(parser_threads.at(long_text_count++ % parser_threads.size()), [&] {
+    try {
+      statements = parse_statements(text);
+    } catch (...) {
+      error = std::current_exception();
+    }
+    is_parsed.signal();
+  });
+  is_parsed.wait();
+  if (error) {
+    std::rethrow_exception(error);
+  }
+  return statements;
 }
 
 Engine::Engine(TransactionManager& transaction_manager, EngineOptions options)

@@ -123,7 +123,7 @@ void run_statements(SessionState& session, std::string_view text) {
   if (known_shape && run_from_template(session, query, *known_shape->literal_template)) {
     return;
   }
-  const std::vector<ParsedStatement> statements = parse_statements(text);
+  const std::vector<ParsedStatement> statements = session.environment.get_engine().parse_text(text);
   if (statements.empty()) {
     session.channel.send_empty_query_response();
   } else if (statements.size() == 1 && has_shape && !known_shape) {

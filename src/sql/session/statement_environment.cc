@@ -81,7 +81,7 @@ StatementPointer StatementEnvironment::find_cached_statement(std::string_view te
 
 StatementPointer StatementEnvironment::parse_single_statement(std::string_view text,
                                                               std::span<const Type> type_hints) {
-  std::vector<ParsedStatement> statements = parse_statements(text);
+  std::vector<ParsedStatement> statements = engine_.parse_text(text);
   if (statements.size() > 1) {
     throw SqlError(SqlState::syntax_error,
                    "cannot insert multiple commands into a prepared statement");
@@ -131,7 +131,7 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   }
   shard_.plan_cache_miss_count.fetch_add(1, std::memory_order_relaxed);
   const ParsedStatement parsed =
-      source.parsed.node != nullptr ? source.parsed : parse_statements(source.text).at(0);
+      source.parsed.node != nullptr ? source.parsed : engine_.parse_text(source.text).at(0);
   auto statement = std::make_shared<CompiledStatement>();
   statement->plan = create_plan(get_query_node(*parsed.node), context_,
                                 {.parameter_type_hints = type_hints,
