@@ -32,6 +32,10 @@ Promises are on the failover path. Write-and-rename needs two journal commits. T
 
 A zero-filled spare segment gains 0.2 to 0.4 ms at the median. The tail differences are within this machine's noise. It doubles the bytes written.
 
+Four more alternating runs (`20000 1000 12`, load average 45 to 50, mean of the five processes) are no clearer. Extending gave p50 0.97, 0.62, 0.88, 0.89 and p99 8.2, 7.1, 5.2, 3.3; preallocating gave p50 0.54, 0.53, 0.95, 0.60 and p99 6.7, 5.7, 6.8, 4.5. This ext4 has no journal. With one, every extending sync is also a journal commit that waits for other files' data, so preallocation should gain more there; that was not measured.
+
+Starting a segment costs the writer five more syncs. The two appends around it took p50 3.3 ms and at most 21 ms under that load. At 20 MB/s that is 0.1% of the time, so it stays on the writer thread.
+
 Two options were not built. `fallocate` leaves unwritten extents, whose conversion is again a journal commit. Recycling evicted segments saves the zero fill, but only once retention is full, and it leaves old user data after the tail, where a crafted row could parse as the next batch.
 
 ## Stale batches

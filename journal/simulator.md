@@ -34,6 +34,7 @@ Each was found in the first version of the protocol, and is fixed.
 | 9 | The only donor with the range has a hung disk, but sends heartbeats | The joiner never takes a snapshot, and the quorum needs it | Repeated timeouts disqualify the donor |
 | 10 | A disk is rolled back in place. A peer's record exposes it, and the peer records the new incarnation. The disk is rolled back again before a view names that | **Commits lost**: the old incarnation still votes, and no record contradicts it | A peer keeps the old record until a stable view names the new incarnation |
 | 11 | One weighted node and two learners; backup; the learners gain weight; the first node is restored. By its own view, every weighted node has been restored | **Fork** | The election after a full restore needs the learners too |
+| 12 | A running node's closed segment is corrupt. The node has the highest log, is elected, and cannot donate entries that no snapshot holds yet | No commits | A node that cannot read unapplied entries stops, and restarts with a new incarnation |
 
 Counterexample 10 first showed as a stall, because the surviving node refused to truncate stable entries. The model now also checks that no epoch opens at or before a decided entry.
 

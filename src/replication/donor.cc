@@ -93,6 +93,12 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
           send_batches(joiner, request, {});
         } else if (bytes.ok()) {
           send_batches(joiner, request, *std::move(bytes));
+        } else if (absl::IsDataLoss(bytes.status()) &&
+                   request.first_sequence_number >
+                       context_.environment.storage.get_applied_state().position.sequence_number) {
+          // No snapshot can replace these entries, and as sequencer this node would wait for ever
+          // for others to hold them. The next start repairs the log under a new incarnation.
+          context_.fail(bytes.status());
         } else {
           spdlog::warn("cannot donate the log: joiner={} error=\"{}\"",
                        context_.group.get_node_name(joiner), bytes.status().ToString());

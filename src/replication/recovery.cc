@@ -82,7 +82,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   if (recovery.condition != LogCondition::intact || !damage.empty() || !state->incarnation) {
     state->incarnation = new_incarnation;
     state->is_restored = recovery.condition == LogCondition::copied && damage.empty();
-    if (recovery.condition != LogCondition::empty) {
+    if (!damage.empty() || !recovery.description.empty()) {
       spdlog::warn("taking a new incarnation; this node votes again once it has caught up: {}",
                    damage.empty() ? recovery.description : damage);
     }

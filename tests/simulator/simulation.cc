@@ -72,7 +72,9 @@ class Simulation {
     operator_.start();
     workload_.start();
     if (scheduler_.get_random().draw_percent(95)) {
-      wait_until("the cluster is created", [&] { return find_unsynced_nodes().none(); });
+      wait_until("the cluster is created",
+                 [&] { return !model_.get_decided_view().nodes.empty(); });
+      scheduler_.run_for(200ms);
     }
     fault_injector_.start();
     scheduler_.run_for(parameters_.fault_phase_duration);
@@ -164,14 +166,6 @@ class Simulation {
       }
       return is_complete;
     });
-  }
-
-  [[nodiscard]] NodeSet find_unsynced_nodes() const {
-    NodeSet nodes = operator_.get_configured_nodes();
-    for (const auto& node : nodes_) {
-      nodes[node->get_index()] = nodes[node->get_index()] && !node->is_synced();
-    }
-    return nodes;
   }
 
   void wait_until(std::string_view goal, absl::FunctionRef<bool()> condition) {
