@@ -33,14 +33,16 @@ void GroupMember::evaluate_sequencer() {
     resign("it lost the quorum");
     return;
   }
-  // A handover needs a synced successor, which may need entries that only this disk would supply.
-  // Other nodes may also form a quorum that this one cannot see.
-  const bool is_replaceable = has_voter_quorum(
+  // A handover is not enough: it needs a synced successor, which may need entries that only this
+  // disk would supply. And while this node has followers, they elect no sequencer for a working
+  // quorum that it cannot reach.
+  const bool has_working_quorum = has_voter_quorum(
       log_.get_latest_view(), [](const MemberStatus& status) { return !status.is_disk_stalled; });
-  if (has_persisted(is_disk_stalled(),
-                    is_replaceable ? 2 * options_.election_timeout : options_.quorum_loss_timeout,
-                    current_time_, stall_time_)) {
-    resign("its disk is stalled");
+  if (has_persisted(
+          is_disk_stalled() || !has_working_quorum,
+          has_working_quorum ? 2 * options_.election_timeout : options_.quorum_loss_timeout,
+          current_time_, stall_time_)) {
+    resign(is_disk_stalled() ? "its disk is stalled" : "its quorum depends on a stalled disk");
     return;
   }
   const bool is_peer_stranded = std::ranges::any_of(peers_, [&](const auto& entry) {
