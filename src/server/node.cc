@@ -123,6 +123,7 @@ void Node::start_services() {
   const NodeSettings& settings = node_.settings;
   transaction_manager_ =
       std::make_unique<TransactionManager>(*replica_, data_directory_.get_storage());
+  transaction_manager_->set_write_memory_limit(resources_.get_write_memory());
   sql::EngineOptions engine_options{
       .slow_query_threshold = settings.slow_query_threshold,
       .query_memory_size = resources_.get_query_memory(),

@@ -15,6 +15,7 @@ struct NodeResources {
 
   // The remainder of the budget is for connections, write-sets and the allocator's slack.
   [[nodiscard]] std::size_t get_storage_memory() const { return memory_budget / 5 * 3; }
+  [[nodiscard]] std::size_t get_write_memory() const { return memory_budget / 8; }
   [[nodiscard]] std::size_t get_query_memory() const { return memory_budget / 8; }
   // The most that any one queue or small cache may take.
   [[nodiscard]] std::size_t get_buffer_limit() const { return memory_budget / 32; }

@@ -52,7 +52,8 @@ rocksdb::Options make_database_options(const DiskStorageOptions& storage_options
   options.target_file_size_base = 64 * mebibyte;
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.max_background_jobs = storage_options.background_thread_count;
-  options.max_subcompactions = storage_options.background_thread_count;
+  // More would finish sooner, but take the processors from clients in bursts.
+  options.max_subcompactions = 2;
   options.compaction_readahead_size = 2 * mebibyte;
   // Writes files out steadily, so that their final sync does not delay the log's.
   options.bytes_per_sync = mebibyte;

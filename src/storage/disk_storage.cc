@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -103,6 +104,9 @@ class DiskStorage final : public Storage {
 
   const DiskStorageOptions options_;
   const std::size_t table_size_;
+  // Varies from table to table, so that the replicas do not all flush and compact at once.
+  std::size_t flush_threshold_ = 0;
+  std::minstd_rand random_{std::random_device()()};
   DatabaseDirectory directory_;
   RetiredTables retired_{options_.directory, table_size_};
 
@@ -196,6 +200,7 @@ void DiskStorage::begin_active_table(std::size_t apply_size) {
     active_.rows = std::make_shared<RecentTable>(
         table_size_ + RecentTable::get_max_growth(std::max(apply_size, usual_apply_size)));
   }
+  flush_threshold_ = std::uniform_int_distribution(table_size_ / 4 * 3, table_size_)(random_);
   has_active_changes_ = false;
   flush_deadline_ = SteadyClock::now() + options_.max_flush_interval;
   rebuild_layers();
@@ -203,7 +208,7 @@ void DiskStorage::begin_active_table(std::size_t apply_size) {
 
 void DiskStorage::seal_if_due() {
   if (is_applying_ || sealed_.size() >= max_sealed_table_count ||
-      !(is_flush_requested_ || active_.used_size >= table_size_)) {
+      !(is_flush_requested_ || active_.used_size >= flush_threshold_)) {
     return;
   }
   is_flush_requested_ = false;
@@ -247,7 +252,7 @@ absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
                  "commits through position={} do not follow applied position={}", state.position,
                  active_.state.position);
   while (failure_.ok() &&
-         (active_.used_size >= table_size_ || !active_.rows->has_room_for(apply_size))) {
+         (active_.used_size >= flush_threshold_ || !active_.rows->has_room_for(apply_size))) {
     if (!has_active_changes_) {
       begin_active_table(apply_size);
     } else if (sealed_.size() < max_sealed_table_count) {

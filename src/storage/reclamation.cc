@@ -6,6 +6,8 @@
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/table_properties.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "storage/stored_value.h"
 
@@ -13,6 +15,7 @@ namespace quorate {
 namespace {
 
 constexpr const char* rewrite_time_property = "quorate.rewrite_time";
+constexpr int compaction_niceness = 8;
 
 WallTime read_expiry(const rocksdb::Slice& key, const rocksdb::Slice& stored_value) {
   return is_valid_key(key.ToStringView())
@@ -42,6 +45,9 @@ class ExpiryFilterFactory final : public rocksdb::CompactionFilterFactory {
 
   std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
       const rocksdb::CompactionFilter::Context&) override {
+    // This is the only hook that runs on every compacting thread. RocksDB's own setting, nice 19,
+    // would starve compactions on a saturated machine.
+    setpriority(PRIO_PROCESS, gettid(), compaction_niceness);
     return std::make_unique<ExpiryFilter>(horizon_->get_timestamp());
   }
   [[nodiscard]] const char* Name() const override { return "QuorateExpiryFilterFactory"; }

@@ -63,6 +63,11 @@ class TransactionLimitError : public TransactionError {
   explicit TransactionLimitError(const std::string& message) : TransactionError("54000", message) {}
 };
 
+class WriteMemoryError : public TransactionError {
+ public:
+  explicit WriteMemoryError(const std::string& message) : TransactionError("53200", message) {}
+};
+
 class StorageReadError : public TransactionError {
  public:
   explicit StorageReadError(const std::string& message) : TransactionError("58030", message) {}

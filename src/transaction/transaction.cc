@@ -46,6 +46,9 @@ void add_write(Transaction::State& state, const Mutation& mutation,
                std::string_view increment = {}) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   state.count_operation();
+  // commit() holds an encoded copy as well.
+  state.write_memory.grow_to(state.writes.get_allocated_size() + state.writes.get_encoded_size() +
+                             2 * mutation.value.size());
   state.writes.add(mutation, increment);
 }
 

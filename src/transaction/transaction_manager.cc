@@ -87,6 +87,11 @@ void TransactionManager::set_forwarded_request_executor(ForwardedRequestExecutor
   state_->rerun_worker->set_executor(executor);
 }
 
+void TransactionManager::set_write_memory_limit(std::size_t byte_count) {
+  const std::scoped_lock lock(state_->write_memory.mutex);
+  state_->write_memory.capacity = byte_count;
+}
+
 bool TransactionManager::handle_marker(std::string_view payload) {
   return apply_reservation_marker(*state_, payload);
 }

@@ -99,6 +99,8 @@ class TransactionManager {
   // Without an executor, every request is declined. Passing null waits for a running execute().
   void set_forwarded_request_executor(ForwardedRequestExecutor* executor);
 
+  // See WriteMemoryPool. Unlimited by default.
+  void set_write_memory_limit(std::size_t byte_count);
   // Call from ReplicaHooks::handle_marker. Returns false if the marker is another module's.
   bool handle_marker(std::string_view payload);
 

@@ -18,6 +18,7 @@
 #include "transaction/reservation_table.h"
 #include "transaction/transaction_manager.h"
 #include "transaction/write_buffer.h"
+#include "transaction/write_memory.h"
 
 namespace quorate {
 
@@ -32,6 +33,7 @@ struct TransactionManager::State {
   std::shared_ptr<RerunWorker> rerun_worker;
   ContentionTracker contention;
   ReservationTable reservations;
+  WriteMemoryPool write_memory;
 
   alignas(64) std::atomic<Duration::rep> commit_wait_microseconds = 0;
   std::array<std::atomic<std::uint64_t>, commit_wait_bucket_count> commit_wait_counts{};
@@ -85,6 +87,7 @@ struct Transaction::State {
   IsolationLevel isolation_level;
   RetryState* retry_state = nullptr;
   WriteBuffer writes;
+  WriteMemoryCharge write_memory{manager.write_memory};
   ReadSet reads{writes};
   WritePosition statement_start;
   absl::InlinedVector<Cursor::State*, 4> cursors;

@@ -66,6 +66,7 @@ class WriteBuffer {
   [[nodiscard]] const LatestWrites& get_latest_writes() const { return latest_writes_; }
   // An upper bound on the size of encode_mutations().
   [[nodiscard]] std::size_t get_encoded_size() const { return encoded_size_; }
+  [[nodiscard]] std::size_t get_allocated_size() const { return allocated_size_; }
   [[nodiscard]] std::string encode_mutations() const;
 
  private:

@@ -296,6 +296,23 @@ TEST(TransactionTest, DiscardRangeRemovesRowsAtCommit) {
               ElementsAre("a=1", "c=1"));
 }
 
+TEST(TransactionTest, OneTransactionAtATimeMayExceedTheWriteMemoryLimit) {
+  LocalDatabase database;
+  TransactionManager& manager = database.get_transaction_manager();
+  manager.set_write_memory_limit(std::size_t{3} << 20U);
+  const std::string value(std::size_t{1} << 20U, 'v');
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    Transaction large = manager.begin();
+    for (const char* key : {"1", "2", "3", "4"}) {
+      large.put(key, value);
+    }
+    Transaction medium = manager.begin();
+    medium.put("1", value);
+    EXPECT_THROW(medium.put("2", value), WriteMemoryError);
+    EXPECT_NO_THROW(manager.begin().put("1", "small"));
+  }
+}
+
 TEST(TransactionTest, RefusesOversizedKeysAndWriteSets) {
   LocalDatabase database;
   Transaction transaction = database.get_transaction_manager().begin();

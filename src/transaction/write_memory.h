@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <limits>
+#include <mutex>
+
+namespace quorate {
+
+// The memory for the writes of a node's open transactions. One transaction at a time may go beyond
+// it, so the largest one that is allowed does not depend on the memory budget. Thread-safe.
+struct WriteMemoryPool {
+  std::mutex mutex;
+  std::size_t capacity = std::numeric_limits<std::size_t>::max();
+  std::size_t used_size = 0;
+  bool has_exempt_transaction = false;
+};
+
+// One transaction's share of a pool, returned on destruction.
+class WriteMemoryCharge {
+ public:
+  // Less than this is not counted, so small transactions never touch the pool.
+  static constexpr std::size_t step_size = std::size_t{256} << 10U;
+
+  explicit WriteMemoryCharge(WriteMemoryPool& pool) : pool_(pool) {}
+  ~WriteMemoryCharge();
+  WriteMemoryCharge(const WriteMemoryCharge&) = delete;
+  WriteMemoryCharge& operator=(const WriteMemoryCharge&) = delete;
+
+  // Throws WriteMemoryError.
+  void grow_to(std::size_t size) {
+    if (size >= charged_size_ + step_size && !is_exempt_) [[unlikely]] {
+      charge_pool(size);
+    }
+  }
+
+ private:
+  void charge_pool(std::size_t size);
+
+  WriteMemoryPool& pool_;
+  std::size_t charged_size_ = 0;
+  bool is_exempt_ = false;
+};
+
+}  // namespace quorate
