@@ -108,15 +108,16 @@ def main() -> None:
     for name, statement in STATEMENTS.items():
         if arguments.filter not in name:
             continue
+        text = expand_table_names(statement)
         runs = [
-            [time_statement(connection, expand_table_names(statement)) for connection in connections]
+            [time_statement(connection, text) for connection in connections]
             for _ in range(arguments.repeat_count)
         ]
         if any(quorate[1] != postgres[1] for quorate, postgres in runs):
             raise SystemExit(f"the results of {name!r} differ")
         times = [[1000 * run[index][0] for run in runs] for index in range(len(connections))]
         medians = [statistics.median(values) for values in times]
-        cells = [f"{median:,.2f} ({max(values):,.2f})" for median, values in zip(medians, times)]
+        cells = [f"{statistics.median(values):,.2f} ({max(values):,.2f})" for values in times]
         print(f"| {name} | {' | '.join(cells)} | {medians[0] / medians[1]:.1f} |", flush=True)
 
 

@@ -236,7 +236,9 @@ class QueryGenerator:
         elif self._draw(0.25):
             tail += f" {self._generate_total_order()} LIMIT {self.random.randrange(5)}"
             tail += " OFFSET 1" * self._draw(0.2)
-        targets = ", ".join(f"{output} AS {name}" for output, name in zip(outputs, COLUMNS))
+        targets = ", ".join(
+            f"{output} AS {name}" for output, name in zip(outputs, COLUMNS, strict=True)
+        )
         return f"SELECT {prefix}{targets} FROM {source}{tail}"
 
     def _generate_query(self, scope: Scope) -> str:

@@ -54,9 +54,10 @@ class NodeDescriber {
   }
   void operator()(const ProjectNode&) { description_.type = "Result"; }
   void operator()(const JoinNode& join) {
-    description_.type = join.kind == JoinKind::full   ? "Hash Full Join"
-                        : join.kind == JoinKind::left ? "Nested Loop Left Join"
-                                                      : "Nested Loop";
+    description_.type = join.kind == JoinKind::full    ? "Hash Full Join"
+                        : join.kind == JoinKind::right ? "Hash Right Join"
+                        : join.kind == JoinKind::left  ? "Nested Loop Left Join"
+                                                       : "Nested Loop";
     add_hash_keys(join.left_keys, join.right_keys);
     add_conditions("Join Filter", join.conditions);
   }

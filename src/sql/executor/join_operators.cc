@@ -193,9 +193,9 @@ class LookupOperator final : public HashingOperator {
   std::uint64_t build_work_ = 0;
 };
 
-class FullJoinOperator final : public HashingOperator {
+class OuterHashJoinOperator final : public HashingOperator {
  public:
-  FullJoinOperator(const PlanNode& node, const JoinNode& join, PlanInstance& plan_instance)
+  OuterHashJoinOperator(const PlanNode& node, const JoinNode& join, PlanInstance& plan_instance)
       : HashingOperator(plan_instance, join.right_keys, join.right_slots),
         join_(join),
         left_(plan_instance.create_operator(*node.children[0])),
@@ -209,7 +209,7 @@ class FullJoinOperator final : public HashingOperator {
     is_matched_.assign(table.get_row_count(), false);
     left_.open();
     has_left_row_ = false;
-    is_left_exhausted_ = false;
+    is_left_exhausted_ = join_.kind == JoinKind::right && is_matched_.empty();
     next_unmatched_index_ = 0;
   }
 
@@ -217,14 +217,18 @@ class FullJoinOperator final : public HashingOperator {
     if (has_left_row_ && mark_next_match()) {
       return true;
     }
-    has_left_row_ = !is_left_exhausted_ && left_.next();
-    if (has_left_row_) {
+    while (!is_left_exhausted_ && left_.next()) {
+      has_left_row_ = true;
       start_probe(join_.left_keys);
-      if (!mark_next_match()) {
-        assign_nulls(join_.right_slots);
+      if (mark_next_match()) {
+        return true;
       }
-      return true;
+      if (join_.kind == JoinKind::full) {
+        assign_nulls(join_.right_slots);
+        return true;
+      }
     }
+    has_left_row_ = false;
     is_left_exhausted_ = true;
     while (next_unmatched_index_ < is_matched_.size()) {
       instance.get_context().check_interrupts();
@@ -264,8 +268,8 @@ class FullJoinOperator final : public HashingOperator {
 
 OperatorPtr make_join_operator(const PlanNode& node, PlanInstance& instance) {
   const auto& join = std::get<JoinNode>(node.details);
-  if (join.kind == JoinKind::full) {
-    return std::make_unique<FullJoinOperator>(node, join, instance);
+  if (join.kind == JoinKind::right || join.kind == JoinKind::full) {
+    return std::make_unique<OuterHashJoinOperator>(node, join, instance);
   }
   return std::make_unique<NestedLoopOperator>(node, instance);
 }

@@ -180,7 +180,17 @@ void Binder::append_expanded_columns(std::vector<ScopeColumn>& columns, const No
       return;
     }
   }
-  columns.push_back({derive_column_name(node), bind_expression(node)});
+  ScopeColumn& column =
+      columns.emplace_back(ScopeColumn{derive_column_name(node), bind_expression(node)});
+  // The syntax alone does not name `(SELECT * ...)`.
+  if (!column.name.empty()) {
+    return;
+  }
+  visit_expression(*column.expression, [&](const Expression& part) {
+    if (column.name.empty() && part.subquery != nullptr) {
+      column.name = part.subquery->column_name;
+    }
+  });
 }
 
 }  // namespace quorate::sql

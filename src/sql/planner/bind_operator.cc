@@ -311,7 +311,8 @@ ExpressionPtr Binder::bind_subquery(const PgQuery__SubLink& link) {
   }
   const ExpressionPtr& output = query.columns[0].expression;
   const bool is_array = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK;
-  return make_subquery({.kind = is_array ? SubqueryKind::array : SubqueryKind::scalar,
+  return make_subquery({.column_name = query.columns[0].name,
+                        .kind = is_array ? SubqueryKind::array : SubqueryKind::scalar,
                         .root = query.root,
                         .outputs = {output}},
                        is_array ? get_array_type(output->type) : output->type);

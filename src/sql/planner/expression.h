@@ -30,6 +30,8 @@ using PlanNodePtr = std::shared_ptr<PlanNode>;
 enum class SubqueryKind : std::uint8_t { exists, scalar, array, any, all };
 
 struct Subquery {
+  // Of a scalar subquery's only column.
+  std::string column_name;
   SubqueryKind kind = SubqueryKind::scalar;
   PlanNodePtr root;
   ExpressionList outputs;

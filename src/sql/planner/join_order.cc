@@ -2,6 +2,7 @@
 // sides.
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "sql/planner/optimizer.h"
@@ -39,6 +40,14 @@ PlanNodePtr simplify_outer_join(const PlanNodePtr& node, const ExpressionList& c
 Estimate estimate_nested_loop(const Estimate& left, const Estimate& right) {
   const double row_count = scale_row_count(left.row_count, right.row_count);
   return {row_count, left.cost + left.row_count * right.cost, left.setup_cost + right.setup_cost};
+}
+
+PlanNodePtr make_hash_join(JoinNode join, const PlanNodePtr& left, const PlanNodePtr& right) {
+  const Estimate estimate{left->estimate.row_count + right->estimate.row_count,
+                          left->estimate.cost + left->estimate.row_count + right->estimate.cost +
+                              estimate_hash_cost(right->estimate.row_count),
+                          left->estimate.setup_cost + right->estimate.setup_cost};
+  return make_node(std::move(join), {left, right}, estimate);
 }
 
 }  // namespace
@@ -115,6 +124,17 @@ class JoinPlanner {
         make_node(FilterNode{std::get<JoinNode>(node.details).conditions}, {right}), {},
         make_next_request(planned_left.node->estimate, left->produced_slots));
     PlannedNode result = join_nodes(JoinKind::left, planned_left, planned_right.node);
+    // If the right side would be hashed and is much larger, the left side is hashed instead.
+    const PlanNode& lookup_node = *planned_right.node;
+    const auto* lookup = lookup_node.find_details<LookupNode>();
+    if (lookup != nullptr && lookup_node.children.size() == 1 && !lookup->build_keys.empty() &&
+        request_.start_count <= 1 &&
+        !lookup_node.children[0]->free_slots.intersects(left->produced_slots) &&
+        2 * planned_left.node->estimate.row_count < lookup_node.children[0]->estimate.row_count) {
+      result = {make_hash_join(
+          {JoinKind::right, lookup->probe_conditions, lookup->build_keys, lookup->probe_keys},
+          lookup_node.children[0], planned_left.node)};
+    }
     result.node = optimizer_.add_filter(result.node, std::move(conditions));
     return result;
   }
@@ -133,12 +153,8 @@ class JoinPlanner {
         optimizer_.optimize(node.children[0], {}, request_.keep_starts_only()).node;
     const PlanNodePtr right =
         optimizer_.optimize(node.children[1], {}, request_.keep_starts_only()).node;
-    const double row_count = left->estimate.row_count + right->estimate.row_count;
-    const Estimate estimate{row_count,
-                            left->estimate.cost + right->estimate.cost + row_count * hash_row_cost,
-                            left->estimate.setup_cost + right->estimate.setup_cost};
-    return {optimizer_.add_filter(make_node(std::move(join), {left, right}, estimate),
-                                  std::move(conditions))};
+    return {
+        optimizer_.add_filter(make_hash_join(std::move(join), left, right), std::move(conditions))};
   }
 
   void collect_inputs(const PlanNodePtr& original_node) {
@@ -183,9 +199,9 @@ class JoinPlanner {
         conditions.push_back(condition);
       }
     }
-    const int position_kind = left == nullptr                              ? 0
-                              : left->planned.node->estimate.row_count > 1 ? 2
-                                                                           : 1;
+    const int position_kind = left == nullptr ? -1
+                                              : static_cast<int>(std::ceil(std::log2(std::max(
+                                                    left->planned.node->estimate.row_count, 1.0))));
     PlannedNode& planned = planned_inputs_[{input_index, position_kind, conditions}];
     if (planned.node == nullptr) {
       planned = optimizer_.optimize(
@@ -264,7 +280,8 @@ class JoinPlanner {
   std::vector<PlanNodePtr> inputs_;
   ExpressionList conditions_;
   SlotSet region_slots_;
-  // By input, by whether it is first, follows one row or follows many, and by its conditions.
+  // By input, by the magnitude of the row count before it (-1 if it is first), and by its
+  // conditions.
   std::map<std::tuple<std::size_t, int, ExpressionList>, PlannedNode> planned_inputs_;
 };
 

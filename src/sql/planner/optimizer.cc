@@ -119,6 +119,12 @@ double scale_row_count(double row_count, double factor) {
                                        : std::clamp(row_count * factor, 2.0, max_row_count);
 }
 
+double estimate_hash_cost(double row_count) {
+  // Larger tables miss the processor's caches, and then spill.
+  constexpr double max_cheap_row_count = 1e6;
+  return row_count * hash_row_cost + std::max(row_count - max_cheap_row_count, 0.0) * seek_cost;
+}
+
 double Request::get_cost(const Estimate& estimate, bool is_ordered) const {
   double cost = estimate.cost;
   if (!ordering.empty() && !is_ordered) {
@@ -237,7 +243,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
   const double row_count =
       scale_row_count(build_estimate.row_count, lookup.build_keys.empty() ? 1 : key_selectivity);
   Estimate estimate{row_count, row_count + 1,
-                    build_estimate.get_total_cost() + build_estimate.row_count * hash_row_cost};
+                    build_estimate.get_total_cost() + estimate_hash_cost(build_estimate.row_count)};
   std::vector<PlanNodePtr> children = {build};
   if (is_table && (is_direct_selective || request.is_start_count_unknown)) {
     // The operator applies the filter itself, so that it can pause the build after any row.
@@ -248,7 +254,15 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
     }
     children.push_back(direct.node);
     lookup.is_direct_selective = is_direct_selective;
-    estimate = is_direct_selective ? direct.node->estimate : estimate;
+    if (is_direct_selective) {
+      // The operator ends up on whichever way is cheaper.
+      const Estimate& direct_estimate = direct.node->estimate;
+      estimate = {direct_estimate.row_count, direct_estimate.row_count + 1, estimate.setup_cost};
+      if (direct_estimate.get_total_cost(request.start_count) <
+          estimate.get_total_cost(request.start_count)) {
+        estimate = direct_estimate;
+      }
+    }
   }
   lookup.probe_conditions = std::move(residual_conditions);
   if (!is_direct_selective) {

@@ -116,6 +116,7 @@ class Optimizer {
   absl::flat_hash_map<const Relation*, double> table_row_counts_;
 };
 
+[[nodiscard]] double estimate_hash_cost(double row_count);
 // Scales a row count without suggesting that there is at most one row.
 [[nodiscard]] double scale_row_count(double row_count, double factor);
 

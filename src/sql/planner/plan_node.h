@@ -96,14 +96,15 @@ struct ProjectNode {
   std::vector<Assignment> assignments;
 };
 
-enum class JoinKind : std::uint8_t { inner, left, full };
+// `right` is physical only; the binder exchanges the sides of a RIGHT JOIN.
+enum class JoinKind : std::uint8_t { inner, left, right, full };
 
 // Physical inner and left joins are nested loops without conditions: the right child applies them,
 // by an index or a LookupNode, to the current row of the left child.
 struct JoinNode {
   JoinKind kind = JoinKind::inner;
   ExpressionList conditions;
-  // Physical, for a full join: equal hash keys.
+  // Physical, for a right or full join, which hashes its right child: keys that must be equal.
   ExpressionList left_keys;
   ExpressionList right_keys;
   // Physical: the slots of each side that later nodes read.

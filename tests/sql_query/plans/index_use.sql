@@ -186,3 +186,9 @@ EXPLAIN (COSTS OFF) SELECT * FROM generate_series(1, 9) a, generate_series(1, 9)
 -->         Hash Cond: (b.generate_series) = (depots.parent_id)
 -->         ->  ProjectSet
 -->               ->  Result
+EXPLAIN (COSTS OFF) SELECT * FROM depots d LEFT JOIN parcels p ON p.label = d.name WHERE d.region = 'east';
+--> Hash Right Join
+-->   Hash Cond: (p.label) = (d.name)
+-->   ->  Seq Scan on parcels p
+-->   ->  Seq Scan on depots d
+-->         Filter: (d.region = 'east')
