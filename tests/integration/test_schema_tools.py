@@ -12,6 +12,9 @@ from cluster import DEFAULT_TIMEOUT, Cluster
 from postgres_server import POSTGRES_BINARY_DIRECTORY, run_postgres
 
 SCHEMA_TEXT = (Path(__file__).parent / "data" / "carrier_schema.sql").read_text()
+BINARY_HEADER = b"PGCOPY\n\xff\r\n" + bytes(9)
+BINARY_ROW = bytes.fromhex("0002 00000004 00000007 00000002 6869")
+OUTPUT_OPTIONS = ("", "BINARY", "CSV HEADER", "(format csv, force_quote *, escape '!')")
 Servers = tuple[str, str]
 
 
@@ -167,6 +170,12 @@ def test_dump_restores_into_quorate(
         ("(quote '\"')", b""),
         ("(delimiter ',,')", b""),
         ("(format xml)", b""),
+        ("BINARY", BINARY_HEADER + BINARY_ROW + b"\xff\xff"),
+        ("BINARY", BINARY_HEADER + BINARY_ROW),
+        ("BINARY", BINARY_HEADER + BINARY_ROW[:-1]),
+        ("BINARY", BINARY_HEADER + b"\xff\xffextra"),
+        ("BINARY", BINARY_HEADER + b"\0\3"),
+        ("BINARY", b"1\ta\n"),
     ],
 )
 def test_copy(servers: Servers, options: str, data: bytes) -> None:
@@ -179,7 +188,7 @@ def test_copy(servers: Servers, options: str, data: bytes) -> None:
                     for offset in range(0, len(data), chunk_size):
                         copy.write(data[offset : offset + chunk_size])
                 outputs = []
-                for output_options in ("", "CSV HEADER", "(format csv, force_quote *, escape '!')"):
+                for output_options in OUTPUT_OPTIONS:
                     with cursor.copy(f"COPY copied TO STDOUT {output_options}") as copy:
                         outputs.append(b"".join(copy))
                 return outputs

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "common/assert.h"
-#include "sql/ddl/copy_format.h"
+#include "sql/ddl/copy_binary.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -55,12 +55,33 @@ void check_input(std::string_view input, const CopyFormat& format) {
   QUORATE_ASSERT(records == read_records(output, format, 7), "the output does not read back");
 }
 
+void read_binary_rows(std::string_view body) {
+  std::vector<std::string_view> chunks = {body, binary_copy_header};
+  BinaryCopyReader reader([&]() -> std::optional<std::string_view> {
+    if (chunks.empty()) {
+      return std::nullopt;
+    }
+    const std::string_view chunk = chunks.back();
+    chunks.pop_back();
+    return chunk;
+  });
+  try {
+    while (reader.begin_row(1)) {
+      QUORATE_ASSERT(reader.read_field().value_or("").size() < body.size(), "a field exceeds the input");
+    }
+  } catch (const SqlError& error) {
+    QUORATE_ASSERT(error.sqlstate != SqlState::internal_error, "unexpected error: {}", error.message);
+  }
+}
+
 }  // namespace
+
 }  // namespace quorate::sql
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
-  quorate::sql::check_input(input, {});
+  quorate::sql::read_binary_rows(input);
+quorate::sql::check_input(input, {});
   for (const char escape : {'"', '!'}) {
     quorate::sql::check_input(
         input, {.is_csv = true, .delimiter = ',', .null_marker = "", .escape = escape});

@@ -218,6 +218,20 @@ TEST_F(SchemaTest, ViewDefinitionKeepsItsColumns) {
               HasSubstr("SELECT * FROM (SELECT x FROM public.a) a, public.b;"));
 }
 
+TEST_F(SchemaTest, PendingReclusteringFollowsOtherSchemaChanges) {
+  // The expiry rules out a rewrite within the transaction, so the reclustering stays pending.
+  run_sql(client,
+          "CREATE TABLE t (id int, a int UNIQUE, b int) WITH (ttl = '1 day');"
+          "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2); ALTER TABLE t ADD PRIMARY KEY (id);"
+          "UPDATE t SET a = 3 WHERE id = 1; ALTER TABLE t ADD c int DEFAULT 4, DROP b");
+  EXPECT_EQ(list_data_keys().size(), 8);
+  run_sql(client, "BEGIN; CREATE INDEX ON t (c); DELETE FROM t WHERE id = 2; TRUNCATE t; ROLLBACK");
+  run_sql(client, "CREATE INDEX ON t (c)");
+  EXPECT_EQ(list_data_keys().size(), 6);
+  EXPECT_EQ(query_value("SELECT * FROM t WHERE a = 3"), "1,3,4");
+  EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
 TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
   constexpr int row_count = 3000;
   run_sql(client, fmt::format("CREATE TABLE t (id int, u int, v int, w int UNIQUE);"
@@ -226,6 +240,8 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
                               row_count));
   std::atomic<bool> is_finished = false;
   std::atomic<int> deleted_count = 0;
+  const int initial_sum = std::stoi(query_value("SELECT sum(v) FROM t"));
+  std::atomic<int> increment_count = 0;
   const auto write_rows = [&](unsigned seed) {
     TestClient writer(node.engine);
     std::mt19937 generator(seed);
@@ -233,7 +249,7 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
       const unsigned id = generator() % row_count + 1;
       switch (generator() % 4) {
         case 0:
-          writer.run_query(fmt::format("UPDATE t SET u = -u, v = v + 1 WHERE id = {}", id));
+          increment_count += static_cast<int>(writer.run_query(fmt::format("UPDATE t SET u = -u, v = v + 1 WHERE id = {}", id)).starts_with("C(UPDATE 1)"));
           break;
         case 1:
           writer.run_query(fmt::format("UPDATE t SET id = -id WHERE id IN ({0}, -{0})", id));
@@ -243,7 +259,7 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
               "WITH d AS (DELETE FROM t WHERE id = {} RETURNING *) INSERT INTO t TABLE d", id));
           break;
         default:
-          if (id % 8 == 0 && writer.run_query(fmt::format("DELETE FROM t WHERE id = {}", id))
+          if ( writer.run_query(fmt::format("DELETE FROM t WHERE id = {} AND v = 0", id))
                                  .starts_with("C(DELETE 1)")) {
             ++deleted_count;
           }
@@ -266,6 +282,10 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
   EXPECT_EQ(query_value("SELECT count(DISTINCT abs(id)), count(*) FROM t"),
             fmt::format("{0},{0}", row_count - deleted_count));
   EXPECT_EQ(query_value("SELECT count(*), bool_and(indisvalid) FROM pg_index"), "6,t");
+  Transaction transaction = begin_transaction();
+  const auto catalog = node.engine.get_schema_service().get_catalog(transaction);
+  EXPECT_EQ(catalog->resolve_relation({"public", "t"}, {}).get_clustered_index().name, "t_pkey");
+  EXPECT_EQ(query_value("SELECT sum(v) FROM t"), std::to_string(initial_sum + increment_count));
 }
 
 }  // namespace

@@ -13,12 +13,32 @@ void discard_prefix(Transaction& transaction, const std::string& prefix) {
   transaction.discard_range({prefix, get_prefix_end(prefix)});
 }
 
+std::vector<StorageId> list_storage_ids(const Relation& relation) {
+  std::vector<StorageId> storage_ids;
+  for (const Index& index : relation.indexes) {
+    storage_ids.push_back(index.storage_id);
+    if (index.next_storage_id) {
+      storage_ids.push_back(index.next_storage_id);
+    }
+  }
+  return storage_ids;
+}
+
+// The copy stays valid while the same indexes are on the same storage: a change of the stored
+// rows assigns new storage. Otherwise it is abandoned, and the table keeps its row identifier.
+void cancel_invalid_reclustering(const Relation& old_table, Relation& new_table) {
+  if (old_table.is_reclustering() && list_storage_ids(old_table) != list_storage_ids(new_table)) {
+    for (Index& index : new_table.indexes) {
+      index.next_storage_id = {};
+    }
+  }
+}
+
 void discard_unreferenced_storage(Transaction& transaction, const Relation& relation,
                                   const Relation* replacement) {
-  for (const Index& index : relation.indexes) {
-    if (replacement == nullptr ||
-        std::ranges::count(replacement->indexes, index.storage_id, &Index::storage_id) == 0) {
-      discard_prefix(transaction, make_storage_prefix(index.storage_id));
+  for (const StorageId storage_id : list_storage_ids(relation)) {
+    if (replacement == nullptr || std::ranges::count(list_storage_ids(*replacement), storage_id) == 0) {
+      discard_prefix(transaction, make_storage_prefix(storage_id));
     }
   }
   for (const Oid oid : relation.list_pending_oids()) {
@@ -57,6 +77,11 @@ StorageId CatalogEditor::allocate_storage_id() {
 }
 
 void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
+  if (auto* relation = std::get_if<Relation>(&descriptor)) {
+    if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
+      cancel_invalid_reclustering(*old_relation, *relation);
+    }
+  }
   retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
                     std::get_if<Relation>(&descriptor));
   write_descriptor(*context_.transaction, descriptor);

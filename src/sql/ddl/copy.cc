@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include <absl/strings/ascii.h>
 
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
-#include "sql/ddl/copy_format.h"
+#include "sql/ddl/copy_binary.h"
+#include "sql/ddl/copy_options.h"
 #include "sql/ddl/ddl_context.h"
 #include "sql/executor/execution.h"
 #include "sql/table/column_defaults.h"
@@ -18,128 +18,6 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-
-enum class Header : std::uint8_t { absent, present, matched };
-
-struct CopyOptions {
-  CopyFormat format;
-  Header header = Header::absent;
-  // Each is a column list, `*` or null.
-  const Node* force_quote = nullptr;
-  const Node* force_not_null = nullptr;
-  const Node* force_null = nullptr;
-};
-
-void require_supported(bool is_supported, std::string_view message) {
-  if (!is_supported) {
-    throw SqlError(SqlState::feature_not_supported, std::string(message));
-  }
-}
-
-void validate_format(const CopyFormat& format) {
-  const auto require_valid = [](bool is_valid, std::string_view message) {
-    if (!is_valid) {
-      throw SqlError(SqlState::invalid_parameter_value, std::string(message));
-    }
-  };
-  require_valid(format.delimiter != '\n' && format.delimiter != '\r',
-                "COPY delimiter cannot be newline or carriage return");
-  require_valid(format.null_marker.find_first_of("\r\n") == std::string::npos,
-                "COPY null representation cannot use newline or carriage return");
-  require_valid(format.is_csv || !(format.delimiter == '\\' || format.delimiter == '.' ||
-                                   absl::ascii_islower(format.delimiter) ||
-                                   absl::ascii_isdigit(format.delimiter)),
-                fmt::format("COPY delimiter cannot be \"{}\"", format.delimiter));
-  require_valid(!format.is_csv || format.delimiter != format.quote,
-                "COPY delimiter and quote must be different");
-  require_supported(format.null_marker.find(format.delimiter) == std::string::npos,
-                    "COPY delimiter must not appear in the NULL specification");
-  require_supported(!format.is_csv || format.null_marker.find(format.quote) == std::string::npos,
-                    "CSV quote character must not appear in the NULL specification");
-}
-
-CopyOptions parse_options(const PgQuery__CopyStmt& statement) {
-  const NodeList nodes = QUORATE_NODES(statement, options);
-  require_distinct_options(nodes);
-  CopyOptions options;
-  for (const Node* node : nodes) {
-    const std::string text = get_option_text(*node->def_elem);
-    if (std::string_view(node->def_elem->defname) != "format" || text == "text") {
-      continue;
-    }
-    if (text == "binary") {
-      throw_unsupported("COPY in binary format");
-    }
-    if (text != "csv") {
-      throw_sql_error(SqlState::invalid_parameter_value, "COPY format \"{}\" not recognized", text);
-    }
-    options.format = {.is_csv = true, .delimiter = ',', .null_marker = ""};
-  }
-  const bool is_input = statement.is_from != 0;
-  std::optional<char> escape;
-  for (const Node* node : nodes) {
-    const PgQuery__DefElem& option = *node->def_elem;
-    const std::string_view name = option.defname;
-    const std::string text = get_option_text(option);
-    const auto get_character = [&] {
-      require_supported(text.size() == 1,
-                        fmt::format("COPY {} must be a single one-byte character", name));
-      return text[0];
-    };
-    if (name == "quote" || name == "escape" || name.starts_with("force_")) {
-      require_supported(options.format.is_csv,
-                        fmt::format("COPY {} available only in CSV mode", name));
-      require_supported(
-          !name.starts_with("force_") || is_input != (name == "force_quote"),
-          fmt::format("COPY {} only available using COPY {}", name, is_input ? "TO" : "FROM"));
-    }
-    if (name == "delimiter") {
-      options.format.delimiter = get_character();
-    } else if (name == "quote") {
-      options.format.quote = get_character();
-    } else if (name == "escape") {
-      escape = get_character();
-    } else if (name == "null") {
-      options.format.null_marker = text;
-    } else if (name == "header" && absl::AsciiStrToLower(text) == "match") {
-      require_supported(is_input, R"(cannot use "match" with HEADER in COPY TO)");
-      options.header = Header::matched;
-    } else if (name == "header") {
-      options.header = get_option_boolean(option) ? Header::present : Header::absent;
-    } else if (name == "force_quote") {
-      options.force_quote = option.arg;
-    } else if (name == "force_not_null") {
-      options.force_not_null = option.arg;
-    } else if (name == "force_null") {
-      options.force_null = option.arg;
-    } else if (name == "encoding") {
-      const std::string encoding = absl::AsciiStrToLower(text);
-      if (encoding != "utf8" && encoding != "utf-8" && encoding != "unicode") {
-        throw_unsupported(fmt::format("COPY encoding \"{}\"", text));
-      }
-    } else if (name != "format" && name != "freeze") {
-      throw_sql_error(SqlState::syntax_error, "option \"{}\" not recognized", name);
-    }
-  }
-  options.format.escape = escape.value_or(options.format.quote);
-  validate_format(options.format);
-  return options;
-}
-
-// Per element of `names`, whether a FORCE option lists it.
-std::vector<bool> select_columns(const Node* list, const std::vector<std::string>& names) {
-  std::vector<bool> is_selected(names.size(),
-                                is_present(list) && list->node_case == PG_QUERY__NODE__NODE_A_STAR);
-  for (const Node* item : is_present(list) ? get_list_items(*list) : NodeList()) {
-    const auto found = std::ranges::find(names, get_string(*item));
-    if (found == names.end()) {
-      throw_sql_error(SqlState::invalid_column_reference,
-                      "FORCE column \"{}\" not referenced by COPY", get_string(*item));
-    }
-    is_selected[static_cast<std::size_t>(found - names.begin())] = true;
-  }
-  return is_selected;
-}
 
 std::vector<ColumnIndex> resolve_copied_columns(const Relation& table, NodeList names) {
   std::vector<ColumnIndex> columns;
@@ -187,7 +65,8 @@ class CopyLoader {
         options_(options),
         context_(context),
         client_(client),
-        reader_(options.format, [&client] { return client.read_copy_data(); }) {
+        reader_(options.format, [&client] { return client.read_copy_data(); }),
+ binary_reader_([&client] { return client.read_copy_data(); }) {
     for (const ColumnIndex column : columns_) {
       names_.push_back(table.columns[column].name);
     }
@@ -204,15 +83,13 @@ class CopyLoader {
     RowWriter writer(*plan, context_);
     Row row(table_.columns.size());
     std::uint64_t row_count = 0;
-    client_.begin_copy_in(columns_.size());
+    client_.begin_copy_in(columns_.size(), options_.is_binary);
     try {
-      if (options_.header != Header::absent && reader_.read_record() &&
-          options_.header == Header::matched) {
+      if (options_.header != CopyHeader::absent && reader_.read_record() &&
+          options_.header == CopyHeader::matched) {
         match_header();
       }
-      while (reader_.read_record()) {
-        context_.check_interrupts();
-        parse_row(row);
+      while (options_.is_binary ? read_binary_row(row) : read_text_row(row)) { context_.check_interrupts();
         defaults.complete_row(row, *context_.evaluation);
         if (!filter || filter->evaluate(row, *context_.evaluation).is_true()) {
           writer.insert_row(row);
@@ -245,7 +122,21 @@ class CopyLoader {
     }
   }
 
-  void parse_row(Row& row) {
+  bool read_binary_row(Row& row) {
+    if (!binary_reader_.begin_row(columns_.size())) {
+      return false;
+    }
+    for (const ColumnIndex column : columns_) {
+      const std::optional<std::string_view> bytes = binary_reader_.read_field();
+      row[column] = bytes ? parse_binary_value(*bytes, table_.columns[column].type, *context_.evaluation) : Value();
+    }
+    return true;
+  }
+
+  bool read_text_row(Row& row) {
+    if (!reader_.read_record()) {
+      return false;
+    }
     const std::vector<CopyField>& fields = reader_.split_fields(columns_.size() + 1);
     if (fields.size() > columns_.size() && !reader_.get_record().empty()) {
       throw_sql_error(SqlState::bad_copy_file_format, "extra data after last expected column");
@@ -278,6 +169,7 @@ class CopyLoader {
               "line 1 starts with a byte-order mark, which is loaded as part of column \"{}\"",
               names_.at(0))));
     }
+ return true;
   }
 
   [[nodiscard]] bool has_byte_order_mark() const {
@@ -287,12 +179,12 @@ class CopyLoader {
   void add_input_context(SqlError& error) const {
     const std::string_view record = reader_.get_record();
     if (error.context.empty()) {
-      error.context = fmt::format("COPY {}, line {}", table_.name, reader_.get_line_number());
+      error.context = fmt::format("COPY {}, line {}", table_.name, options_.is_binary ? binary_reader_.get_row_number() : reader_.get_line_number());
       if (!record.empty()) {
         error.context += fmt::format(": \"{}\"", abbreviate_input(record));
       }
     }
-    if (!error.hint.empty() || !format_sqlstate(error.sqlstate).starts_with("22")) {
+    if (options_.is_binary || !error.hint.empty() || !format_sqlstate(error.sqlstate).starts_with("22")) {
       return;
     }
     if (has_byte_order_mark()) {
@@ -314,19 +206,43 @@ class CopyLoader {
   StatementContext& context_;
   UtilityClient& client_;
   CopyReader reader_;
+  BinaryCopyReader binary_reader_;
   // These three have one element per element of columns_.
   std::vector<std::string> names_;
   std::vector<bool> forces_not_null_;
   std::vector<bool> forces_null_;
 };
 
+std::uint64_t write_binary_rows(const std::shared_ptr<const Plan>& plan, StatementContext& context, UtilityClient& client) {
+  std::vector<Type> types;
+  for (const ResultColumn& column : plan->columns) {
+    types.push_back(column.type);
+  }
+  Execution execution(plan, {}, context);
+  client.begin_copy_out(types.size(), true);
+  // Clients expect the header in the message of the first row.
+  std::string message(binary_copy_header);
+  std::uint64_t row_count = 0;
+  for (; execution.next(); ++row_count) {
+    append_binary_copy_row(message, execution.get_row(), types, *context.evaluation);
+    client.write_copy_data(message);
+    message.clear();
+  }
+  client.write_copy_data(message.append(binary_copy_trailer));
+  client.finish_copy_out();
+  return row_count;
+}
+
 std::uint64_t copy_query_out(const Node& query, std::string_view source_text,
                              const CopyOptions& options, StatementContext& context,
                              UtilityClient& client) {
-  require_supported(is_plannable_statement(query), "COPY (SELECT INTO) is not supported");
+  if (!is_plannable_statement(query)) { throw_unsupported("COPY (SELECT INTO)"); }
   const std::shared_ptr<const Plan> plan =
       create_plan(query, context, {.allows_parameters = false, .source_text = source_text});
-  require_supported(plan->returns_rows, "COPY query must have a RETURNING clause");
+  if (!plan->returns_rows) { throw_sql_error(SqlState::feature_not_supported, "COPY query must have a RETURNING clause"); }
+  if (options.is_binary) {
+    return write_binary_rows(plan, context, client);
+  }
   std::vector<std::string> names;
   for (const ResultColumn& column : plan->columns) {
     names.push_back(column.name);
@@ -353,8 +269,8 @@ std::uint64_t copy_query_out(const Node& query, std::string_view source_text,
     line.push_back('\n');
     client.write_copy_data(line);
   };
-  client.begin_copy_out(names.size());
-  if (options.header != Header::absent) {
+  client.begin_copy_out(names.size(), false);
+  if (options.header != CopyHeader::absent) {
     write_line(
         [&](std::size_t index) {
           text = names[index];
@@ -386,7 +302,7 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
     throw make_unsupported_error("COPY with a file or program on the server")
         .with_hint("Use STDIN or STDOUT, as psql's \\copy does.");
   }
-  const CopyOptions options = parse_options(statement);
+  const CopyOptions options = parse_copy_options(statement);
   if (statement.relation == nullptr) {
     return copy_query_out(*statement.query, source_text, options, context, client);
   }

@@ -44,26 +44,32 @@ char read_escape(std::string_view text, std::size_t& offset) {
 
 }  // namespace
 
-bool CopyReader::read_more(std::size_t offset) {
+bool CopyInput::read_more(std::size_t offset) {
   if (offset > max_copy_record_size) {
     throw_sql_error(SqlState::program_limit_exceeded, "COPY record exceeds the limit of {} bytes",
                     max_copy_record_size);
   }
-  buffer_.erase(0, std::exchange(record_start_, 0));
-  while (offset >= buffer_.size() && !is_stream_finished_) {
+  buffer_.erase(0, std::exchange(start_, 0));
+  while (offset >= buffer_.size() && !is_finished_) {
     const std::optional<std::string_view> chunk = read_chunk_();
-    is_stream_finished_ = !chunk;
+    is_finished_ = !chunk;
     buffer_.append(chunk.value_or(""));
   }
   return offset < buffer_.size();
 }
 
+void CopyInput::discard_remaining_chunks() {
+  while (!is_finished_) {
+    is_finished_ = !read_chunk_();
+  }
+}
+
 // `offset` is at a backslash.
 bool CopyReader::is_end_marker(std::size_t offset) {
-  if (!require_byte(offset + 1) || get_byte(offset + 1) != '.') {
+  if (!input_.require_byte(offset + 1) || input_.get_byte(offset + 1) != '.') {
     return false;
   }
-  if (require_byte(offset + 2) && is_line_break(get_byte(offset + 2))) {
+  if (input_.require_byte(offset + 2) && is_line_break(input_.get_byte(offset + 2))) {
     return true;
   }
   if (!format_.is_csv) {
@@ -75,9 +81,9 @@ bool CopyReader::is_end_marker(std::size_t offset) {
 // Every line must end like the first. Returns the offset after the line ending.
 std::size_t CopyReader::consume_line_ending(std::size_t offset) {
   LineEnding ending = LineEnding::line_feed;
-  if (get_byte(offset) == '\r') {
+  if (input_.get_byte(offset) == '\r') {
     const bool has_line_feed = line_ending_ != LineEnding::carriage_return &&
-                               require_byte(offset + 1) && get_byte(offset + 1) == '\n';
+                               input_.require_byte(offset + 1) && input_.get_byte(offset + 1) == '\n';
     ending = has_line_feed ? LineEnding::both : LineEnding::carriage_return;
   }
   if (line_ending_ != LineEnding::unknown && ending != line_ending_) {
@@ -99,16 +105,14 @@ bool CopyReader::read_record() {
   bool is_quoted = false;
   std::size_t size = 0;
   for (; !is_data_finished_; ++size) {
-    if (!require_byte(size)) {
+    if (!input_.require_byte(size)) {
       is_data_finished_ = true;
       break;
     }
-    const char byte = get_byte(size);
+    const char byte = input_.get_byte(size);
     if (is_line_break(byte)) {
       if (!is_quoted) {
-        const std::size_t end_offset = consume_line_ending(size);
-        record_ = std::string_view(buffer_).substr(record_start_, size);
-        record_start_ += end_offset;
+        record_ = input_.consume_bytes(consume_line_ending(size)).substr(0, size);
         return true;
       }
       line_number_ += byte == (line_ending_ == LineEnding::carriage_return ? '\r' : '\n') ? 1 : 0;
@@ -116,18 +120,16 @@ bool CopyReader::read_record() {
       is_data_finished_ = true;
       break;
     } else if (!format_.is_csv) {
-      size += byte == '\\' && require_byte(size + 1) ? 1 : 0;
-    } else if (is_quoted && byte == format_.escape && require_byte(size + 1) &&
-               (get_byte(size + 1) == format_.quote || get_byte(size + 1) == format_.escape)) {
+      size += byte == '\\' && input_.require_byte(size + 1) ? 1 : 0;
+    } else if (is_quoted && byte == format_.escape && input_.require_byte(size + 1) &&
+               (input_.get_byte(size + 1) == format_.quote || input_.get_byte(size + 1) == format_.escape)) {
       ++size;
     } else if (byte == format_.quote) {
       is_quoted = !is_quoted;
     }
   }
-  record_ = std::string_view(buffer_).substr(record_start_, size);
-  while (size == 0 && !is_stream_finished_) {
-    is_stream_finished_ = !read_chunk_();
-  }
+  record_ = input_.consume_bytes(size);
+  input_.discard_remaining_chunks();
   return size > 0;
 }
 

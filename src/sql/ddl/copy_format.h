@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace quorate::sql {
@@ -30,14 +31,36 @@ struct CopyField {
   bool is_null = false;
 };
 
-// Splits a stream of arbitrary chunks into records and fields. Throws SqlError on malformed input.
-class CopyReader {
+// The unconsumed part of a stream of arbitrary chunks.
+class CopyInput {
  public:
   // Returns the next chunk, or nullopt at the end. It is not called after that.
   using ChunkSource = std::function<std::optional<std::string_view>()>;
 
-  CopyReader(CopyFormat format, ChunkSource read_chunk)
-      : format_(std::move(format)), read_chunk_(std::move(read_chunk)) {}
+  explicit CopyInput(ChunkSource read_chunk) : read_chunk_(std::move(read_chunk)) {}
+
+  // Makes the byte at `offset` available, or returns false if the stream ends before it.
+  bool require_byte(std::size_t offset) { return start_ + offset < buffer_.size() || read_more(offset); }
+  [[nodiscard]] char get_byte(std::size_t offset) const { return buffer_[start_ + offset]; }
+  // The bytes are available. The result is valid until the next call of require_byte().
+  std::string_view consume_bytes(std::size_t byte_count) {
+    return std::string_view(buffer_).substr(std::exchange(start_, start_ + byte_count), byte_count);
+  }
+  void discard_remaining_chunks();
+
+ private:
+  bool read_more(std::size_t offset);
+
+  ChunkSource read_chunk_;
+  std::string buffer_;
+  std::size_t start_ = 0;
+  bool is_finished_ = false;
+};
+
+// Splits a stream into records and fields. Throws SqlError on malformed input.
+class CopyReader {
+ public:
+  CopyReader(CopyFormat format, CopyInput::ChunkSource read_chunk) : format_(std::move(format)), input_(std::move(read_chunk)) {}
 
   // Returns false at the end of the data, having consumed the whole stream.
   [[nodiscard]] bool read_record();
@@ -50,22 +73,13 @@ class CopyReader {
  private:
   enum class LineEnding : std::uint8_t { unknown, line_feed, carriage_return, both };
 
-  // Makes the byte at `offset` from the record's start available, or returns false at the end.
-  bool require_byte(std::size_t offset) {
-    return record_start_ + offset < buffer_.size() || read_more(offset);
-  }
-  [[nodiscard]] char get_byte(std::size_t offset) const { return buffer_[record_start_ + offset]; }
-  bool read_more(std::size_t offset);
   bool is_end_marker(std::size_t offset);
   std::size_t consume_line_ending(std::size_t offset);
   CopyField read_text_field(std::size_t& offset);
   CopyField read_csv_field(std::size_t& offset);
 
   CopyFormat format_;
-  ChunkSource read_chunk_;
-  std::string buffer_;
-  std::size_t record_start_ = 0;
-  bool is_stream_finished_ = false;
+  CopyInput input_;
   bool is_data_finished_ = false;
   LineEnding line_ending_ = LineEnding::unknown;
   std::uint64_t line_number_ = 0;

@@ -8,6 +8,7 @@
 #include "sql/table/index_entry.h"
 #include "sql/table/row_writer.h"
 #include "sql/table/violations.h"
+#include "sql/table/reclustering.h"
 
 namespace quorate::sql {
 namespace {
@@ -90,6 +91,15 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
       });
 }
 
+std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table, const ScanStep& step) {
+  const RowMirror mirror(table, context);
+  return scan_rows(context, table, list_all_columns(table), step, [&](Row& row, const Cursor& cursor) {
+    if (!step.skips_existing_entries || !mirror.contains_row(row, *context.transaction)) {
+      mirror.put_row(row, cursor.get_expiry(), context);
+    }
+  });
+}
+
 std::optional<std::string> validate_constraint(StatementContext& context, const Relation& table,
                                                const Constraint& constraint, const ScanStep& step) {
   if (constraint.kind == ConstraintKind::not_null) {
@@ -125,6 +135,9 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
 
 std::optional<std::string> process_existing_rows(StatementContext& context, const Relation& table,
                                                  Oid pending_oid, const ScanStep& step) {
+  if (pending_oid == table.oid) {
+    return copy_to_next_storage(context, table, step);
+  }
   const Index* index = table.find_index(pending_oid);
   return index != nullptr
              ? build_index(context, table, *index, step)
@@ -132,6 +145,9 @@ std::optional<std::string> process_existing_rows(StatementContext& context, cons
 }
 
 void mark_complete(Relation& table, Oid pending_oid) {
+  if (pending_oid == table.oid) {
+    table = make_reclustered_table(table);
+  }
   for (Index& index : table.indexes) {
     index.is_ready |= index.oid == pending_oid;
   }
@@ -169,6 +185,7 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   SchemaSession::from_context(context).run_deferred_checks();
   for (Index& index : new_table.indexes) {
     index.storage_id = editor.allocate_storage_id();
+ index.next_storage_id = {};
   }
   for (Column& column : new_table.columns) {
     column.missing_value.reset();
@@ -195,14 +212,8 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
 void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,
                             const Relation& table) {
   Relation new_table = table;
-  const Oid index_oid = table.find_primary_key()->index_oid;
-  mark_complete(new_table, index_oid);
-  const ColumnIndex row_id_column = *table.get_clustered_index().keys[0].column;
-  new_table.columns[row_id_column] = {.type = types::int8, .is_dropped = true};
-  const auto primary_index = std::ranges::find(new_table.indexes, index_oid, &Index::oid);
-  new_table.indexes.front() = *primary_index;
-  new_table.indexes.erase(primary_index);
-  rewrite_table(editor, context, table, std::move(new_table), [](std::span<Value>) {});
+  mark_complete(new_table, table.find_primary_key()->index_oid);
+  rewrite_table(editor, context, table, make_reclustered_table(new_table), [](std::span<Value>) {});
 }
 
 void add_row_id(Relation& table) {

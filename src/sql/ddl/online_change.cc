@@ -15,28 +15,35 @@ namespace {
 // A step's write-set is applied as a unit, so its size bounds the delay of other commits.
 constexpr std::size_t max_build_step_row_count = 4096;
 constexpr std::size_t max_validation_step_row_count = 65536;
-// A larger table keeps its row identifier when it gains a primary key.
-constexpr std::size_t max_reclustered_table_size = std::size_t{128} << 20U;
+// A table up to this size is reclustered within the transaction that adds its primary key.
+constexpr std::size_t max_rewritten_table_size = std::size_t{64} << 20U;
 
 bool is_pending(const Relation& table, Oid oid) {
   return std::ranges::count(table.list_pending_oids(), oid) != 0;
 }
 
-bool can_cluster_by_index(const Relation& table, Oid index_oid) {
-  const Constraint* primary_key = table.find_primary_key();
-  // A rewrite would restart the lifetime of rows that expire.
-  return primary_key != nullptr && primary_key->index_oid == index_oid &&
-         table.get_clustered_index().oid == 0 && (!table.expiry || table.expiry->column);
+// Whether the primary key is complete, but a secondary index, and no other change is pending.
+bool needs_reclustering(const Relation& table) {
+  return table.find_primary_key() != nullptr && table.get_clustered_index().oid == 0 && table.list_pending_oids().empty();
 }
 
-bool try_cluster_by_index(CatalogEditor& editor, StatementContext& context, const Relation& table,
-                          Oid index_oid) {
-  if (!can_cluster_by_index(table, index_oid) ||
-      measure_table(context, table, max_reclustered_table_size) > max_reclustered_table_size) {
-    return false;
-  }
-  cluster_by_primary_key(editor, context, table);
-  return true;
+// Also starts a reclustering if the table needs one.
+void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oid) {
+  editor.edit_relation(table_oid, [&](Relation& table) {
+    mark_complete(table, pending_oid);
+    if (needs_reclustering(table)) {
+      for (Index& index : table.indexes) {
+        index.next_storage_id = editor.allocate_storage_id();
+      }
+    }
+  });
+}
+
+bool can_rewrite_for_index(StatementContext& context, const Relation& table, Oid index_oid) {
+  const Constraint* primary_key = table.find_primary_key();
+  // A rewrite would restart the lifetime of rows that expire.
+  return primary_key != nullptr && primary_key->index_oid == index_oid && (!table.expiry || table.expiry->column) &&
+         measure_table(context, table, max_rewritten_table_size) <= max_rewritten_table_size;
 }
 
 class OnlineChange {
@@ -49,14 +56,6 @@ class OnlineChange {
 
   void run_to_completion() {
     try {
-      // A rewrite conflicts with every concurrent write, so it gets one attempt.
-      try_transaction([&](const Relation& table) {
-        if (can_cluster_by_index(table, pending_oid_)) {
-          CatalogEditor editor(context_);
-          try_cluster_by_index(editor, context_, table, pending_oid_);
-          editor.finish();
-        }
-      });
       std::size_t row_count = max_build_step_row_count / 16;
       bool has_conflicted = false;
       while (state_ == State::pending) {
@@ -96,7 +95,8 @@ class OnlineChange {
       return State::pending;
     }
     const Constraint* constraint = table->find_constraint(pending_oid_);
-    const bool is_complete = table->find_index(pending_oid_) != nullptr ||
+    // A reclustering changes no result, so one that was cancelled has not failed.
+    const bool is_complete = pending_oid_ == table_oid_ || table->find_index(pending_oid_) != nullptr ||
                              (constraint != nullptr && constraint->is_validated) ||
                              (not_null_column_ && table->columns[*not_null_column_].is_not_null);
     return is_complete ? State::complete : State::removed;
@@ -129,7 +129,7 @@ class OnlineChange {
 
   void run_step(const Relation& table, std::size_t row_count, bool skips_existing_entries) {
     const std::string progress_key = make_progress_key(pending_oid_);
-    const bool is_build = table.find_index(pending_oid_) != nullptr;
+    const bool is_build = table.find_constraint(pending_oid_) == nullptr;
     ScanStep step{
         .max_row_count = is_build ? std::min(row_count, max_build_step_row_count) : row_count,
         .is_online = true,
@@ -140,8 +140,7 @@ class OnlineChange {
       return;
     }
     CatalogEditor editor(context_);
-    editor.edit_relation(table_oid_,
-                         [&](Relation& edited) { mark_complete(edited, pending_oid_); });
+    store_completed_change(editor, table_oid_, pending_oid_);
     editor.finish();
   }
 
@@ -149,8 +148,13 @@ class OnlineChange {
     const auto remove_from = [&](const Relation& table) {
       CatalogEditor editor(context_);
       const Constraint* constraint = table.find_constraint(pending_oid_);
-      if (constraint == nullptr) {
-        editor.edit_relation(table_oid_,
+      if (pending_oid_ == table_oid_) {
+        editor.edit_relation(table_oid_, [](Relation& edited) {
+          for (Index& index : edited.indexes) {
+            index.next_storage_id = {};
+          }
+        });
+      } else if (constraint == nullptr) { editor.edit_relation(table_oid_,
                              [&](Relation& edited) { erase_index(edited, pending_oid_); });
       } else if (constraint->pending_validation == PendingValidation::drop_on_failure) {
         erase_constraint(editor, table_oid_, pending_oid_);
@@ -183,15 +187,21 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
     SchemaSession::from_context(ddl.context).add_post_commit_task([=](StatementContext& context) {
       run_online_change(context, table_oid, pending_oid);
     });
-  } else if (!try_cluster_by_index(ddl.editor, ddl.context, table, pending_oid)) {
+  } else if (can_rewrite_for_index(ddl.context, table, pending_oid)) {
+    cluster_by_primary_key(ddl.editor, ddl.context, table);
+  } else {
     std::ignore = process_existing_rows(ddl.context, table, pending_oid, {});
-    ddl.editor.edit_relation(table_oid,
-                             [&](Relation& edited) { mark_complete(edited, pending_oid); });
+    // ChangeSupervisor carries out a reclustering that this starts.
+    store_completed_change(ddl.editor, table_oid, pending_oid);
   }
 }
 
 void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid) {
   OnlineChange(context, table_oid, pending_oid).run_to_completion();
+  const Relation* table = context.catalog->find_relation(table_oid);
+  if (table != nullptr && table->is_reclustering()) {
+    OnlineChange(context, table_oid, table_oid).run_to_completion();
+  }
 }
 
 }  // namespace quorate::sql

@@ -19,13 +19,13 @@ class UtilityClient {
   // The severity is WARNING for SQLSTATE class 01, otherwise NOTICE.
   virtual void send_notice(const SqlError& notice) = 0;
 
-  // Sends CopyInResponse, in text format. The statement cannot be retried from here on.
-  virtual void begin_copy_in(std::size_t column_count) = 0;
+  // Sends CopyInResponse. The statement cannot be retried from here on.
+  virtual void begin_copy_in(std::size_t column_count, bool is_binary) = 0;
   // Returns the next CopyData payload, valid until the next call, or nullopt after CopyDone.
   // Throws 57014 after CopyFail.
   virtual std::optional<std::string_view> read_copy_data() = 0;
 
-  virtual void begin_copy_out(std::size_t column_count) = 0;
+  virtual void begin_copy_out(std::size_t column_count, bool is_binary) = 0;
   // One CopyData message.
   virtual void write_copy_data(std::string_view line) = 0;
   virtual void finish_copy_out() = 0;

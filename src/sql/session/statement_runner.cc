@@ -20,17 +20,19 @@ class SessionUtilityClient final : public UtilityClient {
   explicit SessionUtilityClient(SessionState& session) : session_(session) {}
 
   void send_notice(const SqlError& notice) override { session_.send_notice(notice); }
-  void begin_copy_in(std::size_t column_count) override {
+  void begin_copy_in(std::size_t column_count, bool is_binary) override {
     session_.rerun_log.disable();
-    session_.channel.begin_copy_in(column_count, ValueFormat::text);
+    session_.channel.begin_copy_in(column_count,
+                                   is_binary ? ValueFormat::binary : ValueFormat::text);
   }
   std::optional<std::string_view> read_copy_data() override {
     const std::optional<std::string_view> data = session_.channel.read_copy_data();
     session_.monitor.throw_if_interrupted();
     return data;
   }
-  void begin_copy_out(std::size_t column_count) override {
-    session_.channel.begin_copy_out(column_count, ValueFormat::text);
+  void begin_copy_out(std::size_t column_count, bool is_binary) override {
+    session_.channel.begin_copy_out(column_count,
+                                    is_binary ? ValueFormat::binary : ValueFormat::text);
   }
   void write_copy_data(std::string_view line) override { session_.channel.send_copy_data(line); }
   void finish_copy_out() override { session_.channel.end_copy_out(); }

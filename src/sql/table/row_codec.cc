@@ -86,15 +86,16 @@ std::vector<ColumnIndex> list_all_columns(const Relation& table) {
 RowEncoder::RowEncoder(const Relation& table) {
   for (const ColumnIndex column : list_all_columns(table)) {
     if (!is_stored_in_key(table, column)) {
-      value_columns_.push_back(column);
+      value_columns_.push_back(table.columns[column].is_dropped ? std::nullopt : std::optional(column));
     }
   }
 }
 
 void RowEncoder::encode_value(std::string& value, std::span<const Value> row) const {
   value.clear();
-  for (const ColumnIndex column : value_columns_) {
-    append_stored_value(value, row[column]);
+  const Value null;
+  for (const std::optional<ColumnIndex> column : value_columns_) {
+    append_stored_value(value, column ? row[*column] : null);
   }
 }
 

@@ -37,8 +37,8 @@ class RowEncoder {
   [[nodiscard]] const std::vector<ColumnIndex>& get_value_columns() const { return value_columns_; }
 
  private:
-  // All columns but those that the key restores.
-  std::vector<ColumnIndex> value_columns_;
+  // All columns but those that the key restores. Nullopt stands for a dropped one.
+  std::vector<std::optional<ColumnIndex>> value_columns_;
 };
 
 // Immutable and thread-safe. `table` must outlive it. Throws DecodeError on malformed input.

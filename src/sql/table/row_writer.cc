@@ -8,6 +8,7 @@
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/violations.h"
+#include "sql/table/reclustering.h"
 
 namespace quorate::sql {
 
@@ -28,6 +29,7 @@ struct WritePlan {
   std::vector<IndexEntryEncoder> secondary_indexes;
   std::vector<ForeignKey> outgoing_foreign_keys;
   std::vector<ForeignKey> incoming_foreign_keys;
+  std::unique_ptr<const RowMirror> mirror;
 };
 
 namespace {
@@ -98,7 +100,10 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
   for (const Index& index : std::span(table.indexes).subspan(1)) {
     plan.secondary_indexes.emplace_back(table, index, context);
   }
-  return std::make_shared<const WritePlan>(std::move(plan));
+  if (table.is_reclustering()) {
+ plan.mirror = std::make_unique<const RowMirror>(table, context);
+ }
+ return std::make_shared<const WritePlan>(std::move(plan));
 }
 
 RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
@@ -183,6 +188,10 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
       put_index_entry(index, new_row, expiry, false);
     }
   }
+  if (plan_->mirror != nullptr) [[unlikely]] {
+    plan_->mirror->remove_row(old_row, *context_);
+    plan_->mirror->put_row(new_row, expiry, *context_);
+  }
   for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
     record_parent_change(foreign_key, old_row, new_row, foreign_key_events_);
   }
@@ -197,7 +206,9 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
   encode_row_key(old_row_key_, *plan_->table, old_row);
   context_->transaction->remove(old_row_key_);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
-    remove_index_entry(index, old_row);
+    remove_index_entry(index, old_row); }
+  if (plan_->mirror != nullptr) [[unlikely]] {
+    plan_->mirror->remove_row(old_row, *context_);
   }
   for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
     record_parent_change(foreign_key, old_row, {}, foreign_key_events_);
@@ -271,6 +282,9 @@ void RowWriter::write_new_row(std::span<const Value> row,
     put_index_entry(
         index, row, expiry,
         are_all_indexes_checked || std::ranges::count(checked_indexes, &index.get_index()) != 0);
+  }
+  if (plan_->mirror != nullptr) [[unlikely]] {
+    plan_->mirror->put_row(row, expiry, *context_);
   }
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
     record_child_change(foreign_key, {}, row, row_key_, *context_->transaction,

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "sql/ddl/copy_format.h"
+#include "sql/parser/nodes.h"
+
+namespace quorate::sql {
+
+enum class CopyHeader : std::uint8_t { absent, present, matched };
+
+struct CopyOptions {
+  CopyFormat format;
+  bool is_binary = false;
+  CopyHeader header = CopyHeader::absent;
+  // Each is a column list, `*` or null.
+  const Node* force_quote = nullptr;
+  const Node* force_not_null = nullptr;
+  const Node* force_null = nullptr;
+};
+
+// The result points into `statement`. Throws SqlError.
+[[nodiscard]] CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement);
+
+// Per element of `names`, whether the FORCE option `list` has it.
+[[nodiscard]] std::vector<bool> select_columns(const Node* list, const std::vector<std::string>& names);
+
+}  // namespace quorate::sql
