@@ -190,8 +190,7 @@ def test_roles_and_passwords_are_replicated(cluster: Cluster) -> None:
     # SASLprep maps the no-break space and the ligature, on the client and on the server.
     password = "\ufb01rst\u00a0password"
     cluster.nodes[0].execute_sql(
-        f"CREATE USER scanner PASSWORD '{password}';"
-        "CREATE TABLE t (); GRANT SELECT ON t TO scanner"
+        f"CREATE USER scanner PASSWORD '{password}';CREATE TABLE t (); GRANT SELECT ON t TO scanner"
     )
     cluster.verify_data()
     with cluster.nodes[1].open_connection(user="scanner", password=password) as connection:

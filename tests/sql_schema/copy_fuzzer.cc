@@ -67,10 +67,12 @@ void read_binary_rows(std::string_view body) {
   });
   try {
     while (reader.begin_row(1)) {
-      QUORATE_ASSERT(reader.read_field().value_or("").size() < body.size(), "a field exceeds the input");
+      QUORATE_ASSERT(reader.read_field().value_or("").size() < body.size(),
+                     "a field exceeds the input");
     }
   } catch (const SqlError& error) {
-    QUORATE_ASSERT(error.sqlstate != SqlState::internal_error, "unexpected error: {}", error.message);
+    QUORATE_ASSERT(error.sqlstate != SqlState::internal_error, "unexpected error: {}",
+                   error.message);
   }
 }
 
@@ -81,7 +83,7 @@ void read_binary_rows(std::string_view body) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   quorate::sql::read_binary_rows(input);
-quorate::sql::check_input(input, {});
+  quorate::sql::check_input(input, {});
   for (const char escape : {'"', '!'}) {
     quorate::sql::check_input(
         input, {.is_csv = true, .delimiter = ',', .null_marker = "", .escape = escape});

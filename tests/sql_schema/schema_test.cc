@@ -249,7 +249,9 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
       const unsigned id = generator() % row_count + 1;
       switch (generator() % 4) {
         case 0:
-          increment_count += static_cast<int>(writer.run_query(fmt::format("UPDATE t SET u = -u, v = v + 1 WHERE id = {}", id)).starts_with("C(UPDATE 1)"));
+          increment_count += static_cast<int>(
+              writer.run_query(fmt::format("UPDATE t SET u = -u, v = v + 1 WHERE id = {}", id))
+                  .starts_with("C(UPDATE 1)"));
           break;
         case 1:
           writer.run_query(fmt::format("UPDATE t SET id = -id WHERE id IN ({0}, -{0})", id));
@@ -259,8 +261,8 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
               "WITH d AS (DELETE FROM t WHERE id = {} RETURNING *) INSERT INTO t TABLE d", id));
           break;
         default:
-          if ( writer.run_query(fmt::format("DELETE FROM t WHERE id = {} AND v = 0", id))
-                                 .starts_with("C(DELETE 1)")) {
+          if (writer.run_query(fmt::format("DELETE FROM t WHERE id = {} AND v = 0", id))
+                  .starts_with("C(DELETE 1)")) {
             ++deleted_count;
           }
       }

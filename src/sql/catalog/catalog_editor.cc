@@ -37,7 +37,8 @@ void cancel_invalid_reclustering(const Relation& old_table, Relation& new_table)
 void discard_unreferenced_storage(Transaction& transaction, const Relation& relation,
                                   const Relation* replacement) {
   for (const StorageId storage_id : list_storage_ids(relation)) {
-    if (replacement == nullptr || std::ranges::count(list_storage_ids(*replacement), storage_id) == 0) {
+    if (replacement == nullptr ||
+        std::ranges::count(list_storage_ids(*replacement), storage_id) == 0) {
       discard_prefix(transaction, make_storage_prefix(storage_id));
     }
   }

@@ -51,8 +51,8 @@ const Constraint* Relation::find_constraint_of_index(Oid index_oid) const {
 std::vector<Oid> Relation::list_pending_oids() const {
   std::vector<Oid> oids;
   if (is_reclustering()) {
- oids.push_back(oid);
- }
+    oids.push_back(oid);
+  }
   for (const Index& index : indexes) {
     if (!index.is_ready) {
       oids.push_back(index.oid);

@@ -136,8 +136,8 @@ struct Index {
   std::string comment;
 
   void serialize(auto& archive) {
-    archive(oid, name, storage_id, next_storage_id, keys, predicate, is_unique, has_distinct_nulls, is_ready,
-            comment);
+    archive(oid, name, storage_id, next_storage_id, keys, predicate, is_unique, has_distinct_nulls,
+            is_ready, comment);
   }
 };
 
@@ -261,8 +261,11 @@ struct Relation {
   [[nodiscard]] const Constraint* find_primary_key() const;
   // The primary or unique constraint that the index enforces.
   [[nodiscard]] const Constraint* find_constraint_of_index(Oid index_oid) const;
-  [[nodiscard]] bool is_reclustering() const { return !indexes.empty() && indexes.back().next_storage_id; }
-  // The indexes and constraints whose online build or validation has not finished, and the table itself while it is being reclustered.
+  [[nodiscard]] bool is_reclustering() const {
+    return !indexes.empty() && indexes.back().next_storage_id;
+  }
+  // The indexes and constraints whose online build or validation has not finished, and the table
+  // itself while it is being reclustered.
   [[nodiscard]] std::vector<Oid> list_pending_oids() const;
   // Whether this view reads the column of another relation.
   [[nodiscard]] bool reads_column(Oid relation_oid, ColumnIndex column) const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/copy_binary.h"
@@ -66,7 +65,7 @@ class CopyLoader {
         context_(context),
         client_(client),
         reader_(options.format, [&client] { return client.read_copy_data(); }),
- binary_reader_([&client] { return client.read_copy_data(); }) {
+        binary_reader_([&client] { return client.read_copy_data(); }) {
     for (const ColumnIndex column : columns_) {
       names_.push_back(table.columns[column].name);
     }
@@ -89,7 +88,8 @@ class CopyLoader {
           options_.header == CopyHeader::matched) {
         match_header();
       }
-      while (options_.is_binary ? read_binary_row(row) : read_text_row(row)) { context_.check_interrupts();
+      while (options_.is_binary ? read_binary_row(row) : read_text_row(row)) {
+        context_.check_interrupts();
         defaults.complete_row(row, *context_.evaluation);
         if (!filter || filter->evaluate(row, *context_.evaluation).is_true()) {
           writer.insert_row(row);
@@ -128,7 +128,9 @@ class CopyLoader {
     }
     for (const ColumnIndex column : columns_) {
       const std::optional<std::string_view> bytes = binary_reader_.read_field();
-      row[column] = bytes ? parse_binary_value(*bytes, table_.columns[column].type, *context_.evaluation) : Value();
+      row[column] =
+          bytes ? parse_binary_value(*bytes, table_.columns[column].type, *context_.evaluation)
+                : Value();
     }
     return true;
   }
@@ -169,7 +171,7 @@ class CopyLoader {
               "line 1 starts with a byte-order mark, which is loaded as part of column \"{}\"",
               names_.at(0))));
     }
- return true;
+    return true;
   }
 
   [[nodiscard]] bool has_byte_order_mark() const {
@@ -179,12 +181,15 @@ class CopyLoader {
   void add_input_context(SqlError& error) const {
     const std::string_view record = reader_.get_record();
     if (error.context.empty()) {
-      error.context = fmt::format("COPY {}, line {}", table_.name, options_.is_binary ? binary_reader_.get_row_number() : reader_.get_line_number());
+      error.context = fmt::format(
+          "COPY {}, line {}", table_.name,
+          options_.is_binary ? binary_reader_.get_row_number() : reader_.get_line_number());
       if (!record.empty()) {
         error.context += fmt::format(": \"{}\"", abbreviate_input(record));
       }
     }
-    if (options_.is_binary || !error.hint.empty() || !format_sqlstate(error.sqlstate).starts_with("22")) {
+    if (options_.is_binary || !error.hint.empty() ||
+        !format_sqlstate(error.sqlstate).starts_with("22")) {
       return;
     }
     if (has_byte_order_mark()) {
@@ -213,7 +218,8 @@ class CopyLoader {
   std::vector<bool> forces_null_;
 };
 
-std::uint64_t write_binary_rows(const std::shared_ptr<const Plan>& plan, StatementContext& context, UtilityClient& client) {
+std::uint64_t write_binary_rows(const std::shared_ptr<const Plan>& plan, StatementContext& context,
+                                UtilityClient& client) {
   std::vector<Type> types;
   for (const ResultColumn& column : plan->columns) {
     types.push_back(column.type);
@@ -236,10 +242,14 @@ std::uint64_t write_binary_rows(const std::shared_ptr<const Plan>& plan, Stateme
 std::uint64_t copy_query_out(const Node& query, std::string_view source_text,
                              const CopyOptions& options, StatementContext& context,
                              UtilityClient& client) {
-  if (!is_plannable_statement(query)) { throw_unsupported("COPY (SELECT INTO)"); }
+  if (!is_plannable_statement(query)) {
+    throw_unsupported("COPY (SELECT INTO)");
+  }
   const std::shared_ptr<const Plan> plan =
       create_plan(query, context, {.allows_parameters = false, .source_text = source_text});
-  if (!plan->returns_rows) { throw_sql_error(SqlState::feature_not_supported, "COPY query must have a RETURNING clause"); }
+  if (!plan->returns_rows) {
+    throw_sql_error(SqlState::feature_not_supported, "COPY query must have a RETURNING clause");
+  }
   if (options.is_binary) {
     return write_binary_rows(plan, context, client);
   }

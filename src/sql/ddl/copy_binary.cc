@@ -27,7 +27,8 @@ void append_integer(std::string& output, std::integral auto value) {
 }  // namespace
 
 std::string_view BinaryCopyReader::read_bytes(std::size_t byte_count) {
-  require_valid(byte_count == 0 || input_.require_byte(byte_count - 1), "unexpected EOF in COPY data");
+  require_valid(byte_count == 0 || input_.require_byte(byte_count - 1),
+                "unexpected EOF in COPY data");
   return input_.consume_bytes(byte_count);
 }
 
@@ -61,8 +62,8 @@ bool BinaryCopyReader::begin_row(std::size_t field_count) {
     return false;
   }
   if (std::cmp_not_equal(found_count, field_count)) {
-    throw_sql_error(SqlState::bad_copy_file_format, "row field count is {}, expected {}", found_count,
-                    field_count);
+    throw_sql_error(SqlState::bad_copy_file_format, "row field count is {}, expected {}",
+                    found_count, field_count);
   }
   return true;
 }

@@ -83,7 +83,8 @@ std::size_t CopyReader::consume_line_ending(std::size_t offset) {
   LineEnding ending = LineEnding::line_feed;
   if (input_.get_byte(offset) == '\r') {
     const bool has_line_feed = line_ending_ != LineEnding::carriage_return &&
-                               input_.require_byte(offset + 1) && input_.get_byte(offset + 1) == '\n';
+                               input_.require_byte(offset + 1) &&
+                               input_.get_byte(offset + 1) == '\n';
     ending = has_line_feed ? LineEnding::both : LineEnding::carriage_return;
   }
   if (line_ending_ != LineEnding::unknown && ending != line_ending_) {
@@ -122,7 +123,8 @@ bool CopyReader::read_record() {
     } else if (!format_.is_csv) {
       size += byte == '\\' && input_.require_byte(size + 1) ? 1 : 0;
     } else if (is_quoted && byte == format_.escape && input_.require_byte(size + 1) &&
-               (input_.get_byte(size + 1) == format_.quote || input_.get_byte(size + 1) == format_.escape)) {
+               (input_.get_byte(size + 1) == format_.quote ||
+                input_.get_byte(size + 1) == format_.escape)) {
       ++size;
     } else if (byte == format_.quote) {
       is_quoted = !is_quoted;

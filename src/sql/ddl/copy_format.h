@@ -40,7 +40,9 @@ class CopyInput {
   explicit CopyInput(ChunkSource read_chunk) : read_chunk_(std::move(read_chunk)) {}
 
   // Makes the byte at `offset` available, or returns false if the stream ends before it.
-  bool require_byte(std::size_t offset) { return start_ + offset < buffer_.size() || read_more(offset); }
+  bool require_byte(std::size_t offset) {
+    return start_ + offset < buffer_.size() || read_more(offset);
+  }
   [[nodiscard]] char get_byte(std::size_t offset) const { return buffer_[start_ + offset]; }
   // The bytes are available. The result is valid until the next call of require_byte().
   std::string_view consume_bytes(std::size_t byte_count) {
@@ -60,7 +62,8 @@ class CopyInput {
 // Splits a stream into records and fields. Throws SqlError on malformed input.
 class CopyReader {
  public:
-  CopyReader(CopyFormat format, CopyInput::ChunkSource read_chunk) : format_(std::move(format)), input_(std::move(read_chunk)) {}
+  CopyReader(CopyFormat format, CopyInput::ChunkSource read_chunk)
+      : format_(std::move(format)), input_(std::move(read_chunk)) {}
 
   // Returns false at the end of the data, having consumed the whole stream.
   [[nodiscard]] bool read_record();

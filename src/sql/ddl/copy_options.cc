@@ -50,7 +50,7 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
     }
     if (text == "binary") {
       options.is_binary = true;
- continue;
+      continue;
     }
     if (text != "csv") {
       throw_sql_error(SqlState::invalid_parameter_value, "COPY format \"{}\" not recognized", text);
@@ -68,8 +68,10 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
                         fmt::format("COPY {} must be a single one-byte character", name));
       return text[0];
     };
-    if (options.is_binary && (name == "delimiter" || name == "null" || (name == "header" && get_option_boolean(option)))) {
-      throw_sql_error(name == "header" ? SqlState::feature_not_supported : SqlState::syntax_error, "cannot specify {} in BINARY mode", name);
+    if (options.is_binary && (name == "delimiter" || name == "null" ||
+                              (name == "header" && get_option_boolean(option)))) {
+      throw_sql_error(name == "header" ? SqlState::feature_not_supported : SqlState::syntax_error,
+                      "cannot specify {} in BINARY mode", name);
     }
     if (name == "quote" || name == "escape" || name.starts_with("force_")) {
       require_supported(options.format.is_csv,

@@ -25,6 +25,7 @@ struct CopyOptions {
 [[nodiscard]] CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement);
 
 // Per element of `names`, whether the FORCE option `list` has it.
-[[nodiscard]] std::vector<bool> select_columns(const Node* list, const std::vector<std::string>& names);
+[[nodiscard]] std::vector<bool> select_columns(const Node* list,
+                                               const std::vector<std::string>& names);
 
 }  // namespace quorate::sql

@@ -155,7 +155,7 @@ class TableCreator {
         index.name = is_primary ? ddl_.choose_name(table_, {}, "pkey")
                                 : ddl_.choose_name(table_, names, original ? "key" : "idx");
         index.comment.clear();
- index.next_storage_id = {};
+        index.next_storage_id = {};
         std::optional<Constraint> constraint;
         if (original != nullptr) {
           constraint = copy_constraint(*source, *original);

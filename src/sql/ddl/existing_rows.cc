@@ -6,9 +6,9 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/reclustering.h"
 #include "sql/table/row_writer.h"
 #include "sql/table/violations.h"
-#include "sql/table/reclustering.h"
 
 namespace quorate::sql {
 namespace {
@@ -91,13 +91,15 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
       });
 }
 
-std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table, const ScanStep& step) {
+std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table,
+                                                const ScanStep& step) {
   const RowMirror mirror(table, context);
-  return scan_rows(context, table, list_all_columns(table), step, [&](Row& row, const Cursor& cursor) {
-    if (!step.skips_existing_entries || !mirror.contains_row(row, *context.transaction)) {
-      mirror.put_row(row, cursor.get_expiry(), context);
-    }
-  });
+  return scan_rows(
+      context, table, list_all_columns(table), step, [&](Row& row, const Cursor& cursor) {
+        if (!step.skips_existing_entries || !mirror.contains_row(row, *context.transaction)) {
+          mirror.put_row(row, cursor.get_expiry(), context);
+        }
+      });
 }
 
 std::optional<std::string> validate_constraint(StatementContext& context, const Relation& table,
@@ -185,7 +187,7 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   SchemaSession::from_context(context).run_deferred_checks();
   for (Index& index : new_table.indexes) {
     index.storage_id = editor.allocate_storage_id();
- index.next_storage_id = {};
+    index.next_storage_id = {};
   }
   for (Column& column : new_table.columns) {
     column.missing_value.reset();

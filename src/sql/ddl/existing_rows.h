@@ -26,8 +26,9 @@ struct ScanStep {
   bool skips_existing_entries = false;
 };
 
-// Builds the pending index, checks the pending constraint or reclusters the table, for the rows of `step`. Returns the
-// key at which to continue, or nullopt at the end of the table. Throws SqlError on a violation.
+// Builds the pending index, checks the pending constraint or reclusters the table, for the rows of
+// `step`. Returns the key at which to continue, or nullopt at the end of the table. Throws SqlError
+// on a violation.
 [[nodiscard]] std::optional<std::string> process_existing_rows(StatementContext& context,
                                                                const Relation& table,
                                                                Oid pending_oid,

@@ -24,7 +24,8 @@ bool is_pending(const Relation& table, Oid oid) {
 
 // Whether the primary key is complete, but a secondary index, and no other change is pending.
 bool needs_reclustering(const Relation& table) {
-  return table.find_primary_key() != nullptr && table.get_clustered_index().oid == 0 && table.list_pending_oids().empty();
+  return table.find_primary_key() != nullptr && table.get_clustered_index().oid == 0 &&
+         table.list_pending_oids().empty();
 }
 
 // Also starts a reclustering if the table needs one.
@@ -42,7 +43,8 @@ void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oi
 bool can_rewrite_for_index(StatementContext& context, const Relation& table, Oid index_oid) {
   const Constraint* primary_key = table.find_primary_key();
   // A rewrite would restart the lifetime of rows that expire.
-  return primary_key != nullptr && primary_key->index_oid == index_oid && (!table.expiry || table.expiry->column) &&
+  return primary_key != nullptr && primary_key->index_oid == index_oid &&
+         (!table.expiry || table.expiry->column) &&
          measure_table(context, table, max_rewritten_table_size) <= max_rewritten_table_size;
 }
 
@@ -96,7 +98,8 @@ class OnlineChange {
     }
     const Constraint* constraint = table->find_constraint(pending_oid_);
     // A reclustering changes no result, so one that was cancelled has not failed.
-    const bool is_complete = pending_oid_ == table_oid_ || table->find_index(pending_oid_) != nullptr ||
+    const bool is_complete = pending_oid_ == table_oid_ ||
+                             table->find_index(pending_oid_) != nullptr ||
                              (constraint != nullptr && constraint->is_validated) ||
                              (not_null_column_ && table->columns[*not_null_column_].is_not_null);
     return is_complete ? State::complete : State::removed;
@@ -154,7 +157,8 @@ class OnlineChange {
             index.next_storage_id = {};
           }
         });
-      } else if (constraint == nullptr) { editor.edit_relation(table_oid_,
+      } else if (constraint == nullptr) {
+        editor.edit_relation(table_oid_,
                              [&](Relation& edited) { erase_index(edited, pending_oid_); });
       } else if (constraint->pending_validation == PendingValidation::drop_on_failure) {
         erase_constraint(editor, table_oid_, pending_oid_);

@@ -63,7 +63,8 @@ bool is_independent(const Relation& table, ColumnIndex column) {
     return constraint.kind == ConstraintKind::check ||
            std::ranges::find(constraint.columns, column) != constraint.columns.end();
   };
-  return !table.expiry && std::ranges::none_of(table.indexes, is_index_affected) &&
+  return !table.expiry && !table.is_reclustering() &&
+         std::ranges::none_of(table.indexes, is_index_affected) &&
          std::ranges::none_of(table.constraints, is_constraint_affected);
 }
 
@@ -100,7 +101,7 @@ std::optional<IncrementWriter> IncrementWriter::create(const PlanBody& body, con
 
 bool IncrementWriter::write_row(Transaction& transaction, std::span<const Value> old_row,
                                 std::span<const Value> new_row) const {
-  const std::vector<ColumnIndex>& stored_columns = encoder_.get_value_columns();
+  const auto& stored_columns = encoder_.get_value_columns();
   std::vector<ColumnIncrement> increments;
   for (const ColumnIndex column : columns_) {
     std::int64_t amount = 0;

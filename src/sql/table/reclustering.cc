@@ -25,7 +25,8 @@ RowMirror::RowMirror(const Relation& table, StatementContext& context)
   }
 }
 
-void RowMirror::put_row(std::span<const Value> row, WallTime expiry, StatementContext& context) const {
+void RowMirror::put_row(std::span<const Value> row, WallTime expiry,
+                        StatementContext& context) const {
   std::string row_key;
   encode_row_key(row_key, table_, row);
   ValueBuffer buffer;

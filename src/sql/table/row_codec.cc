@@ -86,7 +86,8 @@ std::vector<ColumnIndex> list_all_columns(const Relation& table) {
 RowEncoder::RowEncoder(const Relation& table) {
   for (const ColumnIndex column : list_all_columns(table)) {
     if (!is_stored_in_key(table, column)) {
-      value_columns_.push_back(table.columns[column].is_dropped ? std::nullopt : std::optional(column));
+      value_columns_.push_back(table.columns[column].is_dropped ? std::nullopt
+                                                                : std::optional(column));
     }
   }
 }

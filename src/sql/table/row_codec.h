@@ -34,7 +34,9 @@ class RowEncoder {
   // Assigns the stored value of `row`.
   void encode_value(std::string& value, std::span<const Value> row) const;
   // The columns of the stored value, in order.
-  [[nodiscard]] const std::vector<ColumnIndex>& get_value_columns() const { return value_columns_; }
+  [[nodiscard]] const std::vector<std::optional<ColumnIndex>>& get_value_columns() const {
+    return value_columns_;
+  }
 
  private:
   // All columns but those that the key restores. Nullopt stands for a dropped one.

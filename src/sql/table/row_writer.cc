@@ -7,8 +7,8 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
-#include "sql/table/violations.h"
 #include "sql/table/reclustering.h"
+#include "sql/table/violations.h"
 
 namespace quorate::sql {
 
@@ -101,9 +101,9 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
     plan.secondary_indexes.emplace_back(table, index, context);
   }
   if (table.is_reclustering()) {
- plan.mirror = std::make_unique<const RowMirror>(table, context);
- }
- return std::make_shared<const WritePlan>(std::move(plan));
+    plan.mirror = std::make_unique<const RowMirror>(table, context);
+  }
+  return std::make_shared<const WritePlan>(std::move(plan));
 }
 
 RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
@@ -206,7 +206,8 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
   encode_row_key(old_row_key_, *plan_->table, old_row);
   context_->transaction->remove(old_row_key_);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
-    remove_index_entry(index, old_row); }
+    remove_index_entry(index, old_row);
+  }
   if (plan_->mirror != nullptr) [[unlikely]] {
     plan_->mirror->remove_row(old_row, *context_);
   }
