@@ -18,7 +18,6 @@
 #include "common/codec.h"
 #include "emulator/site_network.h"
 #include "runtime/worker_thread.h"
-#include "tcp_network.h"
 #include "test_environment.h"
 #include "transport/peer_network.h"
 
@@ -45,9 +44,6 @@ struct Options {
   int batch_rate = 3000;
   int duration_seconds = 12;
   bool has_transfer = false;
-  std::string design = "datagrams";
-  StripingOptions striping;
-  std::string fan_out = "direct";
 };
 
 enum class MessageType : std::uint8_t { submission, batch, acknowledgement, chunk };
@@ -74,11 +70,7 @@ class Node {
     const auto credentials =
         TlsCredentials::load(get_node_credential_files(credentials_directory, peers[index].name))
             .value();
-    if (options.design == "datagrams") {
-      network_ = PeerNetwork::start({"benchmark", peers[index], credentials}, thread_).value();
-    } else {
-      network_ = std::make_unique<TcpNetwork>(peers[index], credentials, options.striping, thread_);
-    }
+    network_ = PeerNetwork::start({"benchmark", peers[index], credentials}, thread_).value();
     std::ranges::transform(peers, std::back_inserter(node_ids_), &PeerAddress::id);
   }
   ~Node() { thread_.stop(); }
@@ -112,14 +104,12 @@ class Node {
   // Stops the node. A transaction that never committed has an infinite wait.
   std::vector<Duration> take_waits() {
     thread_.stop();
-    if (const auto* network = dynamic_cast<const PeerNetwork*>(network_.get())) {
-      for (const LinkStatistics& link : network->get_link_statistics()) {
-        spdlog::info(
-            "node={} peer={} sent_byte_count={} retransmitted_packet_count={} "
-            "dropped_message_count={}",
-            peers_[index_].name, link.peer_name, link.sent_byte_count,
-            link.retransmitted_packet_count, link.dropped_message_count);
-      }
+    for (const LinkStatistics& link : network_->get_link_statistics()) {
+      spdlog::info(
+          "node={} peer={} sent_byte_count={} retransmitted_packet_count={} "
+          "dropped_message_count={}",
+          peers_[index_].name, link.peer_name, link.sent_byte_count,
+          link.retransmitted_packet_count, link.dropped_message_count);
     }
     waits_.resize(waits_.size() + arrival_times_.size(), Duration::max());
     return std::move(waits_);
@@ -161,8 +151,7 @@ class Node {
     const SharedBytes batch =
         encode_message({MessageType::batch, acknowledged_numbers_[index_] + 1, ordered_counts_},
                        std::exchange(unordered_byte_count_, 0));
-    network_->send(std::span(node_ids_).subspan(options_.fan_out == "site" ? 1 : 0),
-                   Channel::stream, batch);
+    network_->send(node_ids_, Channel::stream, batch);
     handle_message(index_, batch);
   }
 
@@ -177,12 +166,6 @@ class Node {
         chunk_count_ += get_current_time() >= measurement_start_time_ ? 1 : 0;
         return;
       case MessageType::batch:
-        if (options_.fan_out != "direct" && index_ < 2 && sender_index == sequencer_index) {
-          network_->send({&node_ids_[1 - index_], 1}, Channel::stream, bytes);
-        }
-        if (message.number <= acknowledged_numbers_[index_]) {
-          return;
-        }
         acknowledged_numbers_[index_] = message.number;
         unstable_batches_.emplace_back(message.number, message.ordered_counts[index_]);
         network_->send(node_ids_, Channel::control,
@@ -234,7 +217,7 @@ class Node {
   Duration longest_gap_{};
   std::size_t chunk_count_ = 0;
   WorkerThread thread_{"protocol"};
-  std::unique_ptr<Network> network_;
+  std::unique_ptr<PeerNetwork> network_;
 };
 
 // Seconds of CPU that the threads of `process` have used, for names that start with `prefix`.
@@ -338,11 +321,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--seconds", options.duration_seconds, "Measured time");
   app.add_flag("--transfer", options.has_transfer,
                "Add an unlimited transfer from central to west");
-  app.add_option("--design", options.design)->check(CLI::IsMember({"datagrams", "tcp"}));
-  app.add_option("--connections", options.striping.connection_count, "TCP: per peer and channel");
-  app.add_option("--copies", options.striping.copy_count, "TCP: copies of each message");
-  app.add_option("--fan-out", options.fan_out, "How batches reach the two nodes in east")
-      ->check(CLI::IsMember({"direct", "site", "both"}));
   bool is_verbose = false;
   app.add_flag("--verbose", is_verbose, "Log route changes and link counters");
   CLI11_PARSE(app, argument_count, arguments);
