@@ -79,6 +79,10 @@ class Simulation {
     fault_injector_.start();
     scheduler_.run_for(parameters_.fault_phase_duration);
     fault_injector_.freeze();
+    // Long enough for the deadline of P3.
+    if (scheduler_.get_random().draw_percent(10)) {
+      scheduler_.run_for(6s);
+    }
     if (scenario_.loses_any_disk) {
       fault_injector_.repair_nodes(NodeSet().set());
       scheduler_.run_for(5s);
