@@ -58,7 +58,6 @@ void GroupMember::promise_epoch(Epoch epoch, BootId candidate_boot) {
   sequencer_ = {};
   is_verified_ = false;
   acknowledgement_ = {};
-  announced_stable_sequence_number_ = {};
   own_stream_start_ = {};
   eligible_time_.reset();
   election_attempt_count_ = std::min(election_attempt_count_ + 1, max_election_backoff_factor);

@@ -226,6 +226,7 @@ class GroupMember {
   NodeId sequencer_;
   bool is_verified_ = false;
   SequenceNumber stable_sequence_number_;
+  // Survives an epoch change, because every later epoch has those entries too.
   SequenceNumber announced_stable_sequence_number_;
   SequenceNumber own_stream_start_;
   MonotonicTime last_progress_time_;
