@@ -31,6 +31,14 @@ of silently becoming an empty database.
 Staged files are synced once, at the end, and then every block checksum is verified. That also
 catches what a power loss did to a resumed transfer, so chunks need no syncs of their own.
 
+## A full disk
+
+Filling a small file system under `storage_benchmark` aborted the process: RocksDB 7.8 goes on writing
+a table file after an error, and Debian's build asserts that it does not. Checking the free space
+first would race with the log. Our file wrapper instead keeps the first error and reports it at the
+file's sync. Flushes then retry every two seconds, compactions resume by themselves, and `apply()`
+waits once three tables are unflushed.
+
 ## Expiry
 
 Replicas must agree whatever their compactions have done, so reads filter by the log's timestamp and

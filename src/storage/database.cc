@@ -22,8 +22,6 @@ constexpr std::string_view state_key = "\xFFstate";
 constexpr std::uint32_t storage_format_version = 1;
 // Ingestion bypasses RocksDB's own write stalls.
 constexpr int max_level_zero_file_count = 36;
-// RocksDB ignores files without one of its own suffixes.
-constexpr const char* flush_file_name = "flush.partial";
 
 rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
                              std::unique_ptr<rocksdb::DB>& database) {

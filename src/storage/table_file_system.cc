@@ -67,11 +67,64 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   int descriptor_;
 };
 
+// Reports a failed write only at the sync or close that every table file ends with. RocksDB 7.8
+// may go on writing after an error, and Debian's build then fails an assertion.
+class TableFileWriter final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
+                           rocksdb::IODebugContext* context) override {
+    if (status_.ok()) {
+      status_ = target()->Append(data, options, context);
+    }
+    return rocksdb::IOStatus::OK();
+  }
+  rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
+                           const rocksdb::DataVerificationInfo&,
+                           rocksdb::IODebugContext* context) override {
+    return Append(data, options, context);
+  }
+  rocksdb::IOStatus RangeSync(std::uint64_t offset, std::uint64_t size,
+                              const rocksdb::IOOptions& options,
+                              rocksdb::IODebugContext* context) override {
+    if (status_.ok()) {
+      status_ = target()->RangeSync(offset, size, options, context);
+    }
+    return rocksdb::IOStatus::OK();
+  }
+  rocksdb::IOStatus Sync(const rocksdb::IOOptions& options,
+                         rocksdb::IODebugContext* context) override {
+    return status_.ok() ? target()->Sync(options, context) : status_;
+  }
+  rocksdb::IOStatus Fsync(const rocksdb::IOOptions& options,
+                          rocksdb::IODebugContext* context) override {
+    return status_.ok() ? target()->Fsync(options, context) : status_;
+  }
+  rocksdb::IOStatus Close(const rocksdb::IOOptions& options,
+                          rocksdb::IODebugContext* context) override {
+    const rocksdb::IOStatus status = target()->Close(options, context);
+    return status_.ok() ? status : status_;
+  }
+
+ private:
+  rocksdb::IOStatus status_;
+};
+
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   TableFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
 
   [[nodiscard]] const char* Name() const override { return "QuorateTableFileSystem"; }
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (status.ok() && (path.ends_with(".sst") || path.ends_with(flush_file_name))) {
+      *file = std::make_unique<TableFileWriter>(std::move(*file));
+    }
+    return status;
+  }
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                         rocksdb::IODebugContext*) override {

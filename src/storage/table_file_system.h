@@ -4,6 +4,9 @@
 
 namespace quorate {
 
+// The table file being flushed. RocksDB ignores files without one of its own suffixes.
+inline constexpr const char* flush_file_name = "flush.partial";
+
 // RocksDB's default environment, except that its table files obey CachedReadAttempt.
 rocksdb::Env* get_database_environment();
 

@@ -8,6 +8,8 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include "storage/memory_storage.h"
@@ -305,6 +307,33 @@ TEST_F(DiskStorageTest, DamagedCheckpointIsRejectedAndKeepsTheCurrentData) {
 
 TEST_F(DiskStorageTest, RejectsAManifestWithAPathAsFileName) {
   EXPECT_TRUE(absl::IsInvalidArgument(storage->begin_staging({.files = {{"a/b", 1}}}).status()));
+}
+
+// The mount is private to one thread and those that it starts.
+TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
+  std::jthread([this] {
+    fs::create_directory(root / "small");
+    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("none", (root / "small").c_str(), "tmpfs", 0, "size=64m") != 0) {
+      GTEST_SKIP() << "mounting a file system needs root";
+    }
+    storage = open_disk_storage({root / "small/node"}).value();
+    std::ofstream(root / "small/filler")
+        << std::string(fs::space(root / "small").available - 1'500'000, 'f');
+    std::string mutations;
+    for (int index = 0; index < 30'000; ++index) {
+      append_mutation(mutations,
+                      {MutationKind::put, fmt::format("a{:06}", index), std::string(99, 'v')});
+    }
+    apply({mutations});
+    storage->request_flush();
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    EXPECT_EQ(storage->get_flushed_position(), LogPosition{});
+    fs::remove(root / "small/filler");
+    ASSERT_OK(storage->flush());
+    expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+    storage.reset();
+  }).join();
 }
 
 TEST_F(DiskStorageTest, MissingFileIsDataLoss) {
