@@ -110,8 +110,9 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   ClusterClient client(configuration);
   LogFetcher fetcher(configuration, client, description.cluster_id);
   const SequenceNumber target =
-      exits_when_current ? SequenceNumber{client.find_synced_node()["stable_sequence_number"]}
-                         : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
+      exits_when_current
+          ? require_value(client.call_node(client.find_synced_node()["name"], BarrierRequest{}))
+          : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
   SequenceNumber last = log.get_state().last_position.sequence_number;
   fmt::print("Archiving from sequence number {}\n", last + 1);
   do {

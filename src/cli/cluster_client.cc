@@ -82,6 +82,7 @@ NodeStatus ClusterClient::fetch_status(const std::string& node_name) {
 std::vector<NodeStatus> ClusterClient::fetch_all_statuses() {
   std::vector<NodeStatus> statuses(configuration_.nodes.size());
   std::vector<std::future<void>> futures;
+  futures.reserve(statuses.size());
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     futures.push_back(std::async(std::launch::async, [this, &statuses, index] {
       statuses[index] = fetch_status(configuration_.nodes[index].name);

@@ -50,6 +50,31 @@ std::string describe_transfer(const NodeStatus& transfer) {
   return text;
 }
 
+// Editing the file does not change the cluster, which an operator may not expect.
+void warn_about_differences(const Configuration& configuration, const NodeStatus& status) {
+  std::map<std::string, NodeDescriptor> unmatched_nodes;
+  for (const NodeStatus& node : status["nodes"]) {
+    unmatched_nodes[node["name"]] = {node["name"], node["site"], node["peer_address"],
+                                     node["weight"]};
+  }
+  for (const NodeConfiguration& node : configuration.nodes) {
+    const auto entry = unmatched_nodes.extract(node.name);
+    if (!entry) {
+      fmt::print(stderr, "quorate: warning: node {} is in the file but not in the cluster\n",
+                 node.name);
+    } else if (const NodeDescriptor& stored = entry.mapped();
+               stored.weight != node.weight || stored.site != node.site) {
+      fmt::print(stderr,
+                 "quorate: warning: node {} has weight {} and site {} in the cluster; `quorate "
+                 "node update` applies the file's\n",
+                 node.name, stored.weight, stored.site);
+    }
+  }
+  for (const auto& [name, descriptor] : unmatched_nodes) {
+    fmt::print(stderr, "quorate: warning: node {} is in the cluster but not in the file\n", name);
+  }
+}
+
 // Waits for as long as the node computes, but only briefly for it to begin.
 absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const std::string& name,
                                                  std::uint64_t comparison_id) {
@@ -208,6 +233,11 @@ bool print_status(const Configuration& configuration, bool is_json) {
                NodeStatus(statuses).dump(2, ' ', false, NodeStatus::error_handler_t::replace));
   } else {
     print_table(rows);
+  }
+  const auto synced = std::ranges::find_if(
+      statuses, [](const auto& status) { return status["state"] == "synced"; });
+  if (synced != statuses.end()) {
+    warn_about_differences(configuration, *synced);
   }
   return !std::ranges::all_of(statuses,
                               [](const auto& status) { return status.contains("error"); });

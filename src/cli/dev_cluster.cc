@@ -254,6 +254,10 @@ void DevCluster::start_cluster(const DevClusterOptions& options) {
     start_emulator(Json::parse(read_file(directory_ / "network.json")).at("loss_percent"));
     move_nodes_to_new_sites(sites);
   }
+  if (!is_new && options != DevClusterOptions{}) {
+    fmt::print("The cluster exists, so {} applies instead of the options.\n",
+               configuration_path_.string());
+  }
   const Configuration configuration = load_cluster_configuration();
   write_endpoints(configuration, password);
   try {
@@ -269,7 +273,10 @@ void DevCluster::start_cluster(const DevClusterOptions& options) {
     }
   } catch (const OperationError&) {
     if (is_new) {
+      // The next attempt may need other options, such as free ports.
       stop_cluster();
+      fs::remove(configuration_path_);
+      fs::remove(directory_ / "network.json");
     }
     throw;
   }

@@ -22,6 +22,8 @@ struct DevClusterOptions {
   double loss_percent = 0.1;
   // KEY=VALUE, for the top level of the configuration file.
   std::vector<std::string> settings;
+
+  bool operator==(const DevClusterOptions&) const = default;
 };
 
 // A cluster of local processes whose files are all in one directory. Methods print to standard

@@ -175,7 +175,7 @@ class CommandLine {
     };
     DevClusterOptions& options = arguments_.dev_options;
     CLI::App* up = add_dev_command("up", "Create the cluster, or start its stopped nodes",
-                                   [&options](auto cluster) { cluster.start_cluster(options); });
+                                   [&options](auto&& cluster) { cluster.start_cluster(options); });
     up->footer("All options but --directory apply only when the cluster is created.");
     up->option_defaults()->always_capture_default();
     up->add_option("--nodes", options.node_count, "Spread over east, central and west")
@@ -193,15 +193,15 @@ class CommandLine {
         ->default_str("");
 
     add_dev_command("down", "Stop all nodes and keep their data",
-                    [](auto cluster) { cluster.stop_cluster(); });
-    add_dev_command("status", "Print one row per node", [this](auto cluster) {
+                    [](auto&& cluster) { cluster.stop_cluster(); });
+    add_dev_command("status", "Print one row per node", [this](const auto& cluster) {
       require_success(print_status(cluster.load_cluster_configuration(), arguments_.is_json));
     })->add_flag("--json", arguments_.is_json, "Print an array of the nodes' /status documents");
 
     static const std::map<std::string, int> signals = {
         {"KILL", SIGKILL}, {"TERM", SIGTERM}, {"STOP", SIGSTOP}, {"CONT", SIGCONT}};
     require_node(add_dev_command("kill", "Send a signal to one node",
-                                 [this](auto cluster) {
+                                 [this](auto&& cluster) {
                                    cluster.kill_node(arguments_.node_name,
                                                      signals.at(arguments_.signal_name));
                                  }))
@@ -210,7 +210,7 @@ class CommandLine {
         ->check(CLI::IsMember(signals));
     require_node(
         add_dev_command("restart", "Start one node, after stopping it if it runs",
-                        [this](auto cluster) { cluster.restart_node(arguments_.node_name); }));
+                        [this](auto&& cluster) { cluster.restart_node(arguments_.node_name); }));
   }
 
   CLI::App& app_;

@@ -90,6 +90,7 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
   require_ok(
       seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(), storage));
   require_ok(storage.flush());
+  data_directory.clear_flag(DirectoryFlag::diverged);
   data_directory.clear_flag(DirectoryFlag::recovery_incomplete);
   fmt::print(
       "Node {} holds the data through sequence number {} ({}) as the new cluster {}.\n"

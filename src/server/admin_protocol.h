@@ -31,6 +31,11 @@ struct InitializeRequest {
   void serialize(auto& archive) { archive(admin_password); }
 };
 
+// The response is an entry after every commit that was acknowledged before the request.
+struct BarrierRequest : EmptyMessage {
+  using Response = SequenceNumber;
+};
+
 // Makes every synced node compute its checksum. The response is the marker's entry.
 struct StartVerifyRequest {
   using Response = SequenceNumber;
@@ -100,8 +105,9 @@ struct ReadLogRequest {
   void serialize(auto& archive) { archive(cluster_id, first_sequence_number); }
 };
 
-using AdminRequest = std::variant<StatusRequest, InitializeRequest, StartVerifyRequest,
-                                  ChecksumRequest, ChangeNodeRequest, ReloadCertificatesRequest,
-                                  BeginBackupRequest, ReadBackupRequest, ReadLogRequest>;
+using AdminRequest =
+    std::variant<StatusRequest, InitializeRequest, StartVerifyRequest, ChecksumRequest,
+                 ChangeNodeRequest, ReloadCertificatesRequest, BeginBackupRequest,
+                 ReadBackupRequest, ReadLogRequest, BarrierRequest>;
 
 }  // namespace quorate

@@ -21,6 +21,14 @@ absl::Status make_not_synced_error(const Replica& replica) {
       fmt::format("the node is not synced; its state is {}", get_state_name(replica.get_state())));
 }
 
+OutcomeCallback respond_with_sequence_number(const Replica& replica, AdminResponder responder) {
+  return [&replica, responder = std::move(responder)](const Outcome& outcome) mutable {
+    send_response(responder, outcome.kind == OutcomeKind::committed
+                                 ? absl::StatusOr<SequenceNumber>(outcome.sequence_number)
+                                 : make_not_synced_error(replica));
+  };
+}
+
 absl::StatusOr<SequenceNumber> create_catalog(TransactionManager& transaction_manager,
                                               const std::string& admin_password) {
   Transaction transaction = transaction_manager.begin({.is_linearizable = true});
@@ -33,7 +41,7 @@ absl::StatusOr<SequenceNumber> create_catalog(TransactionManager& transaction_ma
 }  // namespace
 
 absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials) {
-  if (const absl::Status status = credentials.reload(); !status.ok()) {
+  if (absl::Status status = credentials.reload(); !status.ok()) {
     spdlog::error("keeping the previous certificates: error={:?}", get_message(status));
     return status;
   }
@@ -100,14 +108,15 @@ void AdminService::serve_request(const InitializeRequest& request, AdminResponde
       });
 }
 
+void AdminService::serve_request(const BarrierRequest& /*request*/,
+                                 AdminResponder responder) const {
+  node_.replica.submit_barrier(respond_with_sequence_number(node_.replica, std::move(responder)));
+}
+
 void AdminService::serve_request(const StartVerifyRequest& request,
                                  AdminResponder responder) const {
-  node_.verifier.start_comparison(request.comparison_id, [this, responder = std::move(responder)](
-                                                             const Outcome& outcome) mutable {
-    send_response(responder, outcome.kind == OutcomeKind::committed
-                                 ? absl::StatusOr<SequenceNumber>(outcome.sequence_number)
-                                 : make_not_synced_error(node_.replica));
-  });
+  node_.verifier.start_comparison(
+      request.comparison_id, respond_with_sequence_number(node_.replica, std::move(responder)));
 }
 
 void AdminService::serve_request(const ChecksumRequest& request, AdminResponder responder) const {

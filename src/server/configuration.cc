@@ -95,11 +95,12 @@ class TableReader {
   void read_string(std::string_view key, auto& target, std::string_view expectation, auto parse) {
     if (const toml::node* node = find_value(key)) {
       const auto* text = node->as_string();
-      auto value = text != nullptr ? parse(text->get()) : std::nullopt;
+      const auto value = text != nullptr ? parse(text->get()) : std::nullopt;
       if (!value) {
         reject_value(key, expectation);
       }
-      target = *std::move(value);
+      const auto& parsed = *value;
+      target = parsed;
     }
   }
 

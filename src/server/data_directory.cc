@@ -102,6 +102,9 @@ void DataDirectory::set_flag(DirectoryFlag flag) {
 }
 
 void DataDirectory::clear_flag(DirectoryFlag flag) {
+  if (!has_flag(flag)) {
+    return;
+  }
   require_ok(root_files_->remove_file(get_flag_file_name(flag)));
   require_ok(root_files_->sync_directory());
 }

@@ -45,9 +45,7 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
 
 Node::~Node() {
   stop_threads();
-  if (has_diverged_) {
-    data_directory_.set_flag(DirectoryFlag::diverged);
-  } else if (const absl::Status status = data_directory_.get_storage().flush(); !status.ok()) {
+  if (const absl::Status status = data_directory_.get_storage().flush(); !status.ok()) {
     spdlog::error("the next start will replay the log: error={:?}", get_message(status));
   }
 }
@@ -168,6 +166,9 @@ void Node::drain_and_leave() {
   std::promise<void> left;
   replica_->leave([&left](const absl::Status&) { left.set_value(); });
   left.get_future().wait();
+  if (has_diverged_) {
+    data_directory_.set_flag(DirectoryFlag::diverged);
+  }
   sql_server_->drain(Duration::zero());
 }
 

@@ -13,6 +13,7 @@ namespace quorate {
 namespace {
 
 constexpr int restart_signal = SIGUSR1;
+constexpr std::chrono::seconds stop_timeout{45};
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -50,11 +51,18 @@ void run_node_process(const Configuration& configuration, std::string_view node_
   const sigset_t signals = block_control_signals();
   int signal_number = restart_signal;
   while (signal_number == restart_signal) {
+    std::optional<WorkerThread> watchdog;
     Node node(configuration, node_configuration, [] { kill(getpid(), restart_signal); });
     while (sigwait(&signals, &signal_number) != 0 || signal_number == SIGHUP) {
       node.reload_certificates();
     }
     spdlog::info("draining: signal={}", signal_number);
+    // A hung disk must not keep the process alive. Exiting at any instant is safe.
+    watchdog.emplace("watchdog")
+        .post_after(node_configuration.settings.drain_timeout + stop_timeout, [] {
+          spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
+          std::_Exit(EXIT_FAILURE);
+        });
     node.drain_and_leave();
   }
   spdlog::info("stopped");

@@ -133,6 +133,11 @@ def test_dev_cluster_keeps_its_data_across_down_and_up(tmp_path, is_emulated):
 
     host, reservation = reserve_loopback_address()
     options = ["--nodes", 3, "--host", host, "--base-port", 18600, "--set", "memory_budget=512MiB"]
+    if not is_emulated:
+        with socket.create_server((host, 18650)):
+            arguments = ["--directory", tmp_path, "--host", host, "--base-port", 18650]
+            result = run_program("quorate", "dev", "up", *arguments, "--nodes", 1, check=False)
+        assert result.returncode == 1 and "Address already in use" in result.stderr
     try:
         output = run_dev("up", *options, *["--emulate-network"] * is_emulated)
         run_printed_psql_command(output, "CREATE TABLE t (k int); INSERT INTO t VALUES (7);")

@@ -75,6 +75,7 @@ def test_weight_changes_only_by_command(cluster):
     assert result.returncode == 1 and "would not be a quorum" in result.stderr
     cluster.start_nodes([heavy])
     assert get_weights(heavy)[heavy.name] == 1
+    assert f"node {heavy.name} has weight 1" in cluster.run_command("status").stderr
     cluster.run_command("node", "update", "--node", heavy.name)
     benchmark.collect_report()
     assert get_weights(heavy)[heavy.name] == 3

@@ -58,6 +58,7 @@ void run_bulk_jobs(const Backend& backend, std::span<const Endpoint> endpoints,
     }
   };
   std::vector<std::future<void>> futures;
+  futures.reserve(connection_count);
   for (std::size_t index = 0; index < std::min(connection_count, job_count); ++index) {
     futures.push_back(
         std::async(std::launch::async, run_jobs, std::cref(endpoints[index % endpoints.size()])));

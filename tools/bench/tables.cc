@@ -8,9 +8,9 @@ std::vector<std::string> get_table_statements(std::string_view timestamp_type,
                                               std::string_view event_table_options) {
   return {
       "DROP TABLE IF EXISTS parcels, scan_events, reroutes, depots, markers",
-      "CREATE TABLE parcels (id bigint PRIMARY KEY, status integer NOT NULL, "
-      "depot_id integer NOT NULL, route_id integer NOT NULL, scan_count integer NOT NULL, "
-      "reroute_count integer NOT NULL, details varchar(255) NOT NULL)",
+      ("CREATE TABLE parcels (id bigint PRIMARY KEY, status integer NOT NULL, "
+       "depot_id integer NOT NULL, route_id integer NOT NULL, scan_count integer NOT NULL, "
+       "reroute_count integer NOT NULL, details varchar(255) NOT NULL)"),
       "CREATE INDEX parcels_route_id ON parcels (route_id)",
       fmt::format("CREATE TABLE scan_events (parcel_id bigint, device_id integer, "
                   "device_sequence bigint, depot_id integer NOT NULL, status integer NOT NULL, "
