@@ -108,11 +108,21 @@ std::string generate_message(FuzzedDataProvider& input) {
   return make_message(type, body);
 }
 
+// Restores the table if an earlier input committed anything, so that inputs are independent.
+void restore_table(TestDatabase& node) {
+  static std::uint64_t restored_commit_count = 0;
+  const TransactionManager& manager = node.database.get_transaction_manager();
+  if (manager.get_statistics().commit_count != restored_commit_count) {
+    TestClient(node.engine)
+        .run_query(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, note text);"
+            "INSERT INTO t (id) VALUES (1), (2), (3)");
+    restored_commit_count = manager.get_statistics().commit_count;
+  }
+}
+
 void fuzz_session(sql::Engine& engine, FuzzedDataProvider& input) {
   TestClient client(engine);
-  client.run_query(
-      "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, note text);"
-      "INSERT INTO t (id) VALUES (1), (2), (3)");
   client.stream.max_read_size = input.ConsumeIntegralInRange<std::size_t>(1, 256);
   std::string messages;
   while (input.remaining_bytes() > 0) {
@@ -153,6 +163,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (input.ConsumeIntegralInRange(0, 3) == 0) {
       pgwire::fuzz_handshake(node.engine, input);
     } else {
+      pgwire::restore_table(node);
       pgwire::fuzz_session(node.engine, input);
     }
   } catch (const sql::SqlError& error) {
