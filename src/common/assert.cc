@@ -21,3 +21,14 @@ void set_assertion_context(std::string_view context) {
 }
 
 }  // namespace quorate
+
+// Here because every program links this file.
+#if defined(__has_feature)
+#if __has_feature(thread_sanitizer)
+// The atomics inside Debian's RocksDB and Abseil libraries are not instrumented, and a storage
+// spill maps identical bytes over those being read.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:rocksdb::\nrace:Status::UnrefNonInlined\nrace:MemoryRegion::spill_to_file\n";
+}
+#endif
+#endif

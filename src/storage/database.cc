@@ -260,12 +260,3 @@ void Database::stop_background_work() {
 }
 
 }  // namespace quorate
-
-#if defined(__has_feature)
-#if __has_feature(thread_sanitizer)
-// RocksDB's atomics are not instrumented, and a spill maps identical bytes over those being read.
-extern "C" const char* __tsan_default_suppressions() {
-  return "race:rocksdb::\nrace:MemoryRegion::spill_to_file\n";
-}
-#endif
-#endif
