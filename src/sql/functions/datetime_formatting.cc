@@ -13,6 +13,8 @@
 namespace quorate::sql {
 namespace {
 
+constexpr std::size_t max_format_size = 10'000;
+
 // A keyword comes before those that are its prefixes. Each is also valid in lower case.
 constexpr std::string_view keywords[] = {
     "A.D.", "A.M.", "AD",  "AM",   "B.C.", "BC",    "CC",   "DAY",   "DDD",  "DD",   "DY",
@@ -74,10 +76,27 @@ std::vector<Token> parse_format(std::string_view format) {
       format.remove_prefix(is_escape ? 1 : 0);
       token.text = consume_prefix(format, get_character_size(format[0]));
     }
-    check_value_size(tokens.size() * sizeof(Token));
+
     tokens.push_back(token);
   }
   return tokens;
+}
+
+// Keeps the thread's latest format, because parsing it costs more than applying it. The result is
+// valid until the next call.
+const std::vector<Token>& get_format_tokens(std::string_view format) {
+  thread_local std::string cached_format;
+  thread_local std::vector<Token> cached_tokens;
+  if (format.size() > max_format_size) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "format of {} bytes exceeds the maximum of {} bytes", format.size(),
+                    max_format_size);
+  }
+  if (format != cached_format) {
+    cached_format = format;
+    cached_tokens = parse_format(cached_format);
+  }
+  return cached_tokens;
 }
 
 // For an interval, `calendar_date` holds its years, months and days, and `date` is unset.
@@ -238,9 +257,11 @@ std::string format_token(const Token& token, const BrokenDownTime& fields) {
   if (!field) {
     return format_text_field(token, fields);
   }
-  const bool has_sign_column = field->value < 0 && token.keyword != "DD";
-  std::string text = fmt::format("{:0{}}", field->value,
-                                 token.is_fill_mode ? 1 : field->width + (has_sign_column ? 1 : 0));
+  // Only in DD does a minus sign count toward the width.
+  const bool is_unpadded = token.is_fill_mode || (field->value < 0 && token.keyword == "DD");
+  std::string text = field->value < 0 ? "-" : "";
+  append_integer(text, std::abs(field->value),
+                 is_unpadded ? 0 : static_cast<std::size_t>(field->width));
   if (!token.ordinal_suffix.empty()) {
     text += match_case(get_ordinal_suffix(field->value), token.ordinal_suffix);
   }
@@ -269,7 +290,7 @@ Value format_datetime(const FunctionCall& call) {
     fields.time = get_time_part(timestamp);
   }
   std::string output;
-  for (const Token& token : parse_format(call.get_string(1))) {
+  for (const Token& token : get_format_tokens(call.get_string(1))) {
     output += format_token(token, fields);
   }
   return Value::from_string(output);
@@ -282,7 +303,7 @@ class FormattedInputParser {
       : call_(call), input_(call.get_string(0)) {}
 
   Value parse_value() {
-    const std::vector<Token> tokens = parse_format(call_.get_string(1));
+    const std::vector<Token>& tokens = get_format_tokens(call_.get_string(1));
     for (std::size_t index = 0; index < tokens.size(); ++index) {
       const Token& token = tokens[index];
       const bool is_separator = token.keyword.empty() && !absl::ascii_isalnum(token.text[0]);
