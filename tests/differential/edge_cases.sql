@@ -72,3 +72,10 @@ SELECT '1' + '2'
 SELECT length(1)
 SELECT cardinality('{}')
 SELECT ARRAY['{}'::json] = ARRAY['{}'::json]
+SELECT '2024-02-29T19:25:30'::time
+SELECT '2024-02-29 19:25:30'::time, '(2024-02-29)'::date, '"2024-02-29 10:00"'::timestamp
+SELECT '[9:0]={1}'::int4[]
+SELECT '2000-12-15'::interval
+SELECT '2000-12-15T23:54:27'::interval
+SELECT '2000-12-15 23:54:27'::interval
+SELECT '2000-11-15'::interval

@@ -45,6 +45,8 @@ AGGREGATES = [
     "count(to_char(ts, 'YYYY-MM-DD HH24:MI:SS'))",
     "max(j ->> 'z')",
     "count(*) FILTER (WHERE j @> '{\"depot\": 7}')",
+    "max((SELECT jsonb_object_agg(k, k) FROM generate_series(1, 1000) k) ->> id::text)"
+    " FILTER (WHERE id % 20 = 0)",
     "count(j::text::jsonb)",
     "count(jsonb_set(j, '{z}', '1'))",
     "count(string_to_array(s, 'a')::text)",

@@ -36,6 +36,10 @@ class ArraySplitter {
         throw_unsupported("a multidimensional array");
       }
       require_token('=');
+      if (*upper_bound < lower_bound) {
+        throw_sql_error(SqlState::array_subscript_error,
+                        "upper bound cannot be less than lower bound");
+      }
     }
     require_token('{');
     if (consume_token('{')) {

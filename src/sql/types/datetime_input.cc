@@ -5,6 +5,7 @@
 #include <cmath>
 #include <optional>
 
+#include <absl/strings/ascii.h>
 #include <fast_float/fast_float.h>
 
 #include "sql/types/datetime.h"
@@ -15,6 +16,10 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::size_t max_input_size = 256;
+
+bool is_ignored_punctuation(char character) {
+  return absl::ascii_ispunct(character) && character != '+' && character != '-' && character != '.';
+}
 
 bool is_date_separator(char character) {
   return character == '-' || character == '/' || character == '.';
@@ -41,8 +46,9 @@ class DatetimeParser {
       throw_invalid_syntax();
     }
     while (true) {
-      consume_while(input_,
-                    [](char character) { return is_whitespace(character) || character == ','; });
+      consume_while(input_, [](char character) {
+        return is_whitespace(character) || is_ignored_punctuation(character);
+      });
       if (input_.empty()) {
         return build_value();
       }
@@ -242,6 +248,9 @@ class DatetimeParser {
   }
 
   bool try_parse_keyword(std::string_view word) {
+    if (word == "t" && type_.is(types::time) && year_) {
+      throw_invalid_syntax();
+    }
     if (word == "t" || word == "at" || word == "on" || word == "ad") {
       return true;
     }

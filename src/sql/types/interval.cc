@@ -261,6 +261,12 @@ class IntervalParser {
     }
     if (consume_character(input_, '-')) {
       const Quantity months = consume_quantity(sign);
+      // A field with letters, such as an ISO timestamp, is not a year-month pair at all.
+      if (std::string_view rest = input_;
+          std::ranges::any_of(consume_while(rest, std::not_fn(is_whitespace)), is_letter) &&
+          input_.starts_with('-')) {
+        throw_invalid_syntax();
+      }
       if (months.whole * sign > 11) {
         throw_field_overflow();
       }
