@@ -44,7 +44,7 @@ The design called for a library. Encryption (OpenSSL) and parity (ISA-L) are lib
 | BBRv2 | 26 | 18 | 66%, 77% |
 | BBR | 79 | 77 | 6%, 7%; the worst carried 0.3 MB/s |
 
-Two cannot carry the stream, and the third all but stops at times, as the kernel's does. A p99 cannot survive falling behind for 6% of the time. So `CongestionWindow` is about 170 lines in the family of Vegas and LEDBAT: it watches one-way delay, and loss only when parity fails to repair it. The risk is that it has met only the emulator and the simulated links of `datagram_protocol_test.cc`.
+Two cannot carry the stream, and the third all but stops at times, as the kernel's does. A p99 cannot survive falling behind for 6% of the time. So `CongestionWindow` is about 190 lines in the family of Vegas and LEDBAT: it watches one-way delay, and loss only when parity fails to repair it. The risk is that it has met only the emulator and the simulated links of `datagram_protocol_test.cc`.
 
 On rate-limited emulator links with a 50 ms buffer, one or two runs each, load about 60:
 

@@ -147,9 +147,9 @@ class AsioConnectionService final : public ConnectionService {
     connection->set_address_family(local_endpoint_.protocol());
     try {
       const Hello hello = co_await connection->connect(peer.name, peer.address, boot_id_);
-      listener_.handle_dial_result(peer, export_agreement(*connection, hello));
+      listener_.handle_dial_success(peer, export_agreement(*connection, hello));
     } catch (const ConnectionError& error) {
-      listener_.handle_dial_result(peer, error.get_status());
+      listener_.handle_dial_failure(peer, error.what());
     }
   }
 

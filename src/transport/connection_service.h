@@ -30,8 +30,8 @@ class ConnectionService {
     virtual ~Listener() = default;
     // Returns false to refuse the node.
     virtual bool accept_key(NodeId peer, const KeyAgreement& agreement) = 0;
-    virtual void handle_dial_result(const PeerAddress& peer,
-                                    absl::StatusOr<KeyAgreement> agreement) = 0;
+    virtual void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
+    virtual void handle_dial_failure(const PeerAddress& peer, std::string reason) = 0;
     virtual void handle_admin_request(std::string request, AdminResponder responder) = 0;
   };
 

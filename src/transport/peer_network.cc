@@ -176,17 +176,17 @@ class UdpPeerNetwork final : public PeerNetwork,
     return true;
   }
 
-  void handle_dial_result(const PeerAddress& peer,
-                          absl::StatusOr<KeyAgreement> agreement) override {
-    post_link_task(peer.id, [peer, agreement = std::move(agreement)](Link& link) {
-      if (peer.address != link.address.address) {
+  void handle_dial_failure(const PeerAddress& peer, std::string reason) override {
+    post_link_task(peer.id,
+                   [reason = std::move(reason)](Link& link) { record_error(link, reason); });
+  }
+
+  void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) override {
+    post_link_task(peer.id, [address = peer.address, agreement](Link& link) {
+      if (address != link.address.address) {
         return;
       }
-      if (!agreement.ok()) {
-        record_error(link, std::string(agreement.status().message()));
-        return;
-      }
-      link.keys.set_send_key(*agreement, get_current_time());
+      link.keys.set_send_key(agreement, get_current_time());
       if (++link.unconfirmed_key_count > max_unconfirmed_key_count) {
         record_error(link, "TCP connects, but the peer confirms no datagram; is UDP blocked?");
       }
