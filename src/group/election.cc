@@ -139,7 +139,8 @@ void GroupMember::evaluate_follower() {
     return !status.has_sequencer && !status.is_starting && !status.is_disk_stalled &&
            status.last_position <= log_.get_last_position();
   };
-  if (!is_supporter(own_status_) ||
+  // After a pause, the heartbeats that queued up describe an election that is long over.
+  if (current_time_ < suspicion_start_time_ || !is_supporter(own_status_) ||
       log_.get_last_position().sequence_number < vote_floor_.value_or(SequenceNumber{}) ||
       !(is_electorate_complete(false, is_supporter) ||
         is_electorate_complete(true, is_supporter))) {

@@ -11,6 +11,8 @@ namespace {
 
 // What an unreachable node adds to a distance.
 constexpr Duration unreachable_distance = std::chrono::seconds(1);
+// A log write may take one more stall_timeout for every this many bytes.
+constexpr std::size_t stall_byte_count = std::size_t{16} << 20U;
 
 }  // namespace
 
@@ -316,7 +318,8 @@ bool GroupMember::is_primary() const {
 
 bool GroupMember::is_disk_stalled() const {
   return outstanding_write_ &&
-         current_time_ - outstanding_write_->start_time > options_.stall_timeout;
+         current_time_ - outstanding_write_->start_time >
+             options_.stall_timeout * (1 + outstanding_write_->byte_count / stall_byte_count);
 }
 
 bool GroupMember::is_starting() const {

@@ -62,10 +62,8 @@ def create_cluster(options, long_retention_nodes=None):
         cluster.write_configuration()
         cluster.run_emulator("set", "--loss-percent", options.loss_percent)
         yield cluster.initialize_cluster()
-        # The fixture prints the logs on exit.
         for node in cluster.nodes:
             shutil.copy(node.log_path, options.output.with_suffix(f".{node.name}.log"))
-            node.log_path.write_text("")
 
 
 def start_load(options, directory, *flags, workload="evening-sort", **values):
@@ -110,7 +108,11 @@ def record_result(options, label, report=None, **fields):
             "cpu_us": round(report["cpu_microseconds_per_write"]["servers"] or 0),
         }
     summary |= fields
-    print(" ".join(f"{name}={value}" for name, value in summary.items()), flush=True)
+    print(
+        " ".join(f"{name}={value}" for name, value in summary.items()),
+        file=sys.__stdout__,
+        flush=True,
+    )
     with options.output.open("a") as output:
         output.write(json.dumps(summary | {"report": report}) + "\n")
 
@@ -310,7 +312,9 @@ def main():
     # Further flags go to quorate-bench.
     options, flags = parser.parse_known_args()
     options.flags = flags
-    SCENARIOS[options.scenario](options)
+    # The cluster prints its nodes' logs when it closes.
+    with contextlib.redirect_stdout(sys.stderr):
+        SCENARIOS[options.scenario](options)
 
 
 if __name__ == "__main__":
