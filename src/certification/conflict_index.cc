@@ -123,6 +123,22 @@ Verdict make_conflict_verdict(const RecordedKey& recorded) {
   return {VerdictKind::conflict, std::string(recorded.get_key()), recorded.last_write};
 }
 
+// Such a commit would evict its own first keys, so recording the others would only take time.
+bool exceeds_memory_limit(std::string_view mutations, std::size_t memory_limit) {
+  constexpr std::size_t max_growth_per_byte = 16;
+  if (mutations.size() < memory_limit / max_growth_per_byte) {
+    return false;
+  }
+  std::size_t memory_usage = 0;
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    memory_usage += Generation::get_memory_usage_of(mutation.key);
+    if (memory_usage > memory_limit) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void validate_mutation(const Mutation& mutation) {
   if (!is_valid_key(mutation.key)) {
     throw DecodeError(fmt::format("mutation has an invalid key of {} bytes", mutation.key.size()));
@@ -222,6 +238,10 @@ void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_n
   QUORATE_ASSERT(sequence_number > last_sequence_number,
                  "sequence_number={} is not after last_sequence_number={}", sequence_number,
                  last_sequence_number);
+  if (exceeds_memory_limit(mutations, state_->memory_limit)) {
+    *this = ConflictIndex(sequence_number, state_->memory_limit);
+    return;
+  }
   for (const Mutation& mutation : MutationReader(mutations)) {
     if (mutation.kind == MutationKind::discard_range) {
       continue;

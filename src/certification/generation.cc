@@ -16,12 +16,16 @@ Generation::SearchKey::SearchKey(std::string_view full_key) : prefix(0), key(ful
   }
 }
 
+std::size_t Generation::get_memory_usage_of(std::string_view key) {
+  return sizeof(RecordedKey) + key.size() + overhead_per_key;
+}
+
 void Generation::record(const Mutation& mutation, SequenceNumber sequence_number) {
   const std::size_t size = sizeof(RecordedKey) + mutation.key.size();
   auto* candidate = new (arena_.allocate(size, alignof(RecordedKey)))
       RecordedKey{.key_size = static_cast<std::uint32_t>(mutation.key.size())};
   std::memcpy(reinterpret_cast<char*>(candidate + 1), mutation.key.data(), mutation.key.size());
-  memory_usage_ += size + overhead_per_key;
+  memory_usage_ += get_memory_usage_of(mutation.key);
 
   // One commit's keys ascend, so a bulk load inserts in constant time per key.
   const Slot slot{SearchKey(mutation.key).prefix, candidate};

@@ -54,6 +54,8 @@ class Generation {
   };
   using KeySet = absl::btree_set<Slot, KeyOrder>;
 
+  [[nodiscard]] static std::size_t get_memory_usage_of(std::string_view key);
+
   void record(const Mutation& mutation, SequenceNumber sequence_number);
 
   [[nodiscard]] const KeySet& get_keys() const { return keys_; }

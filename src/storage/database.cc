@@ -1,6 +1,7 @@
 #include "storage/database.h"
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include <rocksdb/convenience.h>
@@ -20,6 +21,8 @@ namespace {
 
 constexpr std::string_view state_key = "\xFFstate";
 constexpr std::uint32_t storage_format_version = 1;
+// Present once a checksum has failed, so that the next start does not run into the same block.
+constexpr const char* damage_file_name = "DAMAGED";
 // Ingestion bypasses RocksDB's own write stalls.
 constexpr int max_level_zero_file_count = 36;
 
@@ -120,6 +123,10 @@ absl::Status Database::create(const std::filesystem::path& directory, rocksdb::O
 
 absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::path& directory,
                                                          rocksdb::Options options) {
+  if (std::error_code ignored; std::filesystem::exists(directory / damage_file_name, ignored)) {
+    return absl::DataLossError(fmt::format("{} records an earlier checksum failure",
+                                           (directory / damage_file_name).string()));
+  }
   std::shared_ptr<Database> database(new Database(directory, std::move(options)));
   const rocksdb::Status status = open_rocksdb(database->options_, directory, database->rocksdb_);
   if (status.IsInvalidArgument()) {  // The file CURRENT is missing.
@@ -160,13 +167,21 @@ rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator
   return status.ok() ? writer.Finish() : status;
 }
 
+// RocksDB refuses ingestion with the error of a compaction that has met a damaged block.
+absl::Status Database::record_damage(const rocksdb::Status& status) const {
+  if (status.IsCorruption()) {
+    std::ofstream(directory_ / damage_file_name) << status.ToString() << '\n';
+  }
+  return convert_status(status);
+}
+
 absl::Status Database::ingest(RowIterator& rows,
                               const std::vector<DiscardedRange>& discarded_ranges,
                               const StorageState& state) {
   if (count_level_zero_files() >= max_level_zero_file_count) {
     const rocksdb::Status status = rocksdb_->Resume();
     return status.ok() || status.IsBusy() ? absl::UnavailableError("level 0 is full")
-                                          : convert_status(status);
+                                          : record_damage(status);
   }
   // A crash during ingestion can leave this name as a second link to a live file, which writing
   // to it would destroy.
@@ -186,7 +201,7 @@ absl::Status Database::ingest(RowIterator& rows,
     std::filesystem::remove(path, error);
     rocksdb_->Resume().PermitUncheckedError();
   }
-  return convert_status(status);
+  return record_damage(status);
 }
 
 absl::StatusOr<StorageState> Database::read_state() const {

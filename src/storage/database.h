@@ -49,6 +49,7 @@ class Database : public std::enable_shared_from_this<Database> {
 
   Database(std::filesystem::path directory, rocksdb::Options options);
   [[nodiscard]] int count_level_zero_files() const;
+  absl::Status record_damage(const rocksdb::Status& status) const;
   rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
                                     const std::vector<DiscardedRange>& discarded_ranges,
                                     const StorageState& state);

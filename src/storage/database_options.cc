@@ -15,9 +15,13 @@ constexpr std::size_t mebibyte = std::size_t{1} << 20U;
 // Bounds the log that a restart replays to two tables, about a second each.
 constexpr std::size_t max_recent_table_size = 256 * mebibyte;
 
+std::size_t get_block_cache_size(const MemoryPlan& plan, std::uint64_t database_size) {
+  return std::min<std::uint64_t>(plan.cache_size / 4 * 3, 128 * mebibyte + database_size / 10);
+}
+
 rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   rocksdb::BlockBasedTableOptions options;
-  options.block_cache = rocksdb::NewLRUCache(plan.block_cache_size);
+  options.block_cache = rocksdb::NewLRUCache(get_block_cache_size(plan, 0));
   options.format_version = 5;
   options.checksum = rocksdb::kXXH3;
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
@@ -37,8 +41,15 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
 MemoryPlan::MemoryPlan(std::size_t memory_budget)
     : recent_table_size(std::min(memory_budget / 10, max_recent_table_size)),
       // An eighth remains for compaction buffers and the filters being built.
-      block_cache_size((memory_budget - memory_budget / 8 - 4 * recent_table_size) / 2),
-      row_cache_size(block_cache_size) {}
+      cache_size(memory_budget - memory_budget / 8 - 4 * recent_table_size) {}
+
+std::size_t resize_block_cache(const rocksdb::Options& options, const MemoryPlan& plan,
+                               std::uint64_t database_size) {
+  const std::size_t size = get_block_cache_size(plan, database_size);
+  options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache->SetCapacity(
+      size);
+  return plan.cache_size - size;
+}
 
 rocksdb::Options make_database_options(const DiskStorageOptions& storage_options) {
   const MemoryPlan plan(storage_options.memory_budget);

@@ -12,9 +12,15 @@ struct MemoryPlan {
 
   // Four recent tables fit: one being filled, two being flushed, one kept for old snapshots.
   std::size_t recent_table_size;
-  std::size_t block_cache_size;
-  std::size_t row_cache_size;
+  // The block cache and the row cache together.
+  std::size_t cache_size;
 };
+
+// Sets the block cache to about a tenth of the data, and returns what is left for the row cache.
+// That holds the indexes and filters several times over. More would mostly hold blocks that are
+// read once and that the page cache has too, and filling it costs readers a page fault each.
+std::size_t resize_block_cache(const rocksdb::Options& options, const MemoryPlan& plan,
+                               std::uint64_t database_size);
 
 // Copies share one block cache.
 rocksdb::Options make_database_options(const DiskStorageOptions& storage_options);

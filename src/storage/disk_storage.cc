@@ -12,6 +12,8 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "common/assert.h"
 #include "storage/database_directory.h"
@@ -30,6 +32,8 @@ using SteadyClock = std::chrono::steady_clock;
 constexpr std::size_t max_sealed_table_count = 2;
 // A table has address space for one apply() of this size beyond its nominal size.
 constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
+// A flush has seconds to spare, unlike the clients and the applier that may share its processor.
+constexpr int flush_niceness = 5;
 constexpr std::chrono::milliseconds poll_interval{200};
 constexpr std::chrono::milliseconds full_disk_retry_interval{2000};
 
@@ -44,9 +48,7 @@ struct UnflushedTable {
 class DiskStorage final : public Storage {
  public:
   explicit DiskStorage(const DiskStorageOptions& options)
-      : options_(options),
-        table_size_(MemoryPlan(options.memory_budget).recent_table_size),
-        directory_(options.directory, make_database_options(options)) {}
+      : options_(options), directory_(options.directory, database_options_) {}
   ~DiskStorage() override;
 
   absl::Status open();
@@ -96,6 +98,10 @@ class DiskStorage final : public Storage {
     return database_;
   }
 
+  [[nodiscard]] std::size_t get_reserved_size(std::size_t apply_size) const {
+    return table_size_ + RecentTable::get_max_growth(std::max(apply_size, usual_apply_size));
+  }
+
   // These require mutex_.
   void begin_active_table(std::size_t apply_size);
   void seal_if_due();
@@ -103,7 +109,9 @@ class DiskStorage final : public Storage {
   void publish_snapshot();
 
   const DiskStorageOptions options_;
-  const std::size_t table_size_;
+  const rocksdb::Options database_options_ = make_database_options(options_);
+  const MemoryPlan memory_plan_{options_.memory_budget};
+  const std::size_t table_size_ = memory_plan_.recent_table_size;
   // Varies from table to table, so that the replicas do not all flush and compact at once.
   std::size_t flush_threshold_ = 0;
   std::minstd_rand random_{std::random_device()()};
@@ -178,9 +186,11 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
     previous->mark_obsolete();
   }
   const std::shared_ptr<RowCache> previous_cache = cache_;
-  auto cache = std::make_shared<RowCache>(MemoryPlan(options_.memory_budget).row_cache_size);
+  const std::uint64_t database_size = (*database)->get_statistics().disk_byte_count;
+  auto cache = std::make_shared<RowCache>(
+      resize_block_cache(database_options_, memory_plan_, database_size));
   cache->begin_flush(*state, {});
-  cache_loader_.start(*cache, (*database)->get_statistics().disk_byte_count);
+  cache_loader_.start(*cache, database_size);
   const std::scoped_lock lock(mutex_);
   cache_ = std::move(cache);
   database_ = *std::move(database);
@@ -197,8 +207,7 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
 void DiskStorage::begin_active_table(std::size_t apply_size) {
   active_ = {.rows = apply_size == 0 ? retired_.take_spare() : nullptr, .state = active_.state};
   if (active_.rows == nullptr) {
-    active_.rows = std::make_shared<RecentTable>(
-        table_size_ + RecentTable::get_max_growth(std::max(apply_size, usual_apply_size)));
+    active_.rows = std::make_shared<RecentTable>(get_reserved_size(apply_size));
   }
   flush_threshold_ = std::uniform_int_distribution(table_size_ / 4 * 3, table_size_)(random_);
   has_active_changes_ = false;
@@ -302,6 +311,7 @@ absl::Status DiskStorage::flush() {
 
 void DiskStorage::run_flush_thread() {
   pthread_setname_np(pthread_self(), "storage-flush");
+  setpriority(PRIO_PROCESS, gettid(), flush_niceness);
   std::unique_lock lock(mutex_);
   for (bool is_loading_cache = true; !is_stopping_ && failure_.ok();) {
     is_flush_requested_ |= has_active_changes_ && SteadyClock::now() >= flush_deadline_;
@@ -309,9 +319,13 @@ void DiskStorage::run_flush_thread() {
     if (sealed_.empty() && !is_loading_cache) {
       changed_.wait_for(lock, poll_interval);
     }
+    const bool needs_spare_soon = sealed_.empty() && active_.used_size > table_size_ / 2;
     lock.unlock();
     const absl::Status status = flush_oldest_table();
     retired_.release_memory();
+    if (needs_spare_soon) {
+      retired_.prepare_spare(get_reserved_size(0));
+    }
     is_loading_cache = status.ok() && continue_loading_cache();
     lock.lock();
     if (absl::IsUnavailable(status) || absl::IsResourceExhausted(status)) {
@@ -350,6 +364,8 @@ absl::Status DiskStorage::flush_oldest_table() {
   }
   std::shared_ptr<const Snapshot> snapshot = database->take_snapshot(table.state);
   retired_.add(table.rows);
+  cache_->set_capacity(resize_block_cache(database_options_, memory_plan_,
+                                          database->get_statistics().disk_byte_count));
 
   lock.lock();
   flushed_state_ = table.state;

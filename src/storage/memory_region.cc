@@ -35,6 +35,14 @@ MemoryRegion::~MemoryRegion() {
   munmap(data_, size_);
 }
 
+void MemoryRegion::populate(std::size_t size) {
+  constexpr std::size_t min_page_size = 4096;
+  for (std::size_t offset = 0; offset < size; offset += min_page_size) {
+    volatile char& byte = data_[offset];
+    byte = byte;
+  }
+}
+
 absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
                                          std::size_t used_size) {
   const auto make_error = [&] {

@@ -19,6 +19,8 @@ class MemoryRegion {
   [[nodiscard]] char* get_data() const { return data_; }
   [[nodiscard]] std::size_t get_size() const { return size_; }
 
+  // Takes the page faults of the first `size` bytes now. Precondition: no other thread uses them.
+  void populate(std::size_t size);
   // Moves the first `used_size` bytes to an unnamed file in `directory`, mapped read-only at the
   // same address, so that the kernel can evict them. Concurrent readers are unaffected.
   absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size);

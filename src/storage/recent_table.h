@@ -40,6 +40,8 @@ class RecentTable {
 
   // Removes every version and keeps the memory. Precondition: no readers, and not spilled.
   void clear();
+  // See MemoryRegion.
+  void populate(std::size_t size) { region_.populate(size); }
   [[nodiscard]] bool has_room_for(std::size_t mutation_byte_count) const;
   // Precondition: has_room_for() the commits, whose sequence numbers exceed all earlier ones.
   InsertSummary insert(std::span<const CommittedMutations> commits);

@@ -9,6 +9,17 @@ std::shared_ptr<RecentTable> RetiredTables::take_spare() {
   return std::exchange(spare_, nullptr);
 }
 
+void RetiredTables::prepare_spare(std::size_t reserved_size) {
+  std::unique_lock lock(spare_mutex_);
+  if (spare_ == nullptr) {
+    lock.unlock();
+    auto table = std::make_shared<RecentTable>(reserved_size);
+    table->populate(memory_limit_);
+    lock.lock();
+    spare_ = std::move(table);
+  }
+}
+
 void RetiredTables::release_memory() {
   for (RetiredTable& table : tables_) {
     // Copying synchronizes with the last reader's release of its reference; use_count() does not.

@@ -24,6 +24,8 @@ class RetiredTables {
   // Returns an empty table whose memory is already mapped, or null. Page faults would otherwise be
   // a large part of the cost of applying.
   [[nodiscard]] std::shared_ptr<RecentTable> take_spare();
+  // Unless there is a spare, makes one with `reserved_size` and takes its page faults.
+  void prepare_spare(std::size_t reserved_size);
   [[nodiscard]] std::size_t get_memory_usage() const { return memory_usage_; }
 
  private:

@@ -112,13 +112,26 @@ struct RowCache::Location {
 RowCache::RowCache(std::size_t capacity)
     : region_(std::max<std::size_t>(capacity / capacity_per_bucket, 1) * sizeof(Bucket),
               /*uses_huge_pages=*/false),
-      buckets_(reinterpret_cast<Bucket*>(region_.get_data()), region_.get_size() / sizeof(Bucket)),
-      row_capacity_(capacity - std::min(capacity, region_.get_size())) {}
+      buckets_(reinterpret_cast<Bucket*>(region_.get_data()), region_.get_size() / sizeof(Bucket)) {
+  set_capacity(capacity);
+}
 
 RowCache::~RowCache() {
   for (auto bucket = buckets_.begin(); row_memory_usage_ > 0; ++bucket) {
     for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
       free_entry(*bucket, slot);
+    }
+  }
+}
+
+void RowCache::set_capacity(std::size_t capacity) {
+  row_capacity_ = capacity - std::min(capacity, region_.get_size());
+  while (row_memory_usage_ > row_capacity_) {
+    Bucket& bucket = buckets_[eviction_bucket_index_++ % buckets_.size()];
+    const std::scoped_lock lock(bucket);
+    bucket.is_incomplete = true;
+    for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
+      free_entry(bucket, slot);
     }
   }
 }

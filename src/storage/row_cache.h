@@ -38,6 +38,8 @@ class RowCache {
   void begin_flush(const StorageState& state, const std::vector<DiscardedRange>& discarded_ranges);
   // Replaces or removes cached rows. Adds others only where there is room.
   void write_rows(std::span<const StoredRow> rows);
+  // Evicts rows as necessary. The number of buckets stays that of the first capacity.
+  void set_capacity(std::size_t capacity);
   // Call once write_rows() has received every row of the database.
   void mark_loaded() { is_loaded_ = true; }
 
@@ -59,10 +61,11 @@ class RowCache {
 
   MemoryRegion region_;
   std::span<Bucket> buckets_;
-  std::size_t row_capacity_;
+  std::atomic<std::size_t> row_capacity_ = 0;
   std::atomic<SequenceNumber> sequence_number_{};
   std::atomic<bool> is_loaded_ = false;
   alignas(64) WallTime timestamp_ = WallTime::min();
+  std::size_t eviction_bucket_index_ = 0;
   std::atomic<std::size_t> row_memory_usage_ = 0;
 };
 

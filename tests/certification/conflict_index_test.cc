@@ -89,6 +89,19 @@ TEST(ConflictIndexTest, RowThatExpiresAtTheBatchTimestampConflicts) {
   EXPECT_EQ(index.certify(read_set, {}, deadline).kind, VerdictKind::conflict);
 }
 
+TEST(ConflictIndexTest, CommitLargerThanTheIndexMakesEarlierSnapshotsTooOld) {
+  ConflictIndex index({}, 4096);
+  std::string mutations;
+  for (int number = 1000; number < 2000; ++number) {
+    append_mutation(mutations, {MutationKind::put, std::to_string(number)});
+  }
+  index.record(mutations, SequenceNumber{5});
+  EXPECT_EQ(index.certify(begin_read_set({SequenceNumber{4}}), {}, {}).kind,
+            VerdictKind::snapshot_too_old);
+  EXPECT_EQ(index.certify(begin_read_set({SequenceNumber{5}}), mutations, {}).kind,
+            VerdictKind::commit);
+}
+
 TEST(ConflictIndexTest, MalformedWriteSetsThrow) {
   const ConflictIndex index({}, 4096);
   const std::string read_set = begin_read_set({});

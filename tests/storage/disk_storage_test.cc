@@ -336,6 +336,28 @@ TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
   }).join();
 }
 
+TEST_F(DiskStorageTest, DamagedBlockFailsReadsThenFlushesThenTheNextStart) {
+  std::string mutations;
+  for (int index = 0; index < 1000; ++index) {
+    append_mutation(mutations, {MutationKind::put, fmt::format("a{:06}", index), "value"});
+  }
+  apply({mutations});
+  ASSERT_OK(storage->flush());
+  storage.reset();
+  for (const fs::directory_entry& entry : fs::directory_iterator(root / "node/database-1")) {
+    if (entry.path().extension() == ".sst") {
+      std::fstream(entry.path()).seekp(6000).write("damage", 6);
+    }
+  }
+  storage = open_storage("node");
+  EXPECT_TRUE(absl::IsDataLoss(compute_checksum(*storage->get_snapshot()).status()));
+  do {
+    apply({mutations});
+  } while (storage->flush().ok());
+  storage.reset();
+  EXPECT_TRUE(absl::IsDataLoss(open_disk_storage(make_options("node")).status()));
+}
+
 TEST_F(DiskStorageTest, MissingFileIsDataLoss) {
   storage.reset();
   fs::remove(root / "node/database-1/CURRENT");
