@@ -55,6 +55,10 @@ class Catalog : public std::enable_shared_from_this<Catalog> {
   [[nodiscard]] const DescriptorMap<EnumDescriptor>& get_enums() const { return enums_; }
   [[nodiscard]] const DescriptorMap<Role>& get_roles() const { return roles_; }
 
+  [[nodiscard]] std::size_t get_descriptor_count() const {
+    return schemas_.size() + relations_.size() + enums_.size() + roles_.size();
+  }
+
   [[nodiscard]] const Schema* find_schema(Oid oid) const;
   [[nodiscard]] const Schema* find_schema(std::string_view name) const;
   [[nodiscard]] const Schema& resolve_schema(std::string_view name) const;

@@ -67,6 +67,11 @@ CatalogEditor::CatalogEditor(StatementContext& context)
 }
 
 Oid CatalogEditor::allocate_oid() {
+  if (catalog_->get_descriptor_count() >= max_descriptor_count) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "the catalog has reached its limit of {} relations, schemas, types and roles",
+                    max_descriptor_count);
+  }
   if (header_.next_oid > UINT32_MAX - 2) {
     throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
   }
@@ -79,19 +84,24 @@ StorageId CatalogEditor::allocate_storage_id() {
 
 void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
   if (auto* relation = std::get_if<Relation>(&descriptor)) {
+    if (relation->indexes.size() + relation->constraints.size() > max_table_element_count) {
+      throw_sql_error(SqlState::program_limit_exceeded,
+                      "table \"{}\" exceeds the limit of {} indexes and constraints",
+                      relation->name, max_table_element_count);
+    }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
       cancel_invalid_reclustering(*old_relation, *relation);
     }
   }
   retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
                     std::get_if<Relation>(&descriptor));
-  write_descriptor(*context_.transaction, descriptor);
+
   add_descriptor(*catalog_, std::move(descriptor));
 }
 
 void CatalogEditor::remove_descriptor(Oid oid) {
   retire_descriptor(oid, nullptr);
-  context_.transaction->remove(make_descriptor_key(oid));
+
   catalog_->remove_descriptor(oid);
 }
 
@@ -107,16 +117,30 @@ void CatalogEditor::finish() {
   if (context_.catalog != catalog_.get()) {
     throw_unsupported("calling setval within a schema change");
   }
-  if (!has_changes_) {
+  if (changed_oids_.empty()) {
     return;
   }
   catalog_->set_header(header_);
   write_catalog_header(*context_.transaction, header_);
+  for (const Oid oid : changed_oids_) {
+    const auto write_if_present = [&](const auto* descriptor) {
+      if (descriptor != nullptr) {
+        write_descriptor(*context_.transaction, *descriptor);
+      }
+      return descriptor != nullptr;
+    };
+    if (!write_if_present(catalog_->find_relation(oid)) &&
+        !write_if_present(catalog_->find_schema(oid)) &&
+        !write_if_present(catalog_->find_enum(oid)) &&
+        !write_if_present(catalog_->find_role(oid))) {
+      context_.transaction->remove(make_descriptor_key(oid));
+    }
+  }
   SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(catalog_);
 }
 
 void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
-  has_changes_ = true;
+  changed_oids_.insert(oid);
   catalog_->set_header(header_);
   const auto retire_from = [&](const auto& descriptors) {
     if (const auto found = descriptors.find(oid); found != descriptors.end()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "sql/catalog/catalog_store.h"
@@ -28,7 +29,8 @@ class CatalogEditor {
   // Applies `edit` to a copy of the relation, stores the copy and returns it.
   const Relation& edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit);
 
-  // Publishes the changes to the transaction's later statements. Call it last.
+  // Writes each changed descriptor once, and publishes the catalog to later statements. Call it
+  // last.
   void finish();
 
  private:
@@ -38,7 +40,7 @@ class CatalogEditor {
   std::shared_ptr<Catalog> catalog_;
   CatalogHeader header_;
   std::vector<std::shared_ptr<const void>> retired_descriptors_;
-  bool has_changes_ = false;
+  std::set<Oid> changed_oids_;
 };
 
 }  // namespace quorate::sql

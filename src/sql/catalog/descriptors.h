@@ -44,6 +44,10 @@ inline constexpr Oid public_role_oid = 0;
 
 inline constexpr std::size_t max_column_count = 1600;
 inline constexpr std::size_t max_index_key_count = 32;
+// Indexes and constraints of one table.
+inline constexpr std::size_t max_table_element_count = 1000;
+// A schema change copies the maps of the catalog, so its cost grows with this.
+inline constexpr std::size_t max_descriptor_count = 50000;
 
 // Bits of Grant::privileges, in the order of PostgreSQL's ACL text.
 enum class Privilege : std::uint16_t {

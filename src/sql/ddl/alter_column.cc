@@ -154,7 +154,8 @@ void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTabl
     index = append_column(
         edited, {.name = definition.colname, .type = resolve_column_type(definition, ddl.context)});
   });
-  const std::vector<ConstraintClause> clauses = define_column(ddl, table.oid, definition);
+  const std::vector<ConstraintClause> clauses =
+      define_columns(ddl, table.oid, NodeList(&command.def, 1));
   fill_new_column(ddl, table, index);
   const bool is_always_null =
       ddl.catalog.get_relation(table.oid).columns[index].default_expression.empty();

@@ -32,7 +32,7 @@ std::string make_generation_text(DdlContext& ddl, const Relation& table, ColumnI
                                   .clause_name = "column generation expressions",
                                   .source_text = ddl.source_text});
   for (const ColumnIndex source : bound.column_positions) {
-    if (source == column || table.columns[source].generation == ColumnGeneration::stored) {
+    if (table.columns[source].generation == ColumnGeneration::stored) {
       throw_sql_error(SqlState::invalid_object_definition,
                       "cannot use generated column \"{}\" in column generation expression",
                       table.columns[source].name);
@@ -52,6 +52,77 @@ void apply_constraint_attribute(std::vector<ConstraintClause>& clauses, PgQuery_
   clause.is_initially_deferred |= type == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED;
   clause.is_deferrable |=
       clause.is_initially_deferred || type == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE;
+}
+
+bool is_generated(const PgQuery__ColumnDef& definition) {
+  return std::ranges::any_of(QUORATE_NODES(definition, constraints), [](const Node* node) {
+    return node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED;
+  });
+}
+
+struct ColumnSequence {
+  ColumnIndex column;
+  NodeList options;
+};
+
+std::vector<ConstraintClause> define_column(DdlContext& ddl, Relation& table,
+                                            const PgQuery__ColumnDef& definition,
+                                            std::vector<ColumnSequence>& sequences) {
+  const ColumnIndex index = resolve_column(table, definition.colname);
+  Column& column = table.columns[index];
+  std::vector<ConstraintClause> clauses;
+  bool has_sequence = find_serial_type(*definition.type_name).has_value();
+  NodeList sequence_options;
+  bool is_declared_nullable = false;
+  int default_count = has_sequence ? 1 : 0;
+  for (const Node* node : QUORATE_NODES(definition, constraints)) {
+    const PgQuery__Constraint& syntax = *node->constraint;
+    switch (syntax.contype) {
+      case PG_QUERY__CONSTR_TYPE__CONSTR_NULL:
+        is_declared_nullable = true;
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL:
+        column.is_not_null = true;
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
+        ++default_count;
+        column.default_expression = make_default_text(ddl, column, *syntax.raw_expr);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
+        ++default_count;
+        has_sequence = true;
+        sequence_options = QUORATE_NODES(syntax, options);
+        column.generation = get_identity_generation(*syntax.generated_when);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
+        ++default_count;
+        column.generation = ColumnGeneration::stored;
+        column.default_expression = make_generation_text(ddl, table, index, *syntax.raw_expr);
+        break;
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE:
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE:
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED:
+      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_IMMEDIATE:
+        apply_constraint_attribute(clauses, syntax.contype);
+        break;
+      default:
+        clauses.push_back({.syntax = &syntax, .column_names = {column.name}});
+    }
+  }
+  if (default_count > 1) {
+    throw_sql_error(SqlState::syntax_error,
+                    R"(multiple default values specified for column "{}" of table "{}")",
+                    column.name, table.name);
+  }
+  if (is_declared_nullable && (column.is_not_null || has_sequence)) {
+    throw_sql_error(SqlState::syntax_error,
+                    R"(conflicting NULL/NOT NULL declarations for column "{}" of table "{}")",
+                    column.name, table.name);
+  }
+  if (has_sequence) {
+    sequences.push_back({index, sequence_options});
+  }
+  return clauses;
 }
 
 }  // namespace
@@ -153,65 +224,29 @@ void attach_sequence(DdlContext& ddl, Oid table_oid, ColumnIndex column,
   });
 }
 
-std::vector<ConstraintClause> define_column(DdlContext& ddl, Oid table_oid,
-                                            const PgQuery__ColumnDef& definition) {
-  const Relation& table = ddl.catalog.get_relation(table_oid);
-  const ColumnIndex index = resolve_column(table, definition.colname);
-  Column column = table.columns[index];
+std::vector<ConstraintClause> define_columns(DdlContext& ddl, Oid table_oid, NodeList elements) {
   std::vector<ConstraintClause> clauses;
-  bool has_sequence = find_serial_type(*definition.type_name).has_value();
-  NodeList sequence_options;
-  bool is_declared_nullable = false;
-  int default_count = has_sequence ? 1 : 0;
-  for (const Node* node : QUORATE_NODES(definition, constraints)) {
-    const PgQuery__Constraint& syntax = *node->constraint;
-    switch (syntax.contype) {
-      case PG_QUERY__CONSTR_TYPE__CONSTR_NULL:
-        is_declared_nullable = true;
-        break;
-      case PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL:
-        column.is_not_null = true;
-        break;
-      case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
-        ++default_count;
-        column.default_expression = make_default_text(ddl, column, *syntax.raw_expr);
-        break;
-      case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
-        ++default_count;
-        has_sequence = true;
-        sequence_options = QUORATE_NODES(syntax, options);
-        column.generation = get_identity_generation(*syntax.generated_when);
-        break;
-      case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
-        ++default_count;
-        column.generation = ColumnGeneration::stored;
-        column.default_expression = make_generation_text(ddl, table, index, *syntax.raw_expr);
-        break;
-      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE:
-      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE:
-      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED:
-      case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_IMMEDIATE:
-        apply_constraint_attribute(clauses, syntax.contype);
-        break;
-      default:
-        clauses.push_back({.syntax = &syntax, .column_names = {column.name}});
+  std::vector<ColumnSequence> sequences;
+  const Relation& table = ddl.editor.edit_relation(table_oid, [&](Relation& edited) {
+    // A generation expression must not read any generated column, even a later one.
+    for (const Node* element : elements) {
+      if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF &&
+          is_generated(*element->column_def)) {
+        edited.columns[resolve_column(edited, element->column_def->colname)].generation =
+            ColumnGeneration::stored;
+      }
     }
-  }
-  if (default_count > 1) {
-    throw_sql_error(SqlState::syntax_error,
-                    R"(multiple default values specified for column "{}" of table "{}")",
-                    column.name, table.name);
-  }
-  if (is_declared_nullable && (column.is_not_null || has_sequence)) {
-    throw_sql_error(SqlState::syntax_error,
-                    R"(conflicting NULL/NOT NULL declarations for column "{}" of table "{}")",
-                    column.name, table.name);
-  }
-  if (column.is_not_null || default_count > 0) {
-    ddl.editor.edit_relation(table_oid, [&](Relation& edited) { edited.columns[index] = column; });
-  }
-  if (has_sequence) {
-    attach_sequence(ddl, table_oid, index, column.generation, sequence_options);
+    for (const Node* element : elements) {
+      if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
+        std::ranges::move(define_column(ddl, edited, *element->column_def, sequences),
+                          std::back_inserter(clauses));
+      } else if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
+        clauses.push_back(make_table_constraint_clause(*element->constraint));
+      }
+    }
+  });
+  for (const auto& [column, options] : sequences) {
+    attach_sequence(ddl, table_oid, column, table.columns[column].generation, options);
   }
   return clauses;
 }

@@ -34,14 +34,7 @@ class TableCreator {
       }
     }
     ddl_.editor.put_descriptor(table_);
-    for (const Node* element : elements) {
-      if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
-        std::ranges::move(define_column(ddl_, table_.oid, *element->column_def),
-                          std::back_inserter(clauses_));
-      } else if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
-        clauses_.push_back(make_table_constraint_clause(*element->constraint));
-      }
-    }
+    clauses_ = define_columns(ddl_, table_.oid, elements);
     remove_redundant_unique_clauses();
     add_constraints(PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY);
     copy_indexes(true);

@@ -27,10 +27,10 @@ struct ConstraintClause {
                                        const StatementContext& context);
 // Throws for a duplicate or reserved name, a pseudo-type, or too many columns.
 ColumnIndex append_column(Relation& relation, Column column);
-// Applies NOT NULL, the default, identity and generation to a column that the stored table has.
-// Returns the other constraints.
-[[nodiscard]] std::vector<ConstraintClause> define_column(DdlContext& ddl, Oid table_oid,
-                                                          const PgQuery__ColumnDef& definition);
+// Applies NOT NULL, the default, identity and generation to columns that the stored table has.
+// `elements` are column definitions and table constraints. Returns the other constraints.
+[[nodiscard]] std::vector<ConstraintClause> define_columns(DdlContext& ddl, Oid table_oid,
+                                                           NodeList elements);
 [[nodiscard]] std::string make_default_text(DdlContext& ddl, const Column& column,
                                             const Node& expression);
 // Creates the sequence of a serial or identity column, and makes it the column's default.
