@@ -38,6 +38,10 @@ Starting a segment costs the writer five more syncs. The two appends around it t
 
 Two options were not built. `fallocate` leaves unwritten extents, whose conversion is again a journal commit. Recycling evicted segments saves the zero fill, but only once retention is full, and it leaves old user data after the tail, where a crafted row could parse as the next batch.
 
+## Page cache and opening
+
+After 2.5 GB had been written at 167 MB/s, `fincore` showed 164 MB of the log in the page cache: the last two segments and the spare. Opening that log took 20 ms; logs of 100 to 200 MB took 17 to 233 ms on the same shared machine, depending on the size of the last segment and on the load.
+
 ## Stale batches
 
 Unsynced sectors after a torn batch can survive. If the next batch has the same size, an old one lines up behind it with a valid checksum and sequence number. So recovery and truncation cut the file and sync before anything is appended. Half of the crash test's seeds use equal-sized batches to provoke this.

@@ -8,7 +8,7 @@ The protocol's bugs need three or four faults in a particular order, within mill
 
 | Question | Choice | Why |
 |---|---|---|
-| What runs | The whole `Replica` and the real `Log`, not only `group` | Four of the bugs below are between modules |
+| What runs | The whole `Replica` and the real `Log`, not only `group` | Counterexamples 3, 6, 7, 9 and 12 are outside `group` |
 | What the model sees | Bytes written and synced, calls to `Storage`, and clients' requests and replies | It shares no state and no quorum code with the protocol, and survives refactoring |
 | When an entry counts as committed | When any node first applies it | That is when it becomes visible. The durable quorum is checked at that step, not after a later crash |
 | Scenarios | Weighted fault mixes, not message scripts | A script breaks with every change of message order |
@@ -46,16 +46,17 @@ Counterexample 10 first showed as a stall, because the surviving node refused to
 - **A configuration counts once it is on a disk.** It counts once the sequencer appends it in memory, and a follower may have it in flight after the sequencer has crashed. The model raised false P1 alarms until it allowed for requested configurations.
 - **A repaired quorum commits through each of its nodes.** Not if the sequencer is outside that quorum, works, and cannot reach one of them. The real transport relays; the simulated network does not, because partial partitions are the harder case for the protocol.
 - **Sampling connectivity every 100 ms is enough for P3.** A quorum that existed for 70 ms elected a sequencer. It is now sampled before every fault.
+- **Uniform parameters exercise snapshots.** Line coverage over 6,000 seeds showed a quarter of a snapshot per seed, never a donor's error, and never a marker. The `snapshots` scenario and transfer errors were added for that.
 
 ## Planted bugs
 
-Most fail within 600 seeds. The slow ones show where the search is weak:
+Most fail within 200 seeds. The slow ones show where the search is weak; the counts vary from one version of the code to the next:
 
 | Bug | Seeds until found |
 |---|---|
-| Stability without the epoch's opening entry (four epochs, with three precise interruptions) | 9,500 |
-| Counterexample 7 | 2,500 |
-| Submissions of other epochs are accepted | 1,100 |
+| Stability without the epoch's opening entry (four epochs, with three precise interruptions) | 4,100 to 9,500 |
+| The sequencer answers reads under a lease | 200 to 5,100 |
+| Counterexample 7 | 2,500 to 4,000 |
 | A new disk votes as soon as a view names it | Not in 30,000 |
 
 The last needs an outdated sequencer to admit the disk before it notices that it has lost its quorum, so the failure detector hides it. The Spin model has no timeouts, and finds it after 35,000 states. That is the reason to keep both.

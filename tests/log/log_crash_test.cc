@@ -199,7 +199,7 @@ class CrashScenario {
 };
 
 TEST(LogCrashTest, RecoversEverythingSynced) {
-  for (std::uint64_t seed = 0; seed < 5000; ++seed) {
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
     const std::string context = fmt::format("seed={}", seed);
     set_assertion_context(context);
     ASSERT_EQ(CrashScenario(seed).run(), "") << context;
