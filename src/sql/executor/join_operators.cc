@@ -1,5 +1,6 @@
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/row_hash_table.h"
+#include "sql/planner/optimizer.h"
 
 namespace quorate::sql {
 namespace {
@@ -103,6 +104,114 @@ class HashingOperator : public Operator {
   std::uint32_t next_match_ = no_row;
 };
 
+// Finds the matches of ascending probes by stepping through a sorted input, in constant memory.
+class MergeCursor {
+ public:
+  MergeCursor(const LookupNode& lookup, Operator& input, Frame& frame)
+      : lookup_(lookup),
+        input_(input),
+        frame_(frame),
+        probe_(lookup.probe_keys.size()),
+        previous_probe_(probe_.size()),
+        row_(probe_.size() + lookup.saved_slots.size()) {}
+
+  void reset() {
+    is_ascending_ = lookup_.is_input_sorted;
+    has_probe_ = is_open_ = has_row_ = has_matches_ = false;
+    for (std::vector<Value>* values : {&probe_, &previous_probe_, &row_}) {
+      std::ranges::fill(*values, Value());
+    }
+  }
+
+  // Records the current probe. Returns false from the first probe that is out of order.
+  bool add_probe() {
+    if (is_ascending_) {
+      evaluate_expressions(lookup_.probe_keys, frame_, probe_.data());
+      has_null_probe_ = contains_null(probe_);
+      if (!has_null_probe_) {
+        const int order =
+            std::exchange(has_probe_, true) ? compare_with_probe(previous_probe_) : -1;
+        is_ascending_ = order <= 0;
+        has_matches_ = has_matches_ && order == 0;
+        previous_probe_ = probe_;
+      }
+    }
+    return is_ascending_;
+  }
+
+  // Leaves the probe's matches in `table`. Returns false if reaching them would take the rows
+  // skipped so far above what `direct_work` and the probes that were saved would have cost.
+  bool find_matches(RowHashTable& table, std::uint64_t direct_work) {
+    if (has_null_probe_ || has_matches_) {
+      return true;
+    }
+    if (!std::exchange(is_open_, true)) {
+      input_.open();
+      is_exhausted_ = false;
+      skipped_row_count_ = saved_work_ = 0;
+    }
+    table.clear();
+    for (; has_row_ || read_row(); has_row_ = false) {
+      const int order = compare_with_probe(row_);
+      if (order > 0) {
+        break;
+      }
+      if (order < 0 && skipped_row_count_ >= direct_work + saved_work_) {
+        return false;
+      }
+      if (order < 0) {
+        ++skipped_row_count_;
+      } else if (is_row_accepted_) {
+        table.insert_row(row_);
+      }
+    }
+    saved_work_ += static_cast<std::uint64_t>(seek_cost);
+    has_matches_ = true;
+    return true;
+  }
+
+ private:
+  bool read_row() {
+    is_exhausted_ = is_exhausted_ || !input_.next();
+    has_row_ = !is_exhausted_;
+    if (has_row_) {
+      is_row_accepted_ = test_conditions(lookup_.build_conditions, frame_);
+      evaluate_expressions(lookup_.build_keys, frame_, row_.data());
+      std::ranges::transform(lookup_.saved_slots, row_.begin() + std::ssize(probe_),
+                             [&](Slot slot) { return frame_.slots[slot]; });
+    }
+    return has_row_;
+  }
+
+  [[nodiscard]] int compare_with_probe(std::span<const Value> key) const {
+    for (std::size_t index = 0; index < probe_.size(); ++index) {
+      if (const int order = compare_values(key[index], probe_[index])) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  const LookupNode& lookup_;
+  Operator& input_;
+  Frame& frame_;
+  std::vector<Value> probe_;
+  std::vector<Value> previous_probe_;
+  bool is_ascending_ = false;
+  bool has_probe_ = false;
+  bool has_null_probe_ = false;
+  // The table holds the matches of previous_probe_.
+  bool has_matches_ = false;
+  // The input's next row: its keys, then its saved slots.
+  std::vector<Value> row_;
+  bool is_open_ = false;
+  bool is_exhausted_ = false;
+  bool has_row_ = false;
+  bool is_row_accepted_ = false;
+  std::uint64_t skipped_row_count_ = 0;
+  std::uint64_t saved_work_ = 0;
+};
+
 class LookupOperator final : public HashingOperator {
  public:
   LookupOperator(const PlanNode& node, const LookupNode& lookup, PlanInstance& plan_instance)
@@ -111,18 +220,25 @@ class LookupOperator final : public HashingOperator {
         input_(plan_instance.create_operator(*node.children[0])),
         direct_(node.children.size() > 1 ? &plan_instance.create_operator(*node.children[1])
                                          : nullptr),
-        correlation_key_(node.children[0]->free_slots) {}
+        correlation_key_(node.children[0]->free_slots),
+        merge_cursor_(lookup, input_, frame) {}
 
   void open() override {
     if (!correlation_key_.refresh(frame)) {
       table.clear();
       state_ = BuildState::not_started;
       direct_work_ = build_work_ = 0;
+      merge_cursor_.reset();
     }
-    if (state_ != BuildState::complete && should_build()) {
-      continue_build();
+    if (merge_cursor_.add_probe()) {
+      uses_table_ = should_build() && merge_cursor_.find_matches(table, direct_work_);
+    } else {
+      if (state_ != BuildState::complete && should_build()) {
+        continue_build();
+      }
+      uses_table_ = state_ == BuildState::complete;
     }
-    if (state_ == BuildState::complete) {
+    if (uses_table_) {
       start_probe(lookup_.probe_keys);
       return;
     }
@@ -132,7 +248,7 @@ class LookupOperator final : public HashingOperator {
   }
 
   bool next() override {
-    if (state_ == BuildState::complete) {
+    if (uses_table_) {
       return find_next_match(lookup_.probe_conditions) != no_row;
     }
     const std::uint64_t initial_work = instance.storage_work;
@@ -144,6 +260,7 @@ class LookupOperator final : public HashingOperator {
   void reset() override {
     HashingOperator::reset();
     correlation_key_.reset();
+    merge_cursor_.reset();
   }
 
  private:
@@ -165,6 +282,7 @@ class LookupOperator final : public HashingOperator {
   void continue_build() {
     const std::uint64_t initial_work = instance.storage_work - build_work_;
     if (std::exchange(state_, BuildState::paused) == BuildState::not_started) {
+      table.clear();
       input_.open();
     }
     while (input_.next()) {
@@ -188,6 +306,8 @@ class LookupOperator final : public HashingOperator {
   Operator& input_;
   Operator* direct_;
   CorrelationKey correlation_key_;
+  MergeCursor merge_cursor_;
+  bool uses_table_ = false;
   BuildState state_ = BuildState::not_started;
   std::uint64_t direct_work_ = 0;
   std::uint64_t build_work_ = 0;

@@ -8,6 +8,8 @@ namespace quorate::sql {
 namespace {
 
 constexpr auto seek_work = static_cast<std::uint64_t>(seek_cost);
+// For check_interrupts(), so that a query of point reads yields about as often as a scan.
+constexpr std::uint32_t seek_step_count = 4;
 
 class IndexScanOperator final : public Operator {
  public:
@@ -35,7 +37,7 @@ class IndexScanOperator final : public Operator {
   }
 
   bool next() override {
-    instance.get_context().check_interrupts();
+    instance.get_context().check_interrupts(row_work_ > 1 ? seek_step_count : 1);
     while (!has_range_ || !cursor_.next(row_)) {
       if (!seek_next_key()) {
         return false;
@@ -119,6 +121,7 @@ class IndexScanOperator final : public Operator {
   }
 
   void seek() {
+    instance.get_context().check_interrupts(seek_step_count);
     const auto make_bound = [](const KeyBound& bound, const Value& value) {
       return RangeBound{bound.expression != nullptr ? &value : nullptr, bound.is_inclusive};
     };

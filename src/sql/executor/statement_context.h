@@ -48,10 +48,15 @@ struct StatementContext {
   // Where sorts spill above memory_limit. If empty, they fail with 53200 instead.
   std::string_view temporary_directory;
 
-  // Call once per row in every loop. May suspend the fiber or throw.
-  void check_interrupts() {
-    if (++row_step_count % 256 == 0 && evaluation->check_interrupts) [[unlikely]] {
-      evaluation->check_interrupts();
+  // Call once per row in every loop; `step_count` is the work done, in rows read sequentially. May
+  // suspend the fiber or throw.
+  void check_interrupts(std::uint32_t step_count = 1) {
+    row_step_count += step_count;
+    if (row_step_count >= 256) [[unlikely]] {
+      row_step_count = 0;
+      if (evaluation->check_interrupts) {
+        evaluation->check_interrupts();
+      }
     }
   }
   std::uint32_t row_step_count = 0;

@@ -4,6 +4,7 @@
 
 #include "sql/planner/binder.h"
 #include "sql/planner/predicates.h"
+#include "sql/table/row_codec.h"
 
 namespace quorate::sql {
 namespace {
@@ -157,7 +158,7 @@ ModifyAction Binder::make_insert_action(const Relation& table,
   for (std::size_t position = 0; position < values.size(); ++position) {
     action.values[columns[position]] = values[position];
   }
-  for (ColumnIndex index = 0; index < table.columns.size(); ++index) {
+  for (const ColumnIndex index : list_all_columns(table)) {
     if (action.values[index] == nullptr && table.columns[index].is_visible()) {
       action.values[index] = bind_default_value(table, index);
     }
@@ -299,6 +300,9 @@ std::vector<const Index*> Binder::infer_arbiters(const PgQuery__InferClause& cla
   ExpressionList keys;
   for (const Node* node : QUORATE_NODES(clause, index_elems)) {
     const PgQuery__IndexElem& element = *node->index_elem;
+    if (element.n_collation > 0 || element.n_opclass > 0) {
+      throw_unsupported("a collation or an operator class in ON CONFLICT");
+    }
     if (element.expr != nullptr) {
       keys.push_back(bind_in_clause(*element.expr, {.name = "index expressions"}));
     } else if (const ScopeColumn* column = find_named_column(target.columns, element.name)) {

@@ -2,6 +2,7 @@
 
 #include "sql/parser/parser.h"
 #include "sql/planner/binder.h"
+#include "sql/table/row_codec.h"
 
 namespace quorate::sql {
 namespace {
@@ -137,7 +138,7 @@ RangeEntry Binder::make_table_entry(const Relation& relation, std::string_view a
   auto table = std::make_shared<TableReference>(
       TableReference{&relation, std::string(alias), static_cast<Slot>(body_.slot_names.size())});
   RangeEntry entry{.alias = table->alias, .relation = &relation, .table = table};
-  for (ColumnIndex index = 0; index < relation.columns.size(); ++index) {
+  for (const ColumnIndex index : list_all_columns(relation)) {
     const Column& column = relation.columns[index];
     const Slot slot = allocate_slot(fmt::format("{}.{}", alias, column.name));
     if (column.is_visible()) {
@@ -201,7 +202,7 @@ Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias)
 
 void Binder::convert_view_columns(std::vector<ScopeColumn>& columns, const Relation& view) {
   columns.resize(view.columns.size());
-  for (ColumnIndex index = 0; index < view.columns.size(); ++index) {
+  for (const ColumnIndex index : list_all_columns(view)) {
     const Column& column = view.columns[index];
     columns[index] = {column.name, coerce(columns[index].expression, column.type), &view, index};
   }

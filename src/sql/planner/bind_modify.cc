@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/binder.h"
+#include "sql/table/row_codec.h"
 #include "sql/table/row_writer.h"
 
 namespace quorate::sql {
@@ -181,7 +182,7 @@ Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
   }
   target.node.old_row_slot = target.old_row.table->first_slot;
   target.node.new_row_slot = target.new_row.table->first_slot;
-  for (ColumnIndex index = 0; index < table.columns.size(); ++index) {
+  for (const ColumnIndex index : list_all_columns(table)) {
     const Column& column = table.columns[index];
     if (column.is_visible() && column.generation == ColumnGeneration::stored) {
       target.node.generated_columns.push_back(

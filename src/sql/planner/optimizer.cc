@@ -102,6 +102,16 @@ bool has_correlated_range(const PlanNode& node) {
                                  });
 }
 
+bool is_sorted_by(const PlanNode& node, const ExpressionList& keys) {
+  const auto* scan = node.find_details<ScanNode>();
+  if (scan == nullptr || scan->index != scan->table->indexes.data() || scan->is_backward ||
+      keys.size() > scan->index->keys.size()) {
+    return false;
+  }
+  const auto first_key = scan->index->keys.begin();
+  return are_expression_lists_equal(keys, {first_key, first_key + std::ssize(keys)});
+}
+
 std::optional<double> estimate_limit_value(const ExpressionPtr& expression) {
   if (expression == nullptr || (expression->is_constant() && expression->value.is_null())) {
     return std::nullopt;
@@ -254,6 +264,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
     }
     children.push_back(direct.node);
     lookup.is_direct_selective = is_direct_selective;
+    lookup.is_input_sorted = is_direct_selective && is_sorted_by(*children[0], lookup.build_keys);
     if (is_direct_selective) {
       // The operator ends up on whichever way is cheaper.
       const Estimate& direct_estimate = direct.node->estimate;

@@ -125,6 +125,8 @@ struct LookupNode {
   ExpressionList probe_conditions;
   // The second child reads only the matching rows, through an index.
   bool is_direct_selective = false;
+  // The first child is sorted by build_keys, so ascending probes can be merged with it.
+  bool is_input_sorted = false;
   std::vector<Slot> saved_slots;
 };
 

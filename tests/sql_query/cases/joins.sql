@@ -216,3 +216,24 @@ WITH RECURSIVE w AS (WITH w AS (SELECT 1) SELECT * FROM w) SELECT * FROM w;
 --> 1
 WITH RECURSIVE w AS (SELECT * FROM w) SELECT * FROM w;
 --> ERROR 42P19
+
+-- Enough index probes to switch to a merge, to a hash table, and from one to the other.
+CREATE TABLE pairs (a int, b int, c int, PRIMARY KEY (a, b));
+--> CREATE TABLE
+INSERT INTO pairs SELECT x / 3 * 2, x % 3, x FROM generate_series(1, 30000) x;
+--> INSERT 0 30000
+SELECT count(*), count(c), sum(c::bigint * n) FROM generate_series(1, 25000) n LEFT JOIN pairs ON a = n AND c % 5 > 0;
+--> count:20 count:20 sum:1700
+--> 38999|23998|4799759980000
+SELECT count(*), count(c), sum(c::bigint * n) FROM generate_series(1, 25000) n LEFT JOIN pairs ON a = nullif(n / 3, 4000) AND b < n % 4;
+--> count:20 count:20 sum:1700
+--> 33331|16662|1735764835778
+SELECT count(*), count(c), sum(c::bigint * n) FROM generate_series(1, 25000) n LEFT JOIN pairs ON a = n % 9000;
+--> count:20 count:20 sum:1700
+--> 49998|37498|3163440825000
+SELECT count(*), count(c), sum(c::bigint * n) FROM generate_series(1, 25000) n LEFT JOIN pairs ON a = 19000 + n / 20 AND b = n % 3;
+--> count:20 count:20 sum:1700
+--> 25000|10006|2951080809187
+SELECT count(*), sum((SELECT max(c) FROM pairs WHERE a = 20000 - n)), sum((SELECT min(c) FROM pairs WHERE a = n)) FROM generate_series(1, 25000) n;
+--> count:20 sum:20 sum:20
+--> 25000|150005000|150015000
