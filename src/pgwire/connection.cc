@@ -39,7 +39,19 @@ void Connection::handle_events(std::uint32_t events) {
     session_->abandon_statement(disconnected_statement_timeout);
   }
   stream_.handle_events(events);
-  if (!has_fiber_ && !is_closed_ && stream_.is_readable()) {
+  if (has_fiber_ || is_closed_ || !stream_.is_readable()) {
+    return;
+  }
+  if (session_) {
+    start_fiber();
+  } else if (!std::exchange(is_handshake_queued_, true)) {
+    loop_.queue_handshake(id_);
+  }
+}
+
+void Connection::continue_handshake() {
+  is_handshake_queued_ = false;
+  if (!is_closed_) {
     start_fiber();
   }
 }

@@ -20,6 +20,8 @@ class Connection final : public DescriptorHandler {
   Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin);
 
   void handle_events(std::uint32_t events) override;
+  // See ConnectionLoop::queue_handshake().
+  void continue_handshake();
 
   // Ends the connection with 57P01 as soon as it is outside a transaction.
   void close_when_idle();
@@ -40,6 +42,7 @@ class Connection final : public DescriptorHandler {
   ConnectionLoop& loop_;
   bool has_fiber_ = false;
   bool is_closed_ = false;
+  bool is_handshake_queued_ = false;
   SocketStream stream_;
   MessageReader reader_;
   ProtocolChannel channel_;

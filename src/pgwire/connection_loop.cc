@@ -6,6 +6,11 @@
 #include <sys/epoll.h>
 
 namespace quorate::pgwire {
+namespace {
+
+constexpr Duration handshake_time_slice{500};
+
+}  // namespace
 
 sql::SqlError make_shutdown_error() {
   return {sql::SqlState::admin_shutdown, "terminating connection due to administrator command"};
@@ -81,6 +86,26 @@ void ConnectionLoop::terminate_connections() {
 Connection* ConnectionLoop::find_connection(std::uint64_t id) {
   const auto position = connections_.find(id);
   return position == connections_.end() ? nullptr : position->second.get();
+}
+
+void ConnectionLoop::queue_handshake(std::uint64_t id) {
+  handshake_queue_.push_back(id);
+  if (handshake_queue_.size() == 1) {
+    loop_.post([this] { run_queued_handshakes(); });
+  }
+}
+
+void ConnectionLoop::run_queued_handshakes() {
+  const MonotonicTime deadline = SystemClock().get_monotonic_time() + handshake_time_slice;
+  do {
+    if (Connection* connection = find_connection(handshake_queue_.front())) {
+      connection->continue_handshake();
+    }
+    handshake_queue_.pop_front();
+  } while (!handshake_queue_.empty() && SystemClock().get_monotonic_time() < deadline);
+  if (!handshake_queue_.empty()) {
+    loop_.post([this] { run_queued_handshakes(); });
+  }
 }
 
 void ConnectionLoop::remove_connection(std::uint64_t id) {

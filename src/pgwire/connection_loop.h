@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -53,6 +54,9 @@ class ConnectionLoop {
 
   // Null once the connection has been destroyed.
   [[nodiscard]] Connection* find_connection(std::uint64_t id);
+  // Calls Connection::continue_handshake() from a queue. A TLS handshake takes milliseconds, so the
+  // loop handles the other connections' events between any two of them.
+  void queue_handshake(std::uint64_t id);
   // Destroys the connection in a later task.
   void remove_connection(std::uint64_t id);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
@@ -60,8 +64,12 @@ class ConnectionLoop {
   [[nodiscard]] Executor& get_executor() { return loop_; }
 
  private:
+  void run_queued_handshakes();
+
   ServerContext& context_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  // Non-empty exactly while run_queued_handshakes() is posted or running.
+  std::deque<std::uint64_t> handshake_queue_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
   EpollLoop loop_;
