@@ -134,7 +134,8 @@ absl::Status SimulatedNode::open_replica() {
   options.node_name = get_node_name(index_);
   options.nodes = process.configuration_file.make_descriptors();
   options.random_seed = environment_.scheduler.get_random().draw_bits();
-  auto replica = Replica::open(options,
+  auto replica = Replica::open(
+      options,
       {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
        *process.log_thread, *process.apply_thread, *process.background_thread},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
