@@ -245,6 +245,12 @@ bool print_status(const Configuration& configuration, bool is_json) {
 
 bool verify_cluster(const Configuration& configuration) {
   ClusterClient client(configuration);
+  // A node takes part only if it is synced, so one that has just started gets a moment.
+  wait_until(15s, [&] {
+    return std::ranges::all_of(client.fetch_all_statuses(), [](const NodeStatus& status) {
+      return status["state"] == "synced" || status.contains("error");
+    });
+  });
   const NodeStatus origin = client.find_synced_node();
   std::random_device entropy;
   const auto comparison_id = std::uniform_int_distribution<std::uint64_t>()(entropy);

@@ -28,7 +28,7 @@ void set_assertion_context(std::string_view context) {
 // The atomics inside Debian's RocksDB and Abseil libraries are not instrumented, and a storage
 // spill maps identical bytes over those being read.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:rocksdb::\nrace:Status::UnrefNonInlined\nrace:MemoryRegion::spill_to_file\n";
+  return "race:rocksdb::\nrace:Status::UnrefNonInlined\nrace:absl/status/status.h\nrace:MemoryRegion::spill_to_file\n";
 }
 #endif
 #endif

@@ -1,16 +1,12 @@
 """quorate-bench's workloads, and that its final check finds planted faults."""
 
 import json
-import os
-import shutil
-import subprocess
-import tempfile
-from pathlib import Path
+import signal
 
 import psycopg
 import pytest
+from cluster import DEFAULT_TIMEOUT, run_program, wait_until
 from postgres_server import run_postgres
-from cluster import DEFAULT_TIMEOUT, reserve_loopback_address, run_program
 
 SMALL_RUN = ["--duration", 3, "--warmup", 0, "--connections", 12, "--parcels", 2000, "--json"]
 
@@ -55,12 +51,12 @@ def test_retention_removes_old_events(cluster, retention_mode):
 )
 def test_check_finds_planted_faults(shared_cluster, fault, expected_violation):
     benchmark = shared_cluster.start_benchmark(duration=4)
-    while True:
-        try:
-            shared_cluster.nodes[0].execute_sql(fault)
-            break
-        except psycopg.errors.SerializationFailure:
-            continue
+    node = shared_cluster.nodes[0]
+    query = "SELECT EXISTS (SELECT FROM reroutes) AND EXISTS (SELECT FROM scan_events)"
+    wait_until(lambda: node.execute_sql(query)[0][0], "both tables have rows")
+    benchmark.process.send_signal(signal.SIGSTOP)
+    node.execute_sql(fault)
+    benchmark.process.send_signal(signal.SIGCONT)
     output, _ = benchmark.process.communicate(timeout=DEFAULT_TIMEOUT)
     assert benchmark.process.returncode == 1
     assert expected_violation in "\n".join(json.loads(output)["check"]["violations"])

@@ -24,13 +24,15 @@ def fetch_sql_certificate(node):
 
 
 @pytest.mark.sanitizer
-def test_rolling_restart_leaves_no_outcome_unknown(cluster):
-    benchmark = cluster.start_benchmark(duration=8)
+def test_rolling_restart_abandons_no_commit(cluster):
+    benchmark = cluster.start_benchmark(duration=8, transaction_timeout=100)
     for node in cluster.nodes:
         node.stop_process()
         cluster.start_nodes([node])
         benchmark.wait_for_progress()
-    assert benchmark.collect_report()["failure_reasons"] == {}
+    # An increment can cross the closing of its idle connection; no commit may end in 08007.
+    for reason in benchmark.collect_report()["failure_reasons"]:
+        assert reason == "connection lost" or reason.startswith("57P01")
     cluster.verify_data()
 
 

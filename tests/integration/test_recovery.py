@@ -11,11 +11,7 @@ from cluster import BINARY_DIRECTORY, wait_until
 
 
 def insert_key(cluster, key):
-    """Returns a sequence number after this commit and before any later one."""
-    node = cluster.find_sequencer()
-    node.execute_sql("INSERT INTO t VALUES (%s)", [key])
-    node.execute_sql("SELECT k FROM t")
-    return node.get_status()["applied_sequence_number"]
+    cluster.find_sequencer().execute_sql("INSERT INTO t VALUES (%s)", [key])
 
 
 def read_keys(node):
@@ -74,8 +70,8 @@ def test_backup_under_load_and_archive_restore_every_commit(cluster, tmp_path):
 
 def test_restore_to_a_sequence_number_and_to_a_time(cluster, backup_directory):
     insert_key(cluster, 2)
-    time.sleep(0.1)
-    sequence_number = cluster.find_sequencer().get_status()["applied_sequence_number"]
+    output = cluster.run_command("archive", "--directory", backup_directory, "--once").stdout
+    sequence_number = output.split()[-1]
     insert_key(cluster, 3)
     time.sleep(0.1)
     target_time = datetime.datetime.now(datetime.UTC).isoformat()

@@ -1,5 +1,6 @@
 """Commits through real nodes, and what happens to them when nodes stop."""
 
+import re
 import subprocess
 import time
 
@@ -53,14 +54,13 @@ def test_killed_node_loses_no_commit_and_rejoins_incrementally(create_cluster, r
     benchmark = cluster.start_benchmark(duration=8, retention=3)
     node = cluster.find_sequencer() if role == "sequencer" else cluster.find_follower()
     node.kill_process()
-    survivor = cluster.find_sequencer()
-    first_missed = survivor.get_status()["applied_sequence_number"]
     benchmark.wait_for_progress(2)
-    missed_count = survivor.get_status()["applied_sequence_number"] - first_missed
+    last_missed = cluster.find_sequencer().get_status()["applied_sequence_number"]
     cluster.start_nodes([node])
+    last_held = int(re.findall(r"recovered: .* last_position=\(\d+, (\d+)\)", node.read_log())[-1])
     transfer = node.get_status()["last_transfer"]
     assert transfer["kind"] == "incremental"
-    assert transfer["write_set_count"] >= missed_count > 0
+    assert transfer["write_set_count"] >= last_missed - last_held > 0
     assert benchmark.collect_report()["check"]["status"] == "passed"
     cluster.verify_data()
 

@@ -272,7 +272,7 @@ class PostgresBackend final : public Backend {
   [[nodiscard]] std::vector<std::string> get_schema_statements() const override {
     const std::string expiry_clause =
         options_.retention_mode == RetentionMode::row_expiry
-            ? fmt::format(" WITH (ttl = '{} seconds')",
+            ? fmt::format(" WITH (ttl = '{} seconds', ttl_column = 'scanned_at')",
                           std::chrono::ceil<std::chrono::seconds>(options_.retention).count())
             : "";
     return get_table_statements("timestamptz", expiry_clause);

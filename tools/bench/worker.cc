@@ -169,6 +169,11 @@ bool Worker::advance_transaction(Transaction& transaction, std::size_t node_inde
   const bool may_have_expired =
       options_.retention_mode != RetentionMode::none &&
       schedule_.to_wall_time(current_time_) - transaction.timestamp >= options_.retention;
+  // An event that an earlier attempt committed may be gone, and so cannot stop a repetition.
+  if (may_have_expired && transaction.may_have_committed &&
+      transaction.type <= TransactionType::resend) {
+    ledger_.get_scan_counts().add_increment(transaction.parcel_id, false);
+  }
   Verdict verdict = interpret_reply(transaction, reply, may_have_expired);
   if (!verdict.violation.empty()) {
     ledger_.record_violation(options_.endpoints[node_index].name + ": " + verdict.violation);
