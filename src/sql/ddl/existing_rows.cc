@@ -13,6 +13,9 @@
 namespace quorate::sql {
 namespace {
 
+// Bounds the write-set of a step that copies wide rows.
+constexpr std::size_t max_online_step_size = std::size_t{2} << 20U;
+
 using RowVisitor = absl::FunctionRef<void(Row& row, const Cursor& cursor)>;
 
 ReadMode get_read_mode(const ScanStep& step) {
@@ -29,11 +32,13 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
                                             ScanDirection::forward, get_read_mode(step));
   const RowDecoder decoder(table, needed_columns);
   Row row(table.columns.size());
+  std::size_t byte_count = 0;
   for (std::size_t row_count = 0; cursor.next(); ++row_count) {
-    if (row_count == step.max_row_count) {
+    if (row_count == step.max_row_count || (step.is_online && byte_count > max_online_step_size)) {
       return std::string(cursor.get_key());
     }
     context.check_interrupts();
+    byte_count += cursor.get_value().size();
     decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
     visitor(row, cursor);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/drop.h"
@@ -189,7 +190,14 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
   const Relation& table = ddl.catalog.get_relation(table_oid);
   if (ddl.allows_online_change && measure_table(ddl.context, table, 0) > 0) {
     SchemaSession::from_context(ddl.context).add_post_commit_task([=](StatementContext& context) {
-      run_online_change(context, table_oid, pending_oid);
+      try {
+        run_online_change(context, table_oid, pending_oid);
+      } catch (const TransactionLimitError&) {
+        throw;
+      } catch (const TransactionError&) {
+        // The statement has committed, so no error may claim that nothing was written.
+        throw CommitOutcomeUnknownError();
+      }
     });
   } else if (can_rewrite_for_index(ddl.context, table, pending_oid)) {
     cluster_by_primary_key(ddl.editor, ddl.context, table);
@@ -204,7 +212,15 @@ void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid
   OnlineChange(context, table_oid, pending_oid).run_to_completion();
   const Relation* table = context.catalog->find_relation(table_oid);
   if (table != nullptr && table->is_reclustering()) {
-    OnlineChange(context, table_oid, table_oid).run_to_completion();
+    // The statement has succeeded however this ends: a reclustering changes no result.
+    try {
+      OnlineChange(context, table_oid, table_oid).run_to_completion();
+    } catch (const SqlError& error) {
+      spdlog::warn("reclustering was cancelled table_oid={} error={:?}", table_oid, error.message);
+    } catch (const TransactionError& error) {
+      spdlog::warn("reclustering was interrupted table_oid={} error={:?}", table_oid,
+                   std::string_view(error.what()));
+    }
   }
 }
 
