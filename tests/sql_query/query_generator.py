@@ -214,8 +214,17 @@ class QueryGenerator:
         source, columns = self._generate_join(scope, self.random.choice([1, 1, 1, 2, 2, 3]))
         scope = replace(scope, columns=columns)
         tail = f" WHERE {self._generate_condition(scope)}" if self._draw(0.7) else ""
+        is_rollup = self._draw(0.06)
+        if is_rollup:
+            # PostgreSQL 15 assumes that the input's equalities still hold for the NULL keys of a
+            # ROLLUP, and gives wrong results. OFFSET 0 hides them from its planner.
+            alias = self._generate_name()
+            inputs = ", ".join(self._generate_value(scope) for _ in COLUMNS)
+            source = f"(SELECT {inputs} FROM {source}{tail} OFFSET 0) {alias}({', '.join(COLUMNS)})"
+            columns, tail = tuple(f"{alias}.{column}" for column in COLUMNS), ""
+            scope = replace(scope, columns=columns)
         outputs = [self._generate_value(scope) for _ in COLUMNS]
-        if self._draw(0.25):
+        if is_rollup or self._draw(0.2):
             keys = tuple(self.random.sample(columns, self.random.randrange(3)))
             outputs = [
                 self._generate_value(replace(scope, columns=keys))
@@ -224,7 +233,7 @@ class QueryGenerator:
                 for index in range(len(COLUMNS))
             ]
             if keys:
-                tail += f" GROUP BY {self.random.choice(['', '', '', 'ROLLUP'])}({', '.join(keys)})"
+                tail += f" GROUP BY {'ROLLUP' * is_rollup}({', '.join(keys)})"
             if self._draw(0.3):
                 tail += f" HAVING {self._generate_condition(replace(scope, columns=keys))}"
         elif self._draw(0.1):
