@@ -92,6 +92,29 @@ event insert's uniqueness check. That gain fades, bucket by bucket, as the data 
 | Block cache only | 4.5 us | 19.0 us | 5.0 us |
 | Half of it as row cache | 1.4 us | 2.3 us | 4.4 us |
 
+With the row cache, the block cache serves scans and metadata. Letting it fill gigabytes cost readers
+a page fault per block, so it now grows with the data instead. Together with the changes below, that
+moved absent reads from 2.8 to 2.2 us and left the others within noise.
+
+## Compaction
+
+20 million write-sets, four variants at once, which saturated the machine and its disk:
+
+| Files in level 0, base level | Background CPU | Bytes written | Scan |
+|---|---|---|---|
+| 4, 1 GiB (kept) | 5.8 us | 705 | 48 us |
+| 8, 2 GiB | 4.7 us | 511 | 74 us |
+| 8, 2 GiB, 16 KiB blocks | 4.5 us | 515 | 60 us |
+| 12, 8 GiB | 5.3 us | 566 | 102 us |
+
+What five replicas save in compaction, the origin loses in reads, so nothing changed. Alone, and with
+the row cache, storage takes 490,000 write-sets per second; the flush thread is the limit.
+
+Replicas hold the same data, so they would all flush and compact at the same moment. Each now picks
+its flush points at random, compacts with at most two threads per job, and runs flushes and
+compactions at a lower priority. The flush thread also takes the next table's page faults in advance.
+These four changes are from reasoning; their effect on the p99 was not measured separately.
+
 ## Reads that wait
 
 SQL runs on event loops, so a read from disk would delay every connection of its loop. RocksDB's

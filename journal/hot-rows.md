@@ -14,6 +14,9 @@ the same tree that storage uses, and only when it has a request. Versions at or 
 snapshot are ignored, so the index may have gaps, and an idle rerun thread has nothing to catch up.
 Its write-set is certified like any other, so a stale overlay costs a second run, never a wrong row.
 
+Under `evening-sort`, keeping that index was 70% of the rerun thread, and 30% was page faults alone:
+it grew to 32 MiB and was then replaced. It is now rebuilt in the same memory, usually at 4 MiB.
+
 The catalog cache needed care: an unstable schema change at sequence number N can be replaced by
 another at N after a failover, so snapshots with one in their overlay report no catalog version.
 

@@ -45,7 +45,6 @@ void RerunWorker::set_executor(ForwardedRequestExecutor* executor) {
 
 void RerunWorker::stop() {
   thread_.stop();
-  overlay_.clear();
 }
 
 void RerunWorker::enqueue(std::shared_ptr<OrderingService> service,

@@ -8,21 +8,29 @@
 namespace quorate {
 namespace {
 
-// Past this size the table is rebuilt from the unapplied commits alone.
+// The table is rebuilt from the unapplied commits alone once it has grown to four times their size,
+// within these bounds. A small table stays in the processor's cache.
+constexpr std::size_t min_table_size = std::size_t{4} << 20U;
 constexpr std::size_t max_table_size = std::size_t{32} << 20U;
 constexpr std::size_t max_tail_size = std::size_t{16} << 20U;
 
 }  // namespace
 
-void TailOverlay::clear() {
-  table_.reset();
+// Reusing the memory saves its page faults.
+void TailOverlay::forget_commits() {
+  if (table_.use_count() == 1 && table_->get_used_size() <= max_table_size) {
+    table_->clear();
+  } else {
+    table_ =
+        std::make_shared<RecentTable>(max_table_size + RecentTable::get_max_growth(max_tail_size));
+  }
   last_sequence_number_ = last_catalog_change_ = {};
 }
 
 std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService& service) {
-  if (service.get_epoch() != epoch_ || (table_ && table_->get_used_size() > max_table_size)) {
+  if (!table_ || service.get_epoch() != epoch_ || table_->get_used_size() > rebuild_size_) {
     epoch_ = service.get_epoch();
-    clear();
+    forget_commits();
   }
   // The read fails if the applier overtakes `base` in between, which is rare.
   constexpr int max_attempt_count = 10;
@@ -59,12 +67,11 @@ bool TailOverlay::insert_commits(const OrderedTail& tail) {
   if (byte_count > max_tail_size) {
     return false;
   }
-  if (!table_) {
-    table_ =
-        std::make_shared<RecentTable>(max_table_size + RecentTable::get_max_growth(max_tail_size));
-  }
   last_catalog_change_ =
       std::max(last_catalog_change_, table_->insert(commits).last_catalog_change);
+  if (!last_sequence_number_) {
+    rebuild_size_ = std::clamp(4 * table_->get_used_size(), min_table_size, max_table_size);
+  }
   last_sequence_number_ = tail.last_sequence_number;
   return true;
 }

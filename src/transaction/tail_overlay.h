@@ -17,16 +17,16 @@ class TailOverlay {
   // Returns the state after the last ordered entry, which is lost if the epoch ends before it is
   // stable. Null if the service is inactive or the tail is too large.
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot(const OrderingService& service);
-  // Releases the memory.
-  void clear();
 
  private:
+  void forget_commits();
   [[nodiscard]] bool insert_commits(const OrderedTail& tail);
 
   const Storage& storage_;
   Epoch epoch_;
   // Holds every commit through last_sequence_number_ that the storage may lack.
   std::shared_ptr<RecentTable> table_;
+  std::size_t rebuild_size_ = 0;
   SequenceNumber last_sequence_number_;
   SequenceNumber last_catalog_change_;
 };

@@ -301,6 +301,18 @@ TEST_F(TailOverlayTest, CommitsThatItSkippedAreNotHiddenByOlderOnes) {
   EXPECT_EQ(read_value("b"), "3");
 }
 
+TEST_F(TailOverlayTest, UnappliedCommitsSurviveRebuilds) {
+  const std::string padding(20'000, 'v');
+  for (int index = 1; index <= 1000; ++index) {
+    order_put(std::to_string(index), padding + std::to_string(index));
+    const std::string earlier_key = std::to_string(std::max(index - 7, 1));
+    ASSERT_EQ(read_value(earlier_key), padding + earlier_key);
+    if (index % 37 == 0) {
+      apply_log();
+    }
+  }
+}
+
 TEST_F(TailOverlayTest, TailOfAnEarlierEpochIsForgotten) {
   order_put("a", "1");
   EXPECT_EQ(read_value("a"), "1");
