@@ -55,7 +55,7 @@ void replace_output(SessionState& session,
 void rerun_locally(SessionState& session) {
   session.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
   session.transaction.discard_snapshot();
-  session.transaction.open_snapshot({.is_for_write = true, .is_fresh = true});
+  session.transaction.open_snapshot({.is_for_write = true, .is_fresh = true, .is_rerun = true});
   EvaluationContext& evaluation = session.environment.get_evaluation();
   evaluation.transaction_time = evaluation.statement_time = SystemClock().get_wall_time();
   if (session.rerun_log.entries.empty()) {

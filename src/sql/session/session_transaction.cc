@@ -55,7 +55,10 @@ void SessionTransaction::open_snapshot(SnapshotRequest request) {
     discard_snapshot();
   }
   if (!snapshot_) {
-    snapshot_.emplace(take_snapshot(request, &retry_state_));
+    // A reservation helps only the next local attempt. A forwarded one would never release it.
+    const bool retries_locally = is_in_block() || request.is_rerun ||
+                                 !environment_.get_settings().retries_implicit_transactions;
+    snapshot_.emplace(take_snapshot(request, retries_locally ? &retry_state_ : nullptr));
     is_snapshot_fresh_ = request.is_fresh;
   }
   environment_.get_context().is_read_only = is_read_only();

@@ -19,6 +19,7 @@ struct SnapshotRequest {
   bool is_for_write = false;
   // Linearizable, whatever quorate.read_consistency says.
   bool is_fresh = false;
+  bool is_rerun = false;
 };
 
 // A session's transaction as SQL sees it: its status, savepoints and transactional settings. The
