@@ -17,8 +17,10 @@ struct WriteSet {
   std::string read_set;
   // Kept in the log. Made by append_mutation(); may be empty. Every key written is certified too.
   std::string mutations;
+  // `mutations` is an encoded StagedMutations, and the read-set covers the keys written.
+  bool is_staged = false;
 
-  void serialize(auto& archive) { archive(read_set, mutations); }
+  void serialize(auto& archive) { archive(read_set, mutations, is_staged); }
 };
 
 struct ReadSetHeader {

@@ -206,13 +206,17 @@ void GroupMember::consider_handover() {
   const bool is_closer =
       !peer.was_lost_after(current_time_ - options_.handover_stability_period) &&
       peer.get_status().distance + min_handover_distance_gain < own_status_.distance;
+  // A flapping link changes the distances without any node being lost.
+  const Duration closer_duration = current_time_ - start_time_ < options_.handover_stability_period
+                                       ? options_.handover_delay
+                                       : options_.handover_stability_period / 2;
   if (service_status_.is_leaving) {
     start_handover(*successor, "it is shutting down");
   } else if (is_disk_stalled() || service_status_.is_lagging) {
     start_handover(*successor, "its disk or storage is too slow");
   } else if (own_node == nullptr || own_node->descriptor.weight == 0) {
     start_handover(*successor, "it has no weight");
-  } else if (has_persisted(is_closer, options_.handover_delay, current_time_, closer_node_time_)) {
+  } else if (has_persisted(is_closer, closer_duration, current_time_, closer_node_time_)) {
     start_handover(*successor, "that node is closer to the others");
   }
 }

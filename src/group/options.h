@@ -23,7 +23,8 @@ struct GroupOptions {
   Duration stall_timeout = std::chrono::milliseconds(700);
   // A node that was lost within this time is not handed the sequencer's role for its position.
   Duration handover_stability_period = std::chrono::seconds(30);
-  // The sequencer waits this long after opening its epoch before it compares positions.
+  // Another node must be closer for this long before a handover; for half of the stability period
+  // once the sequencer has run for that period.
   Duration handover_delay = std::chrono::seconds(1);
   // Missing batches are fetched after this long without progress.
   Duration gap_timeout = std::chrono::milliseconds(200);

@@ -10,6 +10,9 @@ namespace {
 constexpr std::string_view spare_name = "spare";
 // Small writes, synced one by one, keep the disk's queue short for the log writer's syncs.
 constexpr std::uint64_t chunk_size = std::uint64_t{1} << 20U;
+// Linux sizes a page-cache folio by the write that creates it, and every later sync of a few
+// kilobytes walks the whole folio.
+constexpr std::size_t write_size = std::size_t{32} << 10U;
 
 }  // namespace
 
@@ -26,7 +29,10 @@ absl::Status SpareSegment::fill(std::uint64_t target_size) {
   const std::string zeros(std::min(chunk_size, segment_size_), '\0');
   while (filled_size_ < target_size) {
     const std::string_view chunk = std::string_view(zeros).substr(0, segment_size_ - filled_size_);
-    QUORATE_LOG_RETURN_IF_ERROR(incomplete_file_->write_bytes(filled_size_, chunk));
+    for (std::size_t offset = 0; offset < chunk.size(); offset += write_size) {
+      QUORATE_LOG_RETURN_IF_ERROR(
+          incomplete_file_->write_bytes(filled_size_ + offset, chunk.substr(offset, write_size)));
+    }
     QUORATE_LOG_RETURN_IF_ERROR(incomplete_file_->sync());
     filled_size_ += chunk.size();
   }

@@ -10,7 +10,7 @@ namespace quorate {
 Applier::Applier(ReplicaContext& context, Origin& origin, MarkerHandler handle_marker)
     : context_(context),
       origin_(origin),
-      handle_marker_(std::move(handle_marker)),
+      hooks_{.handle_marker = std::move(handle_marker)},
       state_(context.environment.storage.get_applied_state()),
       view_(decode_applied_view(state_)),
       last_progress_time_(context.current_time) {}
@@ -45,7 +45,7 @@ void Applier::apply_stable_batches() {
             return bytes.status();
           }
         }
-        return apply_batches(batches, std::move(state), boot, environment.storage, handle_marker_);
+        return apply_batches(batches, std::move(state), boot, environment.storage, hooks_);
       },
       [this](absl::StatusOr<ReplayResult> result) { complete_apply(std::move(result)); });
 }
@@ -57,6 +57,7 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
   }
   is_busy_ = false;
   last_progress_time_ = context_.current_time;
+  hooks_.staged_byte_count = 0;
   state_ = std::move(result->state);
   context_.counters.applied_commit_count += result->commit_count;
   context_.counters.applied_conflict_count += result->conflict_count;
@@ -111,7 +112,9 @@ std::uint64_t Applier::get_lag_entry_count() const {
 }
 
 bool Applier::is_stalled() const {
-  return context_.current_time - last_progress_time_ > context_.options.apply_stall_timeout;
+  constexpr std::uint64_t bytes_per_timeout = std::uint64_t{64} << 20U;
+  return context_.current_time - last_progress_time_ >
+         context_.options.apply_stall_timeout * (1 + hooks_.staged_byte_count / bytes_per_timeout);
 }
 
 }  // namespace quorate

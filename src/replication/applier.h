@@ -40,7 +40,7 @@ class Applier {
 
   ReplicaContext& context_;
   Origin& origin_;
-  MarkerHandler handle_marker_;
+  ReplayHooks hooks_;
   StorageState state_;
   View view_;
   bool is_busy_ = false;

@@ -1,8 +1,10 @@
 #include "replication/batch_replay.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "replication/entry.h"
+#include "replication/staged_mutations.h"
 
 namespace quorate {
 namespace {
@@ -25,6 +27,8 @@ Outcome make_outcome(const Entry& entry, SequenceNumber sequence_number) {
 struct PendingEntries {
   std::vector<CommittedMutations> commits;
   std::vector<std::string_view> markers;
+  // By index into `commits`, whose mutations are still empty.
+  std::vector<std::pair<std::size_t, StagedMutations>> staged_commits;
 };
 
 void collect_entries(const Batch& batch, BootId local_boot, PendingEntries& pending,
@@ -35,10 +39,15 @@ void collect_entries(const Batch& batch, BootId local_boot, PendingEntries& pend
     const SequenceNumber sequence_number = batch.get_header().first_sequence_number + index;
     if (!entry.mutations.empty()) {
       pending.commits.push_back({sequence_number, entry.mutations});
+    } else if (entry.kind == EntryKind::staged_commit) {
+      pending.staged_commits.emplace_back(pending.commits.size(),
+                                          decode<StagedMutations>(entry.detail));
+      pending.commits.push_back({sequence_number});
     } else if (entry.kind == EntryKind::marker) {
       pending.markers.push_back(entry.detail);
     }
-    result.commit_count += entry.kind == EntryKind::commit ? 1 : 0;
+    result.commit_count +=
+        entry.kind == EntryKind::commit || entry.kind == EntryKind::staged_commit ? 1 : 0;
     result.conflict_count += entry.kind == EntryKind::rejection ? 1 : 0;
     if (entry.id.boot == local_boot) {
       result.outcomes.emplace_back(entry.id.counter, make_outcome(entry, sequence_number));
@@ -47,11 +56,35 @@ void collect_entries(const Batch& batch, BootId local_boot, PendingEntries& pend
   decoder.require_end();
 }
 
+// A staged commit's fragments were stable before it was submitted, so they are in earlier batches.
+// Applies those, and keeps what the latest batch added from first_commit_index on.
+absl::Status resolve_staged_commits(const StorageState& previous_state,
+                                    std::size_t first_commit_index, PendingEntries& pending,
+                                    std::deque<std::string>& buffers, Storage& storage,
+                                    ReplayHooks& hooks) {
+  const std::span<const CommittedMutations> commits = pending.commits;
+  if (absl::Status status = storage.apply(commits.first(first_commit_index), previous_state);
+      !status.ok()) {
+    return status;
+  }
+  for (const auto& [commit_index, staged] : pending.staged_commits) {
+    hooks.staged_byte_count += staged.byte_count;
+    absl::StatusOr<std::string> mutations = read_staged_mutations(staged, *storage.get_snapshot());
+    if (!mutations.ok()) {
+      return mutations.status();
+    }
+    pending.commits[commit_index].mutations = buffers.emplace_back(*std::move(mutations));
+  }
+  pending.commits.erase(pending.commits.begin(),
+                        pending.commits.begin() + static_cast<std::ptrdiff_t>(first_commit_index));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, StorageState state,
                                            BootId local_boot, Storage& storage,
-                                           MarkerHandler& handle_marker) {
+                                           ReplayHooks& hooks) {
   ReplayResult result;
   PendingEntries pending;
   for (const Batch& batch : batches) {
@@ -61,6 +94,7 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
           fmt::format("batch at sequence_number={} does not continue applied position {}",
                       header.first_sequence_number, state.position));
     }
+    const std::size_t first_commit_index = pending.commits.size();
     try {
       if (header.kind == BatchKind::view) {
         result.views.push_back(decode_view_batch(batch));
@@ -72,17 +106,25 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
       return absl::DataLossError(fmt::format("batch at sequence_number={} is malformed: {}",
                                              header.first_sequence_number, error.what()));
     }
+    std::deque<std::string> staged_buffers;
+    if (!pending.staged_commits.empty()) {
+      if (absl::Status status = resolve_staged_commits(state, first_commit_index, pending,
+                                                       staged_buffers, storage, hooks);
+          !status.ok()) {
+        return status;
+      }
+    }
     state.position = batch.get_last_position();
     state.timestamp = std::max(state.timestamp, header.timestamp);
-    if (pending.markers.empty() && &batch != &batches.back()) {
+    if (pending.markers.empty() && staged_buffers.empty() && &batch != &batches.back()) {
       continue;
     }
     if (absl::Status status = storage.apply(pending.commits, state); !status.ok()) {
       return status;
     }
     for (const std::string_view marker : pending.markers) {
-      if (handle_marker) {
-        handle_marker(marker, storage.get_snapshot());
+      if (hooks.handle_marker) {
+        hooks.handle_marker(marker, storage.get_snapshot());
       }
     }
     pending = {};

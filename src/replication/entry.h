@@ -18,6 +18,7 @@ enum class EntryKind : std::uint8_t {
   marker,     // `detail` is its payload
   rejection,  // `detail` is the encoded Verdict
   declined,
+  staged_commit,  // `detail` is the encoded StagedMutations
 };
 
 struct Entry {
@@ -38,7 +39,7 @@ inline Entry read_entry(Decoder& decoder) {
   Entry entry;
   entry.id.boot.value = decoder.read_fixed<std::uint64_t>();
   decoder(entry.id.counter, entry.kind, entry.mutations, entry.detail);
-  if (entry.kind > EntryKind::declined) {
+  if (entry.kind > EntryKind::staged_commit) {
     throw DecodeError(fmt::format("unknown entry kind {}", static_cast<int>(entry.kind)));
   }
   return entry;

@@ -13,6 +13,7 @@ EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& gro
                            Task request_flush)
     : epoch_(group.get_promised_epoch()),
       target_batch_size_(options.target_batch_size),
+      conflict_index_byte_count_(options.conflict_index_byte_count),
       request_flush_(std::move(request_flush)),
       conflict_index_(opening_sequence_number, options.conflict_index_byte_count),
       last_sequence_number_(group.get_log().get_last_position().sequence_number),
@@ -58,20 +59,32 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
     append({.kind = EntryKind::marker, .id = id, .detail = submission.body.get_view()});
     return;
   }
+  const bool is_staged = submission.kind == SubmissionKind::staged_write_set;
   Verdict verdict;
   try {
-    verdict = conflict_index_.certify(submission.read_set.get_view(), submission.body.get_view(),
+    verdict = conflict_index_.certify(submission.read_set.get_view(),
+                                      is_staged ? std::string_view() : submission.body.get_view(),
                                       timestamp_);
   } catch (const DecodeError& error) {
     spdlog::error("declining a malformed write-set: boot={} error=\"{}\"", id.boot, error.what());
     append({.kind = EntryKind::declined, .id = id});
     return;
   }
-  if (verdict.kind == VerdictKind::commit) {
-    append_commit(id, submission.body, {});
-  } else {
+  if (verdict.kind != VerdictKind::commit) {
     append({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
+  } else if (is_staged) {
+    append_staged_commit(id, submission.body.get_view());
+  } else {
+    append_commit(id, submission.body, {});
   }
+}
+
+// Its keys are unknown here, so from now on only a snapshot that includes it can be certified.
+void EntryOrderer::append_staged_commit(SubmissionId id, std::string_view staged_mutations) {
+  append({.kind = EntryKind::staged_commit, .id = id, .detail = staged_mutations});
+  conflict_index_ = ConflictIndex(last_sequence_number_, conflict_index_byte_count_);
+  commits_.clear();
+  discarded_sequence_number_ = last_sequence_number_;
 }
 
 void EntryOrderer::append_commit(SubmissionId id, const SharedBytes& mutations,

@@ -10,7 +10,13 @@
 
 namespace quorate {
 
-enum class SubmissionKind : std::uint8_t { write_set, barrier, marker, forwarded_request };
+enum class SubmissionKind : std::uint8_t {
+  write_set,
+  barrier,
+  marker,
+  forwarded_request,
+  staged_write_set
+};
 
 struct Submission {
   SubmissionKind kind = SubmissionKind::write_set;

@@ -8,9 +8,8 @@
 namespace quorate {
 
 absl::Status replay_batches(std::span<const Batch> batches, Storage& storage) {
-  MarkerHandler no_marker_handler;
-  return apply_batches(batches, storage.get_applied_state(), BootId{}, storage, no_marker_handler)
-      .status();
+  ReplayHooks hooks;
+  return apply_batches(batches, storage.get_applied_state(), BootId{}, storage, hooks).status();
 }
 
 absl::Status replay_log(const Log& log, Storage& storage) {

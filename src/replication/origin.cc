@@ -97,7 +97,8 @@ void Origin::set_applied_epoch(Epoch epoch) {
       continue;
     }
     // The new conflict index starts at the opening entry, after every such snapshot.
-    if (local.submission.kind == SubmissionKind::write_set) {
+    if (local.submission.kind == SubmissionKind::write_set ||
+        local.submission.kind == SubmissionKind::staged_write_set) {
       local.callback({.kind = OutcomeKind::snapshot_too_old});
     } else {
       pending_.push_back(std::move(local));

@@ -356,9 +356,10 @@ ReplicaStatus Replica::get_status() const {
 }
 
 void Replica::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
-  implementation_->submit({SubmissionKind::write_set, SharedBytes(std::move(write_set.read_set)),
-                           SharedBytes(std::move(write_set.mutations))},
-                          std::move(callback));
+  implementation_->submit(
+      {write_set.is_staged ? SubmissionKind::staged_write_set : SubmissionKind::write_set,
+       SharedBytes(std::move(write_set.read_set)), SharedBytes(std::move(write_set.mutations))},
+      std::move(callback));
 }
 
 void Replica::submit_forwarded_request(std::string request, OutcomeCallback callback) {

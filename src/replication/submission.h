@@ -17,8 +17,9 @@
 
 namespace quorate {
 
-// Limit on a write-set, and on a forwarded request and its result.
-inline constexpr std::size_t max_submission_size = std::size_t{240} << 20U;
+// Limit on a write-set, and on a forwarded request and its result. The protocol thread certifies
+// and copies one in a single step, which must stay well below the suspicion timeout.
+inline constexpr std::size_t max_submission_size = std::size_t{20} << 20U;
 
 enum class OutcomeKind : std::uint8_t {
   // Stable, and visible in the origin's storage.

@@ -8,9 +8,12 @@ namespace quorate {
 
 // A larger read-set is replaced by fewer, wider ranges.
 inline constexpr std::size_t max_read_set_size = std::size_t{1} << 20U;
-inline constexpr std::size_t max_mutations_size = max_submission_size - 4 * max_read_set_size;
+// Larger mutations are staged.
+inline constexpr std::size_t max_direct_mutations_size =
+    max_submission_size - 4 * max_read_set_size;
+inline constexpr std::size_t max_mutations_size = std::size_t{1} << 30U;
 // Includes overwritten and rolled-back versions.
-inline constexpr std::size_t max_write_buffer_size = std::size_t{1} << 30U;
+inline constexpr std::size_t max_write_buffer_size = std::size_t{4} << 30U;
 // Further increments are ordinary writes.
 inline constexpr std::size_t max_merged_key_count = 64;
 // Row reads and writes of one execution on the sequencer.

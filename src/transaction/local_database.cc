@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "replication/staged_mutations.h"
 #include "storage/memory_storage.h"
 #include "transaction/commit_channel.h"
 
@@ -41,9 +42,14 @@ class LocalSequencer final : public OrderingService {
   }
   void decline(SubmissionId id) override { take_callback(id)({.kind = OutcomeKind::declined}); }
 
-  Outcome order_write_set(const WriteSet& write_set) {
+  Outcome order_write_set(WriteSet write_set) {
     const std::scoped_lock lock(mutex_);
     update_timestamp();
+    if (write_set.is_staged) {
+      write_set.mutations = read_staged_mutations(decode<StagedMutations>(write_set.mutations),
+                                                  *storage_.get_snapshot())
+                                .value();
+    }
     const Verdict verdict =
         index_.certify(write_set.read_set, write_set.mutations, state_.timestamp);
     if (verdict.kind == VerdictKind::commit) {

@@ -10,6 +10,7 @@
 #include "transaction/reservations.h"
 #include "transaction/revalidation.h"
 #include "transaction/snapshot_reads.h"
+#include "transaction/staged_commit.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -83,12 +84,22 @@ Outcome submit_write_set(Transaction::State& state, WriteSet write_set) {
 
 SequenceNumber submit_until_decided(Transaction::State& state) {
   const SequenceNumber snapshot_sequence_number = state.snapshot->get_sequence_number();
-  WriteSet write_set = state.make_write_set();
+  std::optional<StagedCommit> staged;
+  if (state.writes.get_encoded_size() > max_direct_mutations_size) {
+    staged.emplace(state);
+  }
+  WriteSet write_set =
+      staged ? staged->make_write_set(snapshot_sequence_number) : state.make_write_set();
   for (int submission_count = 0; submission_count < max_submission_count; ++submission_count) {
     Outcome outcome = submit_write_set(state, std::move(write_set));
     throw_if_unavailable(outcome.kind);
     if (outcome.kind == OutcomeKind::committed) {
       return outcome.sequence_number;
+    }
+    if (staged) {
+      // Its ranges are wider than its keys, so only the stored versions confirm a conflict.
+      write_set = staged->make_write_set(revalidate_at_latest_snapshot(state));
+      continue;
     }
     if (outcome.kind == OutcomeKind::conflict) {
       throw ConflictError(std::move(outcome.verdict.conflicting_key),
