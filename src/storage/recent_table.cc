@@ -219,7 +219,9 @@ class RecentTable::Iterator final : public RowIterator {
 std::size_t RecentTable::get_max_growth(std::size_t mutation_byte_count) {
   // The shortest mutation has 4 bytes, and costs an entry and its share of half-full nodes. The
   // constant covers unused chunks and one split at every height.
-  return 24 * mutation_byte_count + 3 * nodes_per_chunk * sizeof(InnerNode);
+  // The cap keeps offsets in range; the largest transaction really takes less than 4 GiB.
+  return std::min(24 * mutation_byte_count, std::size_t{30} << 30U) +
+         3 * nodes_per_chunk * sizeof(InnerNode);
 }
 
 RecentTable::RecentTable(std::size_t reserved_size)
