@@ -21,6 +21,8 @@ def run_load(
     nodes: list[Node], operation: Callable[[Connection, random.Random], object]
 ) -> Iterator[Callable[[], None]]:
     """Repeats `operation` on each node. Yields a function that waits for 20 more successes."""
+    for node in nodes:
+        node.execute_sql("SELECT FROM pg_database")  # A linearizable read waits for the schema.
     is_finished = threading.Event()
     success_counts = [0] * len(nodes)
 
@@ -99,7 +101,7 @@ def test_index_build_survives_a_node_failure(cluster: Cluster, killed_role: str)
     load_parcels(origin, 200_000)
     with run_load([observer], reroute_parcel), ThreadPoolExecutor() as pool:
         # The expression is slow, so that the failure comes in the middle of the build.
-        statement = "CREATE INDEX by_route ON parcels (route, md5(repeat('x', 3000) || id::text))"
+        statement = "CREATE INDEX by_route ON parcels (route, md5(repeat('x', 6000) || id::text))"
         build = pool.submit(origin.execute_sql, statement)
         states = wait_until(lambda: list_index_states(observer, "by_route"), "the build starts")
         killed.kill_process()

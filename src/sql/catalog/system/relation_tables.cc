@@ -59,6 +59,7 @@ char get_kind_code(const Relation& relation) {
 void scan_classes(SystemScan& scan, const Relation& relation) {
   const bool is_table = relation.kind == RelationKind::table;
   std::vector<Value> options;
+  options.reserve(relation.options.size());
   for (const auto& [name, value] : relation.options) {
     options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   }
