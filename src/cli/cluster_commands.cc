@@ -75,21 +75,15 @@ void warn_about_differences(const Configuration& configuration, const NodeStatus
   }
 }
 
-// Waits for as long as the node computes, but only briefly for it to begin.
+// Waits for as long as the node computes. It may be silent, or not have begun, for a limited time.
 absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const std::string& name,
                                                  std::uint64_t comparison_id) {
   absl::StatusOr<std::optional<ChecksumResult>> result;
-  const auto fetch_result = [&] {
-    result = client.call_node(name, ChecksumRequest{comparison_id});
-  };
-  wait_until(15s, [&] {
-    fetch_result();
-    return !absl::IsNotFound(result.status());
-  });
   wait_until(Duration::max(), [&] {
-    if (result.ok() && !*result) {
-      fetch_result();
-    }
+    wait_until(20s, [&] {
+      result = client.call_node(name, ChecksumRequest{comparison_id});
+      return !absl::IsNotFound(result.status()) && !absl::IsDeadlineExceeded(result.status());
+    });
     return !result.ok() || *result;
   });
   if (!result.ok()) {

@@ -9,8 +9,7 @@ import pytest
 from cluster import wait_until
 
 
-@pytest.mark.sanitizer
-@pytest.mark.parametrize("node_count", [1, 2, 5, 9])
+@pytest.mark.parametrize("node_count", [1, 2, pytest.param(5, marks=pytest.mark.sanitizer), 9])
 def test_every_node_accepts_writes_and_survives_a_full_restart(create_cluster, node_count):
     cluster = create_cluster(node_count=node_count).initialize_cluster()
     cluster.nodes[0].execute_sql("CREATE TABLE origins (name text PRIMARY KEY)")
