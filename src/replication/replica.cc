@@ -246,23 +246,13 @@ void Replica::Implementation::update_peers() {
 void Replica::Implementation::submit(Submission submission, OutcomeCallback callback) {
   QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
                  submission.get_size());
-  bool was_empty = false;
-  {
-    const std::scoped_lock lock(inbox_mutex_);
-    was_empty = inbox_.empty();
-    inbox_.push_back({std::move(submission), std::move(callback)});
-  }
-  if (was_empty) {
+  if (inbox_.push({std::move(submission), std::move(callback)})) {
     context_.post_event([this] { has_inbox_submissions_ = true; });
   }
 }
 
 void Replica::Implementation::drain_inbox() {
-  std::vector<LocalSubmission> submissions;
-  {
-    const std::scoped_lock lock(inbox_mutex_);
-    submissions.swap(inbox_);
-  }
+  std::vector<LocalSubmission> submissions = inbox_.take_all();
   has_inbox_submissions_ = false;
   last_drain_time_ = context_.current_time;
   const NodeState state = state_;

@@ -14,6 +14,7 @@
 #include "replication/origin.h"
 #include "replication/recovery.h"
 #include "replication/sequencer.h"
+#include "replication/submission_inbox.h"
 #include "transport/network.h"
 
 namespace quorate {
@@ -88,8 +89,7 @@ class Replica::Implementation {
   View addressed_view_;
   SequenceNumber archive_pin_;
 
-  std::mutex inbox_mutex_;
-  std::vector<LocalSubmission> inbox_;
+  SubmissionInbox inbox_;
   bool has_inbox_submissions_ = false;
   MonotonicTime last_drain_time_;
 
