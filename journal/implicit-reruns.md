@@ -1,0 +1,40 @@
+# Running implicit transactions again
+
+## Problem
+
+The busiest depot counter gets 270 updates a second, and certification admits one per round trip,
+about 50. Counters are 2% of writes, so they decide the p99. The server has to run a losing
+transaction again, on the sequencer, after it has already produced the replies of the first run,
+interleaved with ParseComplete, BindComplete and RowDescription.
+
+## Options
+
+1. **Keep the client's raw messages and replay them.** Simple, but the sequencer would need the
+   session's prepared statements and a copy of the protocol layer. Not built.
+2. **Buffer messages until Sync, then decide where to run them.** It saves the first run on a hot
+   key, but the keys are known only by running. Not built.
+3. **Log each statement with its range in the output buffer.** A rerun replaces those ranges and
+   keeps the bytes between them. The sequencer receives texts and values and returns values, and
+   knows nothing of formats. Chosen.
+
+If a rerun fails at statement *k*, the output ends there. The client then believes that its later
+Parse and Close messages were skipped, so those are undone too.
+
+## What went wrong
+
+- **Parse must not take the snapshot.** asyncpg sends Parse and Flush, and Bind whenever the
+  application gets to it. Parse therefore uses a temporary snapshot.
+- **Confirming a violation can starve.** On a hot row with a CHECK constraint, the reads are stale
+  at every confirmation. The second attempt runs on a linearizable snapshot, whose errors need no
+  confirmation.
+- **Violations were confirmed twice,** by the table layer and by the session: two barriers for each
+  resend, which is 1% of the main job. The table layer's also turned a stale violation into 40001
+  before the session could rerun. A deterministic test found it.
+- **Reservations and forwarding do not mix.** The transaction layer reserves a key for a client that
+  keeps losing. Passing the retry state to every transaction looked harmless, but a forwarded
+  attempt never releases the reservation, and other writers wait for it to expire. With 64 clients
+  updating one row and inserting into a serial table, on one node of a busy machine: 31 transactions
+  a second before, 8,162 after, one run each.
+
+Parse trees are not sent, and the sequencer declines if its catalog version differs. That one
+comparison guarantees that its result types are those the client was told.
