@@ -240,7 +240,7 @@ SCRIPTS: dict[str, list[Step]] = {
             "SELECT id FROM t WHERE id > - ? AND id <> -(?) ORDER BY id",
             "SELECT id FROM t WHERE id <> ?::int2 ORDER BY id",
             "SELECT id FROM t WHERE note = ? OR note = E'\\'?' OR note = text ? ORDER BY id",
-            "SELECT id FROM t WHERE note = ?::varchar(1) OR \"note\" = ?::text ORDER BY id",
+            'SELECT id FROM t WHERE note = ?::varchar(1) OR "note" = ?::text ORDER BY id',
             "UPDATE t SET note = ? WHERE id = 3 RETURNING note",
             "UPDATE t SET note = note || ? WHERE id = 1 RETURNING note",
             "INSERT INTO t VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET note = 'c' RETURNING *",
