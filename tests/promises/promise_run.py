@@ -1,0 +1,185 @@
+"""Runs the workloads on five nodes under faults, and checks the record. See docs/guarantees.md."""
+
+import argparse
+import contextlib
+import dataclasses
+import json
+import shutil
+import sys
+import threading
+import time
+import traceback
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import psycopg
+from cluster import Cluster, Node, wait_until
+from promise_checks import CHECKS
+from promise_faults import FAULT_NAMES, Faults
+from promise_record import Client, Record
+from promise_workloads import (
+    FINAL_QUERIES,
+    SCHEMA,
+    SINGLE_CLIENT_WORKLOADS,
+    TWO_CLIENT_WORKLOADS,
+    WORKLOAD_NAMES,
+)
+
+NODE_COUNT = 5
+# The fixture has ports for 20 nodes.
+MAXIMUM_REPLACEMENT_COUNT = 15
+SETTINGS = {"drain_timeout": "100s", "log_retention_size": "16MiB"}
+
+
+def execute_with_retry(node: Node, sql: str) -> list[Any]:
+    """Retries while the node refuses, as it may when the machine is overloaded."""
+
+    def try_statement() -> list[list[Any]]:
+        try:
+            return [node.execute_sql(sql)]
+        except psycopg.Error as error:
+            if error.sqlstate not in (None, "57P03", "25006", "08007"):
+                raise
+            return []
+
+    return wait_until(try_statement, f"{node.name} answers {sql}")[0]
+
+
+class Load:
+    """One client thread for each workload and node."""
+
+    def __init__(self, cluster: Cluster, record: Record, seed: int, is_weakened: bool) -> None:
+        self._cluster = cluster
+        self._record = record
+        self._is_weakened = is_weakened
+        self._is_stopping = threading.Event()
+        self._threads = [
+            threading.Thread(target=self._run_client, args=[name, index, seed], daemon=True)
+            for name in WORKLOAD_NAMES
+            for index in range(NODE_COUNT)
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def _run_client(self, workload: str, node_index: int, seed: int) -> None:
+        generator = Random(f"{seed} {workload} {node_index}")
+        clients: dict[tuple[str, bool], Client] = {}
+
+        def get_client(index: int, is_first: bool) -> Client:
+            node = self._cluster.nodes[index]
+            client = Client(self._record, node, self._is_weakened)
+            return clients.setdefault((node.name, is_first), client)
+
+        mean_delay = 0.04 if workload in ("counter", "snapshot") else 0.15
+        try:
+            while not self._is_stopping.wait(generator.expovariate(1 / mean_delay)):
+                client = get_client(node_index, True)
+                if workload in SINGLE_CLIENT_WORKLOADS:
+                    SINGLE_CLIENT_WORKLOADS[workload](client, generator)
+                else:
+                    other_client = get_client(generator.randrange(NODE_COUNT), False)
+                    TWO_CLIENT_WORKLOADS[workload](client, other_client, generator)
+        except Exception:
+            self._record.violations.append(f"client {workload} failed: {traceback.format_exc()}")
+        for client in clients.values():
+            client.close_connection()
+
+    def wait_for_progress(self) -> None:
+        """Waits until every workload has succeeded, and every node has committed a write."""
+        first_index = len(self._record.operations)
+        expected = {*WORKLOAD_NAMES, *(node.name for node in self._cluster.nodes)}
+
+        def has_progressed() -> bool:
+            done = [each for each in self._record.operations[first_index:] if each.outcome == "ok"]
+            writers = {each.node for each in done if each.is_write}
+            return len(done) >= 150 and expected <= writers | {each.workload for each in done}
+
+        wait_until(has_progressed, "every workload and node has committed")
+
+    def stop_clients(self) -> None:
+        self._is_stopping.set()
+
+    def join_clients(self) -> None:
+        wait_until(lambda: not any(t.is_alive() for t in self._threads), "all requests end")
+
+
+def record_run(
+    directory: Path, fault_names: Iterable[str], seed: int, is_weakened: bool = False
+) -> Record:
+    """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
+    record = Record()
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
+        cluster = stack.enter_context(Cluster(directory, NODE_COUNT, SETTINGS, is_emulated=True))
+        record.process_starts += [(node.name, time.monotonic()) for node in cluster.nodes]
+        cluster.initialize_cluster().nodes[0].execute_sql(SCHEMA)
+        for node in cluster.nodes:
+            execute_with_retry(node, FINAL_QUERIES["counters"])
+        load = Load(cluster, record, seed, is_weakened)
+        stack.callback(load.stop_clients)
+        faults = Faults(cluster, record, Random(seed))
+        load.wait_for_progress()
+        for name in fault_names:
+            record.faults.append((name, time.monotonic()))
+            print(f"{time.strftime('%T', time.gmtime())} {name}", file=sys.stderr)
+            getattr(faults, name)()
+            cluster.wait_until_synced()
+            load.wait_for_progress()
+        load.stop_clients()
+        load.join_clients()
+        for node in cluster.nodes:
+            record.final_rows[node.name] = {
+                table: execute_with_retry(node, query) for table, query in FINAL_QUERIES.items()
+            }
+        cluster.verify_data()
+        for node in cluster.nodes:
+            wait_until(
+                lambda node=node: not execute_with_retry(node, "SELECT id FROM leases"),
+                f"all leases on {node.name} expire",
+            )
+    return record
+
+
+def generate_fault_names(names: list[str], seed: int, duration: float) -> Iterator[str]:
+    """Yields permutations of `names` for `duration` seconds."""
+    generator = Random(seed)
+    deadline = time.monotonic() + duration
+    for round_index in range(sys.maxsize):
+        for name in generator.sample(names, len(names)):
+            if time.monotonic() > deadline:
+                return
+            if name != "replace_node" or round_index < MAXIMUM_REPLACEMENT_COUNT:
+                yield name
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True, help="new; keeps logs and record")
+    parser.add_argument("--duration", type=float, default=300, help="seconds of faults")
+    parser.add_argument("--seed", type=int, default=Random().randrange(10**6))
+    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES)
+    parser.add_argument("--weaken", action="store_true", help="request weaker guarantees")
+    arguments = parser.parse_args()
+    directory = arguments.directory.resolve()
+    directory.mkdir(parents=True)
+    print(f"seed={arguments.seed}")
+    names = generate_fault_names(arguments.faults, arguments.seed, arguments.duration)
+    with (directory / "log-tails.txt").open("w") as output, contextlib.redirect_stdout(output):
+        record = record_run(directory, names, arguments.seed, arguments.weaken)
+    (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
+    print("faults:", dict(Counter(name for name, _ in record.faults)))
+    print("outcomes:", dict(Counter(f"{o.outcome} {o.sqlstate}" for o in record.operations)))
+    print("successes:", dict(Counter(o.workload for o in record.operations if o.outcome == "ok")))
+    violation_count = 0
+    for check in CHECKS:
+        violations = list(check(record))
+        violation_count += len(violations)
+        print(f"{check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")
+    return 1 if violation_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
