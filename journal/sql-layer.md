@@ -37,7 +37,7 @@ The executor is a few percent of the budget, so it got no further tuning.
 
 The design has one trap: a slot is an identity as well as a location. `SELECT a AS x, a AS y` in a
 subquery first shared one slot, and `GROUP BY ROLLUP (x, y)` above it then could not set only `y` to
-NULL. Hand-written cases missed this; the random generator found it after about 17,000 statements.
+NULL. Hand-written cases missed this; the random generator found it after about 30,000 statements.
 
 ## Joins without statistics
 
