@@ -62,7 +62,7 @@ Wrong guesses:
   now the cheaper of the two ways, and a left join hashes its left side if that is smaller.
 - **Falling back to probes when the hash table does not fit.** A 10-million-row self-join by key took
   69 s. If probes ascend and the table is clustered by the join key, the operator now steps through it
-  instead; see the table in `docs/sql.md`.
+  instead, in constant memory: 17 s, one run each.
 - **Asking storage for every table's size.** Planning a point read took 126 us on in-memory storage,
   against 4 us for an insert. Sizes are now fetched only for joins and subqueries.
 
@@ -97,7 +97,8 @@ different time zones and clocks. That needs no list of special spellings.
 ## Checking against PostgreSQL
 
 - `tests/sql_query/cases` holds PostgreSQL's recorded answers.
-- `test_random_queries.py` generates plan shapes over small integer tables.
+- `test_random_queries.py` generates plan shapes over small integer tables. Seeds 0 to 799, 159,999
+  statements, gave no difference.
 - Once, about 4,000 statements of PostgreSQL's own regression scripts, and token-level mutations of
   the recorded cases, ran on both servers. They showed that set-returning functions run after
   `DISTINCT ON`, that `FOR UPDATE OF` a join was silently ignored, and that an assignment's subquery
