@@ -37,6 +37,7 @@ Each was found in the first version of the protocol, and is fixed.
 | 12 | A running node's closed segment is corrupt. The node has the highest log, is elected, and cannot donate entries that no snapshot holds yet | No commits | A node that cannot read unapplied entries stops, and restarts with a new incarnation |
 | 13 | The sequencer reaches a quorum only by counting a node with a full disk. Its followers refuse to elect another one, although they form a working quorum with nodes that it cannot reach | No commits (seed 256,872) | It resigns after 2 s without a quorum of working disks |
 | 14 | A promise made a node forget how far the cluster is stable, so its lag read zero during an election. Found by reading the traces of the slowest recoveries | A lagging node is briefly `synced` | The stable position survives epoch changes |
+| 15 | A truncation waits for a slow disk while a snapshot is installed. Eviction follows the storage past the truncation point (seed 324,812) | Crash | Eviction stops at a pending truncation |
 
 Counterexample 10 first showed as a stall, because the surviving node refused to truncate stable entries. The model now also checks that no epoch opens at or before a decided entry.
 

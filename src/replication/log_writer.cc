@@ -69,6 +69,7 @@ void LogWriter::start_write(LogWrite write) {
     ++context_.counters.appended_batch_count;
     context_.counters.appended_byte_count += batch.get_bytes().size();
   }
+  truncation_sequence_number_ = write.truncation_sequence_number;
   waiting_write_ = std::move(write);
   dispatch_write();
 }
@@ -87,6 +88,7 @@ void LogWriter::dispatch_write() {
           context_.fail(std::move(status));
           return;
         }
+        truncation_sequence_number_.reset();
         ++context_.counters.log_sync_count;
         context_.counters.log_sync_duration += context_.current_time - start_time;
         context_.group.confirm_log_write();
@@ -101,8 +103,11 @@ void LogWriter::maintain_log(std::optional<SequenceNumber> pinned_sequence_numbe
   next_maintenance_time_ = context_.current_time + context_.options.maintenance_interval;
   const ReplicaEnvironment& environment = context_.environment;
   // Read here, so that a checkpoint that is requested later is at or after it.
+  // A snapshot can move the flushed position past a truncation that the disk has yet to perform.
   const SequenceNumber first_unflushed_sequence_number =
-      environment.storage.get_flushed_position().sequence_number + 1;
+      std::min(environment.storage.get_flushed_position().sequence_number,
+               truncation_sequence_number_.value_or(SequenceNumber{~std::uint64_t{0}})) +
+      1;
   context_.run_async(
       environment.background_executor,
       [=, &environment, &options = context_.options] {

@@ -22,6 +22,8 @@ class LogWriter {
 
   ReplicaContext& context_;
   std::optional<LogWrite> waiting_write_;
+  // Of the write that is waiting or running.
+  std::optional<SequenceNumber> truncation_sequence_number_;
   bool is_disk_full_ = false;
   bool is_maintaining_ = false;
   MonotonicTime next_maintenance_time_;

@@ -1,6 +1,5 @@
 #include "transaction/snapshot_reads.h"
 
-#include <exception>
 #include <optional>
 
 #include <absl/functional/function_ref.h>
@@ -8,7 +7,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "runtime/fiber.h"
-#include "runtime/one_shot_event.h"
+#include "runtime/offload.h"
 #include "runtime/thread_name.h"
 #include "storage/nonblocking_scope.h"
 #include "transaction/errors.h"
@@ -22,21 +21,12 @@ constexpr std::size_t reader_thread_count = 32;
 absl::Status run_on_reader_thread(absl::FunctionRef<absl::Status()> read) {
   static boost::asio::thread_pool pool(reader_thread_count);
   absl::Status status;
-  std::exception_ptr exception;
-  OneShotEvent completion;
-  boost::asio::post(pool, [&] {
-    [[maybe_unused]] thread_local const bool is_named = (set_thread_name("storage-read"), true);
-    try {
-      status = read();
-    } catch (...) {
-      exception = std::current_exception();
-    }
-    completion.signal();
-  });
-  completion.wait();
-  if (exception) {
-    std::rethrow_exception(exception);
-  }
+  run_offloaded([](auto task) { boost::asio::post(pool, std::move(task)); },
+                [&] {
+                  [[maybe_unused]] thread_local const bool is_named =
+                      (set_thread_name("storage-read"), true);
+                  status = read();
+                });
   return status;
 }
 

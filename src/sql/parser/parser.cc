@@ -7,7 +7,7 @@
 #include <pg_query.h>
 
 #include "runtime/fiber.h"
-#include "runtime/one_shot_event.h"
+#include "runtime/offload.h"
 #include "runtime/worker_thread.h"
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
@@ -92,20 +92,8 @@ std::vector<ParsedStatement> parse_statements(std::string_view text) {
                                                 WorkerThread("sql-parser")};
   static std::atomic<std::size_t> request_count = 0;
   std::vector<ParsedStatement> statements;
-  std::exception_ptr exception;
-  OneShotEvent completion;
-  workers[request_count++ % workers.size()].post([&] {
-    try {
-      statements = parse_on_this_thread(text);
-    } catch (...) {
-      exception = std::current_exception();
-    }
-    completion.signal();
-  });
-  completion.wait();
-  if (exception) {
-    std::rethrow_exception(exception);
-  }
+  run_offloaded([](Task task) { workers[request_count++ % workers.size()].post(std::move(task)); },
+                [&] { statements = parse_on_this_thread(text); });
   return statements;
 }
 
