@@ -47,10 +47,9 @@ void add_write(Transaction::State& state, const Mutation& mutation,
                std::string_view increment = {}) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   state.count_operation();
-  // commit() holds an encoded copy as well.
-  state.write_memory.grow_to(state.writes.get_allocated_size() + state.writes.get_encoded_size() +
-                             2 * mutation.value.size());
   state.writes.add(mutation, increment);
+  // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
+  state.write_memory.grow_to(state.writes.get_allocated_size() + state.writes.get_encoded_size());
 }
 
 // Returns the sequence number at which the transaction's reads still hold.

@@ -105,7 +105,8 @@ class Transaction {
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);
 
-  // Written keys are certified at every level. Both arguments are copied.
+  // Written keys are certified at every level. Copies the arguments, then waits
+  // if large transactions have used up the memory for writes.
   void put(std::string_view key, std::string_view value, WallTime expiry = no_expiry);
   // As put(), where `value` results from applying `increment` to the row. If the transaction is
   // serializable and reads the key only with ReadIntent::existence, concurrent writes of the row do

@@ -26,7 +26,7 @@ class WriteMemoryCharge {
   WriteMemoryCharge(const WriteMemoryCharge&) = delete;
   WriteMemoryCharge& operator=(const WriteMemoryCharge&) = delete;
 
-  // Throws WriteMemoryError.
+  // In a fiber, waits up to 10 seconds for other transactions to end. Throws WriteMemoryError.
   void grow_to(std::size_t size) {
     if (size >= charged_size_ + step_size && !is_exempt_) [[unlikely]] {
       charge_pool(size);
@@ -35,6 +35,7 @@ class WriteMemoryCharge {
 
  private:
   void charge_pool(std::size_t size);
+  [[nodiscard]] bool try_charge_pool(std::size_t size);
 
   WriteMemoryPool& pool_;
   std::size_t charged_size_ = 0;
