@@ -497,6 +497,9 @@ class ExpressionChecker:
             arguments.append(self.choose_operand(type_name))
         if len(arguments) > 1 and random.random() < 0.08:
             arguments[-1] = random.choice(["NULL", quote_text(make_input_text(random, type_name))])
+        # PostgreSQL's float width_bucket() wraps around when the bucket count is near 2^31.
+        if name == "width_bucket" and len(arguments) == 4:
+            arguments[3] = str(random.choice([-1, 0, 1, 7, 1000, 2**30]))
         has_parameter = len(arguments) > 1 and random.random() < 0.1
         if has_parameter:
             arguments[-1] = "$1"

@@ -96,7 +96,8 @@ Value find_float_bucket(const FunctionCall& call) {
   }
   const auto count = static_cast<double>(bucket_count);
   const double position = count * (operand - low) / (high - low);
-  return Value::from_integer(static_cast<std::int64_t>(std::fmin(position, count)) + 1);
+  return Value::from_integer(
+      check_integer_range(static_cast<std::int64_t>(std::fmin(position, count)) + 1, types::int4));
 }
 
 // SplitMix64, whose whole state is one word of the context.

@@ -138,7 +138,12 @@ class DatetimeParser {
   // Assigns a number to the next date field, in month, day, year order unless a year comes first.
   void add_date_number(std::string_view digits) {
     const bool is_long = digits.size() >= 3;
-    if (!year_ && (is_long || (month_ && day_))) {
+    if (year_ && !month_ && !day_ && digits.size() == 3 && convert_digits(digits) >= 1 &&
+        convert_digits(digits) <= 366) {
+      // A day of the year, as in "1999.008".
+      set_date(join_date({*std::exchange(year_, std::nullopt), 1, convert_digits(digits)}));
+      has_day_of_year_ = true;
+    } else if (!year_ && (is_long || (month_ && day_))) {
       if (month_ && !day_ && !has_month_name_) {
         day_ = convert_digits(digits);
       } else {
@@ -184,7 +189,8 @@ class DatetimeParser {
       return;
     }
     const bool has_separator = !input_.empty() && is_date_separator(input_[0]);
-    const bool expects_time = has_date() || (type_.is(types::time) && !input_.starts_with('-'));
+    const bool expects_time =
+        has_date() || (type_.is(types::time) && input_.find_first_of("-/") != 0);
     if (expects_time && (digits.size() == 4 || digits.size() == 6)) {
       set_time(convert_digits(digits.substr(0, 2)), convert_digits(digits.substr(2, 2)),
                digits.size() == 6 ? convert_digits(digits.substr(4)) : 0, consume_fraction());
@@ -302,7 +308,7 @@ class DatetimeParser {
              std::string_view("/_+-:").find(character) != std::string_view::npos;
     });
     const std::optional<TimeZone> zone = TimeZone::find_by_name(name);
-    if (!zone && name != word && ((month_ && day_) || type_.is(types::time))) {
+    if (!zone && name != word && ((month_ && day_) || (time_ && type_.is(types::time)))) {
       throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
                       convert_to_lower_case(name));
     }
@@ -332,6 +338,9 @@ class DatetimeParser {
     }
     if (!has_date()) {
       throw_invalid_syntax();
+    }
+    if (has_day_of_year_ && (is_bc_ || has_two_digit_year_)) {
+      throw_unsupported("a day of the year with a two-digit or BC year");
     }
     std::int64_t year = *year_;
     if (has_two_digit_year_ && !is_bc_) {
@@ -386,6 +395,7 @@ class DatetimeParser {
   std::optional<std::int64_t> special_timestamp_;
   bool has_two_digit_year_ = false;
   bool has_month_name_ = false;
+  bool has_day_of_year_ = false;
   bool is_bc_ = false;
 };
 

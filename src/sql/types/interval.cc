@@ -261,10 +261,9 @@ class IntervalParser {
     }
     if (consume_character(input_, '-')) {
       const Quantity months = consume_quantity(sign);
-      // A field with letters, such as an ISO timestamp, is not a year-month pair at all.
-      if (std::string_view rest = input_;
-          std::ranges::any_of(consume_while(rest, std::not_fn(is_whitespace)), is_letter) &&
-          input_.starts_with('-')) {
+      // For a timestamp with "T" or a zone, PostgreSQL reports the syntax before the month's range.
+      if (input_.starts_with('-') &&
+          input_.find_first_not_of("0123456789:. ", 1) != std::string_view::npos) {
         throw_invalid_syntax();
       }
       if (months.whole * sign > 11) {
