@@ -81,4 +81,6 @@ SELECT '2000-12-15 23:54:27'::interval
 SELECT '2000-11-15'::interval
 SELECT '2023-12-01 01:30:44-08:00'::interval
 SELECT '1999.008'::date, '2024-366 10:00'::timestamp, '2024/8/28 18:31:37'::time
-SELECT 'P2W'::time
+SELECT 'P2W'::time -- refused
+SELECT 'June 1, 1997'::time
+SELECT 'c74e925a5d94'::time

@@ -286,6 +286,8 @@ class DatetimeParser {
       set_month_name(*index);
       if (!input_.empty() && is_date_separator(input_[0])) {
         parse_remaining_date_fields();
+      } else if (type_.is(types::time)) {
+        throw_invalid_syntax();
       }
     } else {
       return find_name_index(weekday_names, word) || word == "tues" || word == "weds" ||
@@ -308,7 +310,12 @@ class DatetimeParser {
              std::string_view("/_+-:").find(character) != std::string_view::npos;
     });
     const std::optional<TimeZone> zone = TimeZone::find_by_name(name);
-    if (!zone && name != word && ((month_ && day_) || (time_ && type_.is(types::time)))) {
+    if (std::string_view rest = name.substr(word.size());
+        !zone && !consume_while(rest, is_digit).empty() && !rest.empty() &&
+        std::ranges::all_of(rest, is_letter)) {
+      throw_unsupported(fmt::format("the POSIX time zone with daylight saving \"{}\"", name));
+    }
+    if (!zone && name != word && ((month_ && day_) || type_.is(types::time))) {
       throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
                       convert_to_lower_case(name));
     }
