@@ -1,0 +1,45 @@
+# Random comparison with PostgreSQL
+
+## Problem
+
+Examples written by the author of a function share the author's beliefs about PostgreSQL. Random
+statements do not, but a deep random expression usually fails somewhere, two servers may report
+different failures, and a mismatch in it is slow to reduce.
+
+## Design
+
+- Expressions grow bottom-up. An operand is always an expression on which both servers already agreed,
+  so a statement adds one operation and no reducer is needed. 86% of all statements succeed.
+- Signatures are read from PostgreSQL's `pg_proc` and `pg_operator`. That found two overloads that we
+  had not known of: `length(bytea, name)` and `width_bucket` over an array.
+- Table queries are fully determined: predicates cannot fail, orderings end in a unique column, and
+  grouped output uses only types whose equal values print alike.
+- Outcomes other than identity are counted apart, so refusing everything cannot pass.
+
+## Runs
+
+Differences were fixed between runs.
+
+| Statements | Mismatches | Main causes |
+|---|---|---|
+| 37,431 | 94 | fractional seconds with milliseconds in an interval; `PM-08:00` read as a zone; missing overloads |
+| 228,830 | 51 | an `UPDATE` of no rows accepted a constant too large for its column; the last digit of `stddev`; a timestamp accepted as an interval |
+| 566,426 | 9 | spaces in array bounds and exponents; very large powers |
+| 1,038,208 | 11 | reversed array bounds; an ISO timestamp accepted as a time |
+| 1,037,267, new seeds | 6 | day-of-year dates; `width_bucket` beyond `integer` |
+| 1,037,212 | 2 | the SQLSTATE of text that is not a time, one of them caused by the previous fix |
+| 1,037,212, the same seeds | 0 | |
+
+No run found wrong rows from a join, index scan, grouping or window. Almost everything was in text
+input. A hand-picked list of edge cases then found six regular-expression differences in its first run,
+none of which the generator's small pattern grammar could produce.
+
+## What the generator avoids, and why
+
+| Case | Reason |
+|---|---|
+| The type modifier of `CASE` and `COALESCE` over constants | PostgreSQL describes the result after folding it to one branch |
+| Nested negative indexes in a `json` path | PostgreSQL returned NULL for an element that exists |
+| `width_bucket` with 2^31 - 1 buckets | PostgreSQL wraps to a negative number |
+| The binary header of an array slice | PostgreSQL keeps the source's has-NULL flag |
+| Randomly damaged dates; dates after the year 99999 as operands | Documented differences of Quorate |
