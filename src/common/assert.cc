@@ -3,6 +3,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include <spdlog/spdlog.h>
+
 namespace quorate {
 namespace {
 
@@ -28,7 +30,11 @@ void set_assertion_context(std::string_view context) {
 // The atomics inside Debian's RocksDB and Abseil libraries are not instrumented, and a storage
 // spill maps identical bytes over those being read.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:rocksdb::\nrace:Status::UnrefNonInlined\nrace:absl/status/status.h\nrace:MemoryRegion::spill_to_file\n";
+  return "race:rocksdb::\nrace:Status::UnrefNonInlined\nrace:absl/status/"
+         "status.h\nrace:MemoryRegion::spill_to_file\n";
 }
+// For the same reason, ThreadSanitizer cannot see that spdlog creates its logger only once.
+[[maybe_unused]] static const auto* const logger_created_before_threads =
+    spdlog::default_logger_raw();
 #endif
 #endif

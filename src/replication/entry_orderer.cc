@@ -153,9 +153,9 @@ bool EntryOrderer::is_active() const {
 
 std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& write_set,
                                                std::string_view result) {
-  QUORATE_ASSERT(write_set.mutations.size() + result.size() <= max_submission_size,
-                 "mutations of {} bytes and a result of {} bytes", write_set.mutations.size(),
-                 result.size());
+  if (write_set.mutations.size() + result.size() > max_submission_size) {
+    return std::nullopt;
+  }
   const SharedBytes mutations(write_set.mutations);
   const std::scoped_lock lock(mutex_);
   if (!is_active_) {

@@ -93,7 +93,7 @@ class OrderingService {
   [[nodiscard]] virtual bool is_active() const = 0;
   // Certifies `write_set`, whose mutations may be empty. A `commit` verdict means that it is
   // ordered, with `result`, as the request's one entry; after any other, run the request again or
-  // decline it. Returns nullopt if !is_active().
+  // decline it. Returns nullopt if !is_active(), or if the entry would exceed max_submission_size.
   virtual std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
                                            std::string_view result) = 0;
   // Ends the request with OutcomeKind::declined.

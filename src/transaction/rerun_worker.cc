@@ -98,7 +98,6 @@ RerunWorker::Progress RerunWorker::order_request(const QueuedRequest& queued) {
               ? order_merge(queued, decoder.get_remaining(), *snapshot)
               : order_execution(queued, decoder.get_remaining(), std::move(snapshot));
       if (progress != Progress::overtaken) {
-        manager_.rerun_count += progress == Progress::ordered ? 1 : 0;
         return progress;
       }
     }
@@ -123,6 +122,7 @@ RerunWorker::Progress RerunWorker::order_execution(const QueuedRequest& queued,
   if (defer_if_reserved(queued, state.writes)) {
     return Progress::deferred;
   }
+  ++manager_.rerun_count;
   const std::optional<Verdict> verdict =
       queued.service->try_order(queued.request.id, state.make_write_set(), *result);
   if (!verdict) {
@@ -134,6 +134,7 @@ RerunWorker::Progress RerunWorker::order_execution(const QueuedRequest& queued,
 RerunWorker::Progress RerunWorker::order_merge(const QueuedRequest& queued,
                                                std::string_view request, const Snapshot& snapshot) {
   const auto merge = decode<MergeRequest>(request);
+  ++manager_.rerun_count;
   const std::optional<WriteSet> write_set = merge_increments(merge, snapshot, *executor_);
   std::optional<Verdict> verdict =
       write_set ? queued.service->try_order(queued.request.id, *write_set, {}) : std::nullopt;

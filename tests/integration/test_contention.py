@@ -126,3 +126,35 @@ def test_expired_rows_and_index_entries_vanish_on_every_node(shared_cluster: Clu
         assert other_node.execute_sql("SELECT tag FROM events WHERE tag = 7") == []
     node.execute_sql("INSERT INTO events VALUES (1, 7)")
     shared_cluster.verify_data()
+
+
+def test_increment_of_a_row_that_grew_past_an_entry_conflicts(shared_cluster: Cluster) -> None:
+    node, other_node = shared_cluster.nodes[:2]
+    node.execute_sql("CREATE TABLE growing (id int PRIMARY KEY, n int, body text)")
+    node.execute_sql("INSERT INTO growing VALUES (1, 0, '')")
+    with node.open_connection(autocommit=False, options=MERGE_OPTIONS) as connection:
+        connection.execute("UPDATE growing SET n = n + 1 WHERE id = 1")
+        other_node.execute_sql("UPDATE growing SET body = repeat('x', 25000000)")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.commit()
+    shared_cluster.verify_data()
+
+
+@pytest.mark.parametrize(
+    "statement", ["UPDATE leases SET renewed_at = now() + '1 hour'", "DELETE FROM leases"]
+)
+def test_write_to_a_row_that_expired_conflicts_under_snapshot_isolation(
+    shared_cluster: Cluster, statement: str
+) -> None:
+    node = shared_cluster.nodes[0]
+    node.execute_sql(
+        "DROP TABLE IF EXISTS leases; CREATE TABLE leases (id int PRIMARY KEY, "
+        "renewed_at timestamptz) WITH (ttl = '4 seconds', ttl_column = renewed_at)"
+    )
+    with node.open_connection() as connection:
+        connection.execute("INSERT INTO leases VALUES (1, now())")
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert connection.execute(statement).rowcount == 1
+        wait_until(lambda: node.execute_sql("SELECT id FROM leases") == [], "the row expires")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")

@@ -172,7 +172,7 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
 void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value> new_row) {
   const Relation& table = *plan_->table;
   check_row(new_row);
-  encode_row_key(old_row_key_, table, old_row);
+  encode_old_row_key(old_row);
   encode_row_key(row_key_, table, new_row);
   const bool is_moved = old_row_key_ != row_key_;
   if (is_moved) {
@@ -203,7 +203,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
 }
 
 void RowWriter::delete_row(std::span<const Value> old_row) {
-  encode_row_key(old_row_key_, *plan_->table, old_row);
+  encode_old_row_key(old_row);
   context_->transaction->remove(old_row_key_);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     remove_index_entry(index, old_row);
@@ -290,6 +290,15 @@ void RowWriter::write_new_row(std::span<const Value> row,
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
     record_child_change(foreign_key, {}, row, row_key_, *context_->transaction,
                         foreign_key_events_);
+  }
+}
+
+void RowWriter::encode_old_row_key(std::span<const Value> old_row) {
+  encode_row_key(old_row_key_, *plan_->table, old_row);
+  // Expiry conflicts with a write at every isolation level, and only a certified read records the
+  // row's deadline.
+  if (plan_->table->expiry) {
+    (void)context_->transaction->contains(old_row_key_, constraint_read_mode);
   }
 }
 
