@@ -236,6 +236,18 @@ def check_expiry(record: Record) -> Iterator[str]:
                 break
 
 
+def check_drains(record: Record) -> Iterator[str]:
+    """A draining node answers every commit in progress before it closes the connection."""
+    committed = {row[0] for table in WRITERS for row in record.get_rows(table)}
+    for node, start_time, end_time in record.drains:
+        for operation in record.operations:
+            overlaps = operation.start_time < end_time and operation.end_time > start_time
+            is_unanswered = operation.outcome != "ok" and operation.sqlstate in (None, "57P01")
+            is_committed = operation.identifier in committed
+            if operation.node == node and overlaps and is_unanswered and is_committed:
+                yield f"committed, but not answered during a drain: {operation}"
+
+
 def check_procedures(record: Record) -> Iterator[str]:
     yield from record.violations
 
@@ -255,5 +267,6 @@ CHECKS = [
     check_foreign_keys,
     check_sequences,
     check_expiry,
+    check_drains,
     check_procedures,
 ]

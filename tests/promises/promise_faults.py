@@ -268,6 +268,7 @@ class Faults:
         (node,) = self._choose_nodes(1)
         client = Client(self.record, node)
         is_draining = False
+        start_time = time.monotonic()
         with client.record_operation("probe", "drain") as operation:
             client.begin_block()
             client.execute_sql("INSERT INTO probes (operation) VALUES (%s)", [operation.identifier])
@@ -282,6 +283,7 @@ class Faults:
             self.record.violations.append(f"SIGTERM ended the open block {operation}")
         if exit_status := node.wait_for_exit():
             self.record.violations.append(f"{node.name} exited with {exit_status} after SIGTERM")
+        self.record.drains.append((node.name, start_time, time.monotonic()))
         self._start_nodes([node])
 
     def replace_node(self) -> None:

@@ -64,6 +64,8 @@ class Record:
     # Pairs of a name and a time: of a node whose process started, and of a fault.
     process_starts: list[tuple[str, float]] = field(default_factory=list)
     faults: list[tuple[str, float]] = field(default_factory=list)
+    # The node, the time of its SIGTERM, and the time of its exit.
+    drains: list[tuple[str, float, float]] = field(default_factory=list)
     # The rows after the last fault, by node and table.
     final_rows: dict[str, dict[str, list[Any]]] = field(default_factory=dict)
     # Violations that a fault's own procedure observed, such as an exit status.

@@ -111,6 +111,12 @@ def expire_early(record: Record) -> None:
     ]
 
 
+def abandon_commit_in_drain(record: Record) -> None:
+    write = find_last_success(record, "counter")
+    write.outcome = "unknown"
+    record.drains.append((write.node, write.start_time, write.end_time))
+
+
 CORRUPTIONS: list[tuple[Callable[[Record], None], Check]] = [
     (lose_acknowledged_commit, checks.check_outcomes),
     (lose_acknowledged_commit, checks.check_replicas),
@@ -131,6 +137,7 @@ CORRUPTIONS: list[tuple[Callable[[Record], None], Check]] = [
     (orphan_child, checks.check_foreign_keys),
     (repeat_number, checks.check_sequences),
     (expire_early, checks.check_expiry),
+    (abandon_commit_in_drain, checks.check_drains),
 ]
 
 
