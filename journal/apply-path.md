@@ -98,7 +98,19 @@ moved absent reads from 2.8 to 2.2 us and left the others within noise.
 
 ## Compaction
 
-20 million write-sets, four variants at once, which saturated the machine and its disk:
+An editing slip left universal compaction switched on from commit 4b1380d until a node's RocksDB log
+showed it. The memtable comparison, the row cache's figures and the next table were all measured with
+it. Compared directly, over 15 million write-sets at 250,000/s, in one simultaneous pair:
+
+| | Background CPU | Bytes written | Scan | Final size |
+|---|---|---|---|---|
+| Universal | 7.0 us | 828 | 58 us | 4,243 MiB |
+| Leveled (chosen) | 7.2 us | 752 | 64 us | 3,711 MiB |
+
+They cost the same, and universal compaction would at times rewrite all 400 GB at once, needing
+twice the space.
+
+With universal compaction, 20 million write-sets and four variants at once on an overloaded machine:
 
 | Files in level 0, base level | Background CPU | Bytes written | Scan |
 |---|---|---|---|
@@ -107,7 +119,8 @@ moved absent reads from 2.8 to 2.2 us and left the others within noise.
 | 8, 2 GiB, 16 KiB blocks | 4.5 us | 515 | 60 us |
 | 12, 8 GiB | 5.3 us | 566 | 102 us |
 
-What five replicas save in compaction, the origin loses in reads, so nothing changed. Alone, and with
+What five replicas save in compaction, the origin loses in reads, so nothing changed. The same sweep
+has not been repeated for leveled compaction. Alone, and with
 the row cache, storage takes 490,000 write-sets per second; the flush thread is the limit.
 
 Replicas hold the same data, so they would all flush and compact at the same moment. Each now picks

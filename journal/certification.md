@@ -51,3 +51,11 @@ A serializable join can read millions of keys, and usually writes nothing. Past 
 reads are merged into ranges, those with the longest common prefix first, so a range does not span
 tables before it has to. Refusing such transactions would have failed read-only queries that never
 needed certification.
+
+## Memory for uncommitted writes
+
+A limit per transaction does not bound 10,000 connections, so transactions above 256 KiB share a
+pool, and one at a time may exceed it. Refusing the others at once failed a 20-connection load on the
+smallest budget, 256 MiB, so they now wait. In the failed load one COPY also ended with 40001 without
+a real conflict, most likely after 50 revalidations that each outlasted the small index. It did not
+recur with the wait, but that load ran at only 49,000 rows per second, and the process reached 321 MiB.

@@ -47,6 +47,11 @@ rows that had expired at the oldest open snapshot. Files that no write overlaps,
 keys, would never be compacted; each file therefore records when a third of its rows will have
 expired, and is rewritten then. Periodic compaction by age would rewrite all 400 GB instead.
 
+One node ran `evening-sort` for 30 minutes at about 5,800 writes per second, with events that expire
+after 60 seconds. The storage directory's largest size in each five minutes was 161, 174, 173, 119,
+145 and 138 MiB, and the process stayed at 354 to 373 MiB of a 512 MiB budget. That run still had
+universal compaction (see apply-path.md).
+
 Dropping a table is one range mutation. It hides only rows written at or before it. Hiding every row
 in the range until the next flush would be simpler, but would let a later write there survive on some
 replicas and not on others, depending on where each flushed.

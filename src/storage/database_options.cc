@@ -61,7 +61,6 @@ rocksdb::Options make_database_options(const DiskStorageOptions& storage_options
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * plan.recent_table_size;
   options.target_file_size_base = 64 * mebibyte;
-  options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.max_background_jobs = storage_options.background_thread_count;
   // More would finish sooner, but take the processors from clients in bursts.
   options.max_subcompactions = 2;
