@@ -125,8 +125,9 @@ void complete_options(Arguments& arguments) {
                                             options.connection_count, node_count));
   }
   if (options.thread_count == 0) {
-    const std::size_t limit = std::max(std::thread::hardware_concurrency() / 4, 1U);
-    const auto needed = static_cast<std::size_t>(std::ceil(options.writes_per_second / 20'000));
+    const std::size_t limit = std::max(std::thread::hardware_concurrency() / 3, 1U);
+    // A write costs about 45 us here, and a loop that is over half busy adds to the measured waits.
+    const auto needed = static_cast<std::size_t>(std::ceil(options.writes_per_second / 8000));
     options.thread_count = options.is_closed_loop ? limit : std::min(needed, limit);
   }
   options.thread_count = std::min(options.thread_count, options.connection_count / node_count);
