@@ -45,3 +45,26 @@ which OpenSSL 3.0 implements with generic big numbers. The server follows the sy
   machine was overloaded in both, so the bound is the reason to keep it, not these figures.
 - **Texts above 16 KiB are parsed on another thread,** because libpg_query cannot yield.
 - **Plan caches and counters are per thread,** so a statement writes no shared cache line.
+
+## Where the origin's time goes
+
+`evening-sort` at 60,000/s on five emulated nodes with 3 million parcels, sharing the machine with
+other clusters: the SQL threads used 75 to 87 us per write. Of their samples, 39% were in the kernel
+(24% in `send`, which on loopback includes the receiver's TCP processing), 19% in storage reads, and
+5% in submitting commits. The session and protocol code has no single hot spot; its samples are
+first touches of a connection's cold state.
+
+Tracing iterations longer than 5 ms showed only preemption among the longest: 30 to 150 ms of wall
+time held at most 22 ms of CPU for a full batch, with almost no voluntary switch.
+
+The benchmark's own loops were a suspect for slow reads. At 36 to 45 us per write and one thread per
+20,000/s, each would be 72 to 90% busy at the full rate, and queue replies.
+
+Two changes were tried and are not in the code, because the machine was too overloaded to show a
+difference either way. Both deserve a run on a quiet machine:
+
+- Sleeping up to 200 or 500 us between iterations while 16 or more connections are busy, so that
+  senders wake nobody. SQL-thread CPU per write: 60 and 79 us without, 59 and 108 at 200 us, 79 and
+  78 at 500 us.
+- jemalloc with `thp:always,metadata_thp:auto,background_thread:true`: 2,524 page faults in the SQL
+  threads over 6 s, against 7,624 and 2,841 in two runs without it.
