@@ -33,7 +33,19 @@ second, so the runs below add load.
 - **A flapping link moved the sequencer with every flap**, 28 epochs in 5 minutes. With east-central
   relayed through west, west really is the closest node, and since no node was lost, the rule that
   damps flapping did not apply. A closer node must now stay closer for 15 s. The handovers were
-  harmless: the longest commit gap was 66 ms.
+  harmless: the longest commit gap was 66 ms. Afterwards the same run had 4 epochs, all in the first
+  30 s, and a longest gap of 23 ms.
+
+- **A 45-million-entry catch-up became a snapshot.** The test machine reported a 252 GB disk with 13 GB
+  free, and retention yields to keep 5% free. That is the intended behaviour, but the size of the disk,
+  not only `log_retention_size`, decides how long a node may be away.
+
+## What reading found
+
+An independent review of the transaction layer found two bugs that no random workload had reached. A
+merged increment of a row that had meanwhile grown past one entry hit an assertion on the sequencer,
+and then on its successor, because the origin resubmits. And under snapshot isolation, an update could
+bring back a row that had expired, because only certified reads recorded deadlines. Both are tests now.
 
 ## State transfer
 

@@ -19,7 +19,7 @@ def plot_latency(results, path):
             if result["label"] == label and result["p99_ms"]
         ]
         if points:
-            axes.plot(*zip(*sorted(points), strict=True), marker="o", label=name)
+            axes.plot(*zip(*sorted(points), strict=True), "o", label=name)
     axes.axhline(100, color="gray", linestyle=":", label="100 ms")
     axes.set(xscale="log", yscale="log", xlabel="Writes per second", ylabel="Write p99, ms")
     axes.legend()
