@@ -7,7 +7,10 @@ PRESET ?= test
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTEST_ARGUMENTS ?=
 
-.PHONY: build demo test lint package clean build-packages test-packages
+# Lets checkouts in different directories share the compiler cache.
+export CCACHE_BASEDIR := $(CURDIR)
+
+.PHONY: build demo configure test lint package clean build-packages test-packages
 
 build: build-packages
 	cmake --preset release --log-level=WARNING
@@ -16,16 +19,17 @@ build: build-packages
 demo: build
 	tools/demo build/release
 
-test: test-packages
+configure: test-packages
 	cmake --preset $(PRESET) --log-level=WARNING
+
+test: configure
 	cmake --build build/$(PRESET) --parallel $(JOBS)
 	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress
 	QUORATE_BINARY_DIRECTORY=build/$(PRESET) /usr/bin/python3 -m pytest -q -n $(PYTEST_JOBS) \
 	  $(PYTEST_ARGUMENTS)
 
 # Also needs ruff, which Debian 12 does not package.
-lint: test-packages
-	cmake --preset test --log-level=WARNING
+lint: configure
 	JOBS=$(JOBS) tools/lint
 
 package: build

@@ -28,10 +28,14 @@ void set_assertion_context(std::string_view context) {
 #if defined(__has_feature)
 #if __has_feature(thread_sanitizer)
 // The atomics inside Debian's RocksDB and Abseil libraries are not instrumented, and a storage
-// spill maps identical bytes over those being read.
+// spill maps identical bytes over those being read. A stack shows only the innermost uninstrumented
+// frame, which may be a standard template, so RocksDB is matched by its library as well.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:rocksdb::\nrace:Status::UnrefNonInlined\nrace:absl/status/"
-         "status.h\nrace:MemoryRegion::spill_to_file\n";
+  return "race:librocksdb.so\n"
+         "race:rocksdb::\n"
+         "race:Status::UnrefNonInlined\n"
+         "race:absl/status/status.h\n"
+         "race:MemoryRegion::spill_to_file\n";
 }
 // For the same reason, ThreadSanitizer cannot see that spdlog creates its logger only once.
 [[maybe_unused]] static const auto* const logger_created_before_threads =

@@ -34,6 +34,7 @@ _PR_SET_PDEATHSIG = 1
 _LIBC = ctypes.CDLL(None)
 _HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 _CRASH_MARKERS = ("Sanitizer:", "runtime error:", "assertion", "terminate called")
+_MAX_CRASH_REPORT_LINE_COUNT = 150
 
 T = TypeVar("T")
 
@@ -72,6 +73,15 @@ def run_program(
         f"{command} exited with {result.returncode}:\n{result.stdout}\n{result.stderr}"
     )
     return result
+
+
+def find_crash_report(log_text: str) -> str | None:
+    """Returns the lines of a node's log from its first sanitizer report or assertion failure."""
+    lines = log_text.splitlines()
+    for index, line in enumerate(lines):
+        if any(marker in line for marker in _CRASH_MARKERS):
+            return "\n".join(lines[index : index + _MAX_CRASH_REPORT_LINE_COUNT])
+    return None
 
 
 def _kill_with_parent() -> None:
@@ -367,14 +377,15 @@ class Cluster:
             elif node.process is not None and node.process.returncode != -signal.SIGKILL:
                 problems.append(f"node {node.name} exited with {node.process.returncode}")
             log_text = node.read_log()
-            if any(marker in log_text for marker in _CRASH_MARKERS):
-                problems.append(f"node {node.name} logged a crash")
+            if report := find_crash_report(log_text):
+                problems.append(f"node {node.name} logged a crash:\n{report}")
             # pytest shows this only for a test that failed.
             print(f"--- {node.log_path}\n{log_text[-5000:]}")
         if self.is_emulated:
             self.run_emulator("stop")
         self._reservation.close()
-        assert not problems, problems
+        if problems:
+            raise AssertionError("\n".join(problems))
 
 
 class Benchmark:
