@@ -26,6 +26,8 @@ constexpr const char* damage_file_name = "DAMAGED";
 // Ingestion bypasses RocksDB's own write stalls.
 constexpr int max_level_zero_file_count = 36;
 
+}  // namespace
+
 rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
                              std::unique_ptr<rocksdb::DB>& database) {
 #if ROCKSDB_MAJOR >= 10
@@ -37,8 +39,6 @@ rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string&
   return status;
 #endif
 }
-
-}  // namespace
 
 class Database::DatabaseSnapshot final : public Snapshot {
  public:

@@ -13,6 +13,10 @@
 
 namespace quorate {
 
+// rocksdb::DB::Open(), whose signature differs between releases.
+rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
+                             std::unique_ptr<rocksdb::DB>& database);
+
 // One RocksDB directory. It changes only by ingesting sorted files, each with its StorageState, so
 // it needs neither RocksDB's write-ahead log nor its memtable. Thread-safe.
 class Database : public std::enable_shared_from_this<Database> {

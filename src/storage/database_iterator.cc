@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/block_load_monitor.h"
 #include "storage/nonblocking_scope.h"
 #include "storage/rocksdb_status.h"
 #include "storage/stored_value.h"
@@ -50,13 +51,14 @@ class DatabaseIterator final : public RowIterator {
       iterator_.reset();
     }
     const CachedReadAttempt attempt(is_nonblocking && step_count_ < max_cached_step_count);
+    const BlockLoadMonitor monitor;
     if (iterator_ != nullptr) {
       is_forward_ ? iterator_->Next() : iterator_->Prev();
     } else if (!open_iterator(is_nonblocking)) {
       is_at_end_ = true;
       return false;
     }
-    if (iterator_->Valid() && !attempt.has_missed()) {
+    if (iterator_->Valid() && !attempt.has_missed() && !monitor.has_failed_load()) {
       last_key_.assign(iterator_->key().ToStringView());
       ++step_count_;
       return true;
@@ -64,6 +66,10 @@ class DatabaseIterator final : public RowIterator {
     status_ = attempt.has_missed() || iterator_->status().IsIncomplete()
                   ? NonblockingScope::make_error()
                   : convert_status(iterator_->status());
+    if (status_.ok() && monitor.has_failed_load()) {
+      status_ = absl::DataLossError(
+          fmt::format("a table file in {} has an unreadable block", database_.GetName()));
+    }
     is_at_end_ = status_.ok();
     iterator_.reset();
     return false;

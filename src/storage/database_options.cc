@@ -5,7 +5,12 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <rocksdb/version.h>
+#if ROCKSDB_MAJOR >= 8
+#include <rocksdb/advanced_cache.h>
+#endif
 
+#include "storage/block_load_monitor.h"
 #include "storage/table_file_system.h"
 
 namespace quorate {
@@ -55,6 +60,7 @@ rocksdb::Options make_database_options(const DiskStorageOptions& storage_options
   const MemoryPlan plan(storage_options.memory_budget);
   rocksdb::Options options;
   options.env = get_database_environment();
+  options.statistics = make_block_load_statistics();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
   options.compression = rocksdb::kNoCompression;
 

@@ -8,10 +8,13 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <rocksdb/db.h>
+#include <rocksdb/table_properties.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
 
+#include "storage/database.h"
 #include "storage/memory_storage.h"
 #include "storage/nonblocking_scope.h"
 
@@ -358,6 +361,41 @@ TEST_F(DiskStorageTest, DamagedBlockFailsReadsThenFlushesThenTheNextStart) {
   EXPECT_TRUE(absl::IsDataLoss(open_disk_storage(make_options("node")).status()));
 }
 
+// RocksDB before 8.7 skips the rest of a level if a scan enters a file at a damaged block.
+TEST_F(DiskStorageTest, ScanFailsAtADamagedFirstOrLastBlockOfAFile) {
+  load_rows(no_expiry);
+  storage.reset();
+  rocksdb::Options options;
+  options.target_file_size_base = 100'000;
+  options.compression = rocksdb::kNoCompression;
+  std::unique_ptr<rocksdb::DB> database;
+  ASSERT_TRUE(open_rocksdb(options, root / "node/database-1", database).ok());
+  rocksdb::CompactRangeOptions compaction;
+  compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  ASSERT_TRUE(database->CompactRange(compaction, nullptr, nullptr).ok());
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database->GetLiveFilesMetaData(&files);
+  rocksdb::TablePropertiesCollection properties;
+  ASSERT_TRUE(database->GetPropertiesOfAllTables(&properties).ok());
+  database.reset();
+  ASSERT_GE(files.size(), 3U);
+  std::ranges::sort(files, {}, &rocksdb::LiveFileMetaData::smallestkey);
+  const std::string path = files[1].db_path + files[1].name;
+  std::fstream(path).seekp(10).write("damage", 6);
+  std::fstream(path)
+      .seekp(static_cast<off_t>(properties.at(path)->data_size) - 10)
+      .write("damage", 6);
+
+  storage = open_storage("node");
+  const auto snapshot = storage->get_snapshot();
+  for (const ScanDirection direction : {ScanDirection::forward, ScanDirection::reverse}) {
+    const auto rows = snapshot->scan({}, direction);
+    while (rows->read_next() != nullptr) {
+    }
+    EXPECT_TRUE(absl::IsDataLoss(rows->get_status())) << rows->get_status();
+  }
+}
+
 TEST_F(DiskStorageTest, MissingFileIsDataLoss) {
   storage.reset();
   fs::remove(root / "node/database-1/CURRENT");
@@ -380,6 +418,12 @@ TEST_F(DiskStorageTest, ExpiredRowsAreReclaimedOnceNoSnapshotSeesThem) {
 
 TEST_F(DiskStorageTest, EstimatesTheSizeOfFlushedAndUnflushedRanges) {
   load_rows(no_expiry);
+  // The next rows must stay unflushed: during their flush, a snapshot counts them twice.
+  storage.reset();
+  storage = open_disk_storage({.directory = root / "node",
+                               .memory_budget = std::size_t{64} << 20U,
+                               .max_flush_interval = std::chrono::hours(1)})
+                .value();
   for (int index = 0; index < 500; ++index) {
     std::string mutations;
     append_mutation(mutations,
