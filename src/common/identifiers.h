@@ -45,6 +45,12 @@ using ClusterId = Identifier<struct ClusterIdTag>;
 
 NodeId make_node_id(std::string_view node_name);
 
+// `random` returns 64 random bits. The result is odd, because zero means none.
+template <typename RandomIdentifier>
+[[nodiscard]] RandomIdentifier generate_identifier(auto& random) {
+  return {random() | 1U};
+}
+
 // Identifies a log prefix: equal positions imply equal entries through sequence_number.
 // The epoch ranks first.
 struct LogPosition {

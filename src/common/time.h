@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 
 namespace quorate {
 
@@ -9,6 +10,12 @@ using Duration = std::chrono::microseconds;
 using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 // Microseconds since 1970-01-01 UTC.
 using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
+
+// The timeout of work on `byte_count` bytes: one more `timeout` for every `bytes_per_timeout`.
+[[nodiscard]] constexpr Duration scale_timeout(Duration timeout, std::uint64_t byte_count,
+                                               std::uint64_t bytes_per_timeout) {
+  return timeout * static_cast<Duration::rep>(1 + byte_count / bytes_per_timeout);
+}
 
 // Thread-safe.
 class Clock {

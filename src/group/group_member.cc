@@ -1,87 +1,66 @@
-// Heartbeats, failure detection and the disk.
-
 #include "group/group_member.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "common/assert.h"
 
 namespace quorate {
 namespace {
 
-// What an unreachable node adds to a distance.
-constexpr Duration unreachable_distance = std::chrono::seconds(1);
-// A log write may take one more stall_timeout for every this many bytes.
-constexpr std::size_t stall_byte_count = std::size_t{16} << 20U;
+// A node of another cluster is reported once per this many of its heartbeats.
+constexpr std::uint64_t heartbeats_per_cluster_mismatch_notice = 1024;
 
 }  // namespace
 
 GroupMember::GroupMember(GroupIdentity identity, GroupOptions options, DurableState state,
                          LogIndex log, SequenceNumber stable_sequence_number,
                          MonotonicTime current_time)
-    : identity_(identity),
-      options_(options),
-      random_(identity.random_seed),
-      start_time_(current_time),
-      current_time_(current_time),
-      last_tick_time_(current_time),
-      state_(std::move(state)),
-      log_(std::move(log)),
-      recovered_record_{.incarnation = state_.incarnation,
+    : context_{.identity = identity,
+               .options = options,
+               .start_time = current_time,
+               .disk = DiskQueue(std::move(state), std::move(log))},
+      log_(context_, stable_sequence_number),
+      recovered_record_{.incarnation = get_incarnation(),
                         .boot = identity.boot,
-                        .promised_epoch = state_.promised_epoch,
-                        .held_sequence_number = log_.get_last_position().sequence_number},
-      durable_incarnation_(state_.incarnation),
-      durable_promised_epoch_(state_.promised_epoch),
-      durable_sequence_number_(log_.get_last_position().sequence_number),
-      stable_sequence_number_(stable_sequence_number) {
-  QUORATE_ASSERT(state_.promised_epoch >= log_.get_last_position().epoch,
-                 "promised_epoch={} is before last_position={}", state_.promised_epoch,
-                 log_.get_last_position());
-}
+                        .promised_epoch = get_promised_epoch(),
+                        .held_sequence_number = get_durable_sequence_number()} {}
 
 void GroupMember::add_peer(const std::string& node_name) {
   const NodeId node = make_node_id(node_name);
-  node_names_[node] = node_name;
-  if (node != identity_.node) {
-    peers_.try_emplace(node, state_.peer_records[node]);
-  }
+  const std::map<NodeId, PeerRecord>& records = context_.disk.get_state().peer_records;
+  const auto record = records.find(node);
+  context_.nodes.add_node(node, node_name, record != records.end() ? record->second : PeerRecord{});
 }
 
 void GroupMember::advance_clock(MonotonicTime current_time, WallTime wall_time) {
-  current_time_ = current_time;
+  context_.current_time = current_time;
   wall_time_ = wall_time;
-  if (current_time - last_tick_time_ > options_.suspicion_timeout / 2) {
-    last_tick_time_ = current_time;
-    // Not extended by a second pause, so that a process that always stalls still suspects.
-    if (current_time > suspicion_start_time_ + options_.suspicion_timeout) {
-      suspicion_start_time_ = current_time + options_.suspicion_timeout / 2;
-    }
-  }
+  failure_detector_.detect_own_pause();
 }
 
 void GroupMember::handle_tick() {
-  last_tick_time_ = current_time_;
-  update_reachability();
-  if (current_time_ >= next_record_time_) {
-    next_record_time_ = current_time_ + options_.peer_record_interval;
+  failure_detector_.record_tick();
+  failure_detector_.update_reachability();
+  DiskQueue& disk = context_.disk;
+  if (context_.current_time >= next_record_time_) {
+    next_record_time_ = context_.current_time + context_.options.peer_record_interval;
     // Only a write reveals a stalled disk, and a sequencer without a quorum orders nothing.
-    is_state_dirty_ |= role_ == Role::sequencer;
-    for (const auto& [node, peer] : peers_) {
-      is_state_dirty_ |=
-          std::exchange(state_.peer_records[node], peer.get_record()) != peer.get_record();
+    if (role_ == Role::sequencer) {
+      disk.request_write();
+    }
+    for (const auto& [node, peer] : get_peers()) {
+      disk.store_peer_record(node, peer.get_record());
     }
   }
-  if (state_.is_restored && log_.get_stable_view().has_voter(identity_.node, state_.incarnation)) {
-    state_.is_restored = false;
-    is_state_dirty_ = true;
+  if (get_log().get_stable_view().has_voter(context_.identity.node, get_incarnation())) {
+    disk.clear_restored_flag();
   }
   evaluate_role();
 }
 
 void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupMessage& message) {
-  const auto peer = peers_.find(sender);
-  if (peer == peers_.end()) {
+  const auto peer = context_.nodes.get_peers().find(sender);
+  if (peer == get_peers().end()) {
     return;
   }
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
@@ -90,78 +69,273 @@ void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupM
     return;
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
     peer->second.handle_acknowledgement(*acknowledgement);
-    update_stability();
+    log_.update_stability();
   } else {
-    handle_live_batch(std::get<LiveBatch>(message));
+    log_.handle_live_batch(std::get<LiveBatch>(message));
   }
+}
+
+void GroupMember::confirm_log_write() {
+  const Epoch previous_epoch = context_.disk.get_synced_state().promised_epoch;
+  log_.handle_confirmed_write(context_.disk.confirm_write());
+  if (context_.disk.get_synced_state().promised_epoch != previous_epoch) {
+    evaluate_role();
+  }
+}
+
+GroupEffects GroupMember::take_effects() {
+  context_.effects.log_write = context_.disk.start_write(is_verified(), context_.current_time);
+  send_heartbeats();
+  return std::exchange(context_.effects, {});
+}
+
+void GroupMember::handle_fetched_batch(Epoch epoch, const Batch& batch) {
+  if (role_ == Role::follower) {
+    log_.handle_fetched_batch(epoch, batch);
+  }
+}
+
+void GroupMember::handle_installed_snapshot(LogPosition position, View view) {
+  if (position.sequence_number <= get_stable_sequence_number()) {
+    return;
+  }
+  if (!get_log().contains(position)) {
+    resign("it installed a snapshot");
+    if (position.epoch > get_promised_epoch()) {
+      promise_epoch(position.epoch, BootId{});
+    }
+    log_.reset_to_snapshot(position, std::move(view));
+  }
+  log_.advance_stable_sequence_number(position.sequence_number);
+}
+
+bool GroupMember::is_fetch_needed() const {
+  return role_ == Role::follower && has_live_sequencer() &&
+         log_.is_fetch_needed(get_peers().at(sequencer_).get_status());
+}
+
+absl::Status GroupMember::initialize_cluster(const View& seed_view) {
+  update_own_status();
+  if (context_.get_last_position().sequence_number || has_live_sequencer()) {
+    return absl::AlreadyExistsError("the cluster is already initialized");
+  }
+  absl::Status status = election_.set_seed_view(seed_view);
+  if (status.ok()) {
+    evaluate_role();
+  }
+  return status;
+}
+
+void GroupMember::order_batch(std::uint32_t entry_count, WallTime timestamp,
+                              std::string_view payload) {
+  append_and_broadcast(
+      Batch({.epoch = get_promised_epoch(),
+             .first_sequence_number = context_.get_last_position().sequence_number + 1,
+             .entry_count = entry_count,
+             .timestamp = timestamp},
+            payload));
+}
+
+void GroupMember::order_view_change() {
+  if (!std::exchange(is_view_check_due_, false)) {
+    return;
+  }
+  update_own_status();
+  if (const std::optional<Batch> view_entry = membership_.take_view_change()) {
+    append_and_broadcast(*view_entry);
+  }
+}
+
+absl::Status GroupMember::propose_configuration(const std::vector<NodeDescriptor>& nodes) {
+  update_own_status();
+  if (!can_order() || !has_quorum()) {
+    return absl::UnavailableError("this node is not the sequencer of a primary component");
+  }
+  const absl::StatusOr<View> proposed = membership_.validate_proposal(nodes);
+  if (!proposed.ok()) {
+    return proposed.status();
+  }
+  if (!proposed->has_weight(context_.identity.node)) {
+    const std::optional<NodeId> successor = find_successor();
+    if (!successor) {
+      return absl::FailedPreconditionError("no synced node can take over from the sequencer");
+    }
+    handover_.start_handover(*successor, "it is being removed");
+    return absl::UnavailableError("the sequencer is handing its role over before it is removed");
+  }
+  membership_.accept_proposal(nodes);
+  is_view_check_due_ = true;
+  return absl::OkStatus();
+}
+
+WallTime GroupMember::estimate_cluster_time() const {
+  return context_.nodes.estimate_cluster_time(context_.get_latest_view(), wall_time_,
+                                              context_.current_time);
+}
+
+SequenceNumber GroupMember::get_quorum_applied_sequence_number() const {
+  return context_.get_latest_view().find_quorum_sequence_number([&](const ViewNode& node) {
+    const auto observation = context_.nodes.observe_node(node.id);
+    return observation ? observation->status->service.applied_sequence_number : SequenceNumber{};
+  });
+}
+
+bool GroupMember::has_live_sequencer() const {
+  if (role_ != Role::follower || !sequencer_) {
+    return role_ == Role::sequencer;
+  }
+  const Peer& peer = get_peers().at(sequencer_);
+  return peer.is_reachable() && peer.get_status().role == Role::sequencer &&
+         peer.get_status().promised_epoch == get_promised_epoch();
+}
+
+bool GroupMember::has_quorum() const {
+  if (role_ == Role::sequencer) {
+    return context_.nodes.get_own_status().has_quorum;
+  }
+  return has_live_sequencer() && get_peers().at(sequencer_).get_status().has_quorum;
+}
+
+bool GroupMember::is_primary() const {
+  return context_.last_quorum_time &&
+         context_.current_time - *context_.last_quorum_time < context_.options.quorum_loss_timeout;
 }
 
 void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Heartbeat& heartbeat) {
-  const ClusterId own_cluster_id = log_.get_latest_view().cluster_id;
+  const ClusterId own_cluster_id = context_.get_latest_view().cluster_id;
   const MemberStatus& status = heartbeat.status;
   if (own_cluster_id && status.cluster_id && status.cluster_id != own_cluster_id) {
-    if (heartbeat.counter % 1024 == 1) {
-      effects_.notices.push_back(
-          fmt::format("ignoring node {}: its cluster_id={} differs from cluster_id={}",
-                      get_node_name(sender), status.cluster_id, own_cluster_id));
+    if (heartbeat.counter % heartbeats_per_cluster_mismatch_notice == 1) {
+      context_.add_notice("ignoring node {}: its cluster_id={} differs from cluster_id={}",
+                          get_node_name(sender), status.cluster_id, own_cluster_id);
     }
     return;
   }
-  check_own_record(heartbeat.destination_record, sender);
-  Peer& peer = peers_.at(sender);
-  if (!peer.handle_heartbeat(sender_boot, heartbeat, identity_.boot, current_time_)) {
+  detect_rollback(heartbeat.destination_record, sender);
+  Peer& peer = context_.nodes.get_peers().at(sender);
+  if (!peer.handle_heartbeat(sender_boot, heartbeat, context_.identity.boot,
+                             context_.current_time)) {
     return;
   }
-  const ViewNode* stable_node = log_.get_stable_view().find_node(sender);
+  const ViewNode* stable_node = get_log().get_stable_view().find_node(sender);
   peer.update_record(stable_node != nullptr ? stable_node->incarnation : Incarnation{});
-  update_reachability();
+  failure_detector_.update_reachability();
   if (peer.is_reachable()) {
     handle_peer_role(sender, peer);
   }
-  if (sequencer_ && status.is_verified && status.promised_epoch == state_.promised_epoch) {
-    if (sender == sequencer_) {
-      own_stream_start_ = heartbeat.stream_start;
-    }
-    announced_stable_sequence_number_ =
-        std::max(announced_stable_sequence_number_, status.stable_sequence_number);
-    verify_log(heartbeat.epoch_end);
+  if (sequencer_ && status.is_verified && status.promised_epoch == get_promised_epoch()) {
+    log_.handle_verified_heartbeat(heartbeat, sender == sequencer_);
   }
-  update_stability();
+  log_.update_stability();
   evaluate_role();
 }
 
-void GroupMember::check_own_record(const PeerRecord& record, NodeId sender) {
-  const bool has_regressed = record.incarnation == state_.incarnation &&
-                             record.incarnation == recovered_record_.incarnation &&
-                             record.boot != identity_.boot &&
-                             (record.promised_epoch > recovered_record_.promised_epoch ||
-                              record.held_sequence_number > recovered_record_.held_sequence_number);
+void GroupMember::detect_rollback(const PeerRecord& own_record, NodeId sender) {
+  const bool has_regressed =
+      own_record.incarnation == get_incarnation() &&
+      own_record.incarnation == recovered_record_.incarnation &&
+      own_record.boot != context_.identity.boot &&
+      (own_record.promised_epoch > recovered_record_.promised_epoch ||
+       own_record.held_sequence_number > recovered_record_.held_sequence_number);
   if (!has_regressed) {
     return;
   }
-  effects_.notices.push_back(fmt::format(
+  context_.add_notice(
       "the data directory was rolled back: node {} saw promised_epoch={} sequence_number={}, but "
       "it holds promised_epoch={} sequence_number={}; taking a new incarnation",
-      get_node_name(sender), record.promised_epoch, record.held_sequence_number,
-      recovered_record_.promised_epoch, recovered_record_.held_sequence_number));
-  if (role_ != Role::follower) {
-    resign("its data directory was rolled back");
-  }
-  state_.incarnation = Incarnation{random_() | 1U};
-  state_.is_restored = true;
-  is_state_dirty_ = true;
-  acknowledgement_ = {};
+      get_node_name(sender), own_record.promised_epoch, own_record.held_sequence_number,
+      recovered_record_.promised_epoch, recovered_record_.held_sequence_number);
+  resign("its data directory was rolled back");
+  context_.disk.replace_incarnation(generate_identifier<Incarnation>(context_.random));
+  log_.discard_acknowledgement();
 }
 
-void GroupMember::update_reachability() {
-  for (auto& [node, peer] : peers_) {
-    if (peer.is_reachable() && current_time_ < suspicion_start_time_) {
-      continue;
-    }
-    if (peer.update_reachability(current_time_ - options_.suspicion_timeout, current_time_)) {
-      effects_.notices.push_back(fmt::format("node {} is {}", get_node_name(node),
-                                             peer.is_reachable() ? "reachable" : "unreachable"));
-    }
+void GroupMember::handle_peer_role(NodeId sender, const Peer& peer) {
+  const MemberStatus& status = peer.get_status();
+  if (election_.should_promise(status)) {
+    promise_epoch(status.promised_epoch, peer.get_boot());
+  }
+  if (status.role != Role::sequencer || status.promised_epoch < get_promised_epoch()) {
+    return;
+  }
+  if (status.promised_epoch > get_promised_epoch()) {
+    promise_epoch(status.promised_epoch, BootId{});
+  }
+  if (!sequencer_) {
+    role_ = Role::follower;
+    sequencer_ = sender;
+    election_.discard_seed_view();
+    context_.add_notice("following sequencer {} in epoch {} from position {}",
+                        get_node_name(sender), get_promised_epoch(), context_.get_last_position());
+  }
+  election_.record_sequencer_status(status);
+}
+
+void GroupMember::update_own_status() {
+  const DurableState& state = context_.disk.get_state();
+  const SyncedState& synced = context_.disk.get_synced_state();
+  const LogIndex& log = get_log();
+  MemberStatus& own_status = context_.nodes.get_own_status();
+  const MemberStatus previous = own_status;
+  own_status = {
+      .cluster_id = log.get_latest_view().cluster_id,
+      .incarnation = state.incarnation,
+      .is_restored = state.is_restored,
+      .role = role_,
+      .promised_epoch = state.promised_epoch,
+      .durable_promised_epoch = synced.promised_epoch,
+      .promised_boot = synced.promised_boot,
+      .has_sequencer = has_live_sequencer(),
+      .is_starting = election_.is_starting(),
+      .is_verified = is_verified(),
+      .base_position = log.get_base_position(),
+      .last_position = log.get_last_position(),
+      .durable_sequence_number = synced.last_sequence_number,
+      .stable_sequence_number = get_stable_sequence_number(),
+      .acknowledged_position = log_.get_acknowledged_position(),
+      .is_disk_stalled = is_disk_stalled(),
+      .distance = context_.nodes.compute_distance(election_.get_view()),
+      .service = service_status_,
+      .successor = handover_.get_successor(),
+  };
+  // Outdated reachability would make a minority serve clients.
+  own_status.has_quorum =
+      role_ == Role::sequencer && !failure_detector_.is_outdated() &&
+      log.contains({state.promised_epoch, get_stable_sequence_number()}) &&
+      context_.nodes.has_voter_quorum(log.get_latest_view(), [&](const MemberStatus& status) {
+        return status.promised_epoch == state.promised_epoch && !status.is_disk_stalled;
+      });
+  const auto get_urgent_fields = [](const MemberStatus& status) {
+    return std::tie(status.role, status.promised_epoch, status.durable_promised_epoch,
+                    status.has_sequencer, status.is_starting, status.is_verified, status.has_quorum,
+                    status.successor, status.service.is_leaving);
+  };
+  if (get_urgent_fields(previous) != get_urgent_fields(own_status)) {
+    context_.request_heartbeat();
+  }
+}
+
+void GroupMember::send_heartbeats() {
+  const MonotonicTime current_time = context_.current_time;
+  // A new incarnation is announced only once a crash cannot bring the old one back.
+  if (current_time < context_.next_heartbeat_time || !context_.disk.is_incarnation_synced()) {
+    return;
+  }
+  failure_detector_.update_reachability();
+  update_own_status();
+  context_.next_heartbeat_time = current_time + context_.options.heartbeat_interval;
+  ++heartbeat_counter_;
+  for (const auto& [node, peer] : get_peers()) {
+    context_.effects.messages.push_back(
+        {{node},
+         Heartbeat{.counter = heartbeat_counter_,
+                   .send_time = current_time,
+                   .wall_time = wall_time_,
+                   .echo = peer.make_echo(current_time),
+                   .status = context_.nodes.get_own_status(),
+                   .destination_record = peer.get_record(),
+                   .epoch_end = log_.find_epoch_end_for(peer),
+                   .stream_start = membership_.get_stream_start(node)}});
   }
 }
 
@@ -179,191 +353,97 @@ void GroupMember::evaluate_role() {
       break;
   }
   update_own_status();
-  if (has_quorum() && current_time_ >= suspicion_start_time_) {
-    last_quorum_time_ = current_time_;
-    election_attempt_count_ = 0;
+  if (has_quorum() && !failure_detector_.is_outdated()) {
+    context_.last_quorum_time = context_.current_time;
+    election_.reset_backoff();
   }
 }
 
-void GroupMember::update_own_status() {
-  const MemberStatus previous = own_status_;
-  own_status_ = {
-      .cluster_id = log_.get_latest_view().cluster_id,
-      .incarnation = state_.incarnation,
-      .is_restored = state_.is_restored,
-      .role = role_,
-      .promised_epoch = state_.promised_epoch,
-      .durable_promised_epoch = durable_promised_epoch_,
-      .promised_boot = durable_promised_boot_,
-      .has_sequencer = has_live_sequencer(),
-      .is_starting = is_starting(),
-      .is_verified = is_verified_,
-      .base_position = log_.get_base_position(),
-      .last_position = log_.get_last_position(),
-      .durable_sequence_number = durable_sequence_number_,
-      .stable_sequence_number = stable_sequence_number_,
-      .acknowledged_position = acknowledgement_.position,
-      .is_disk_stalled = is_disk_stalled(),
-      .distance = compute_distance(),
-      .service = service_status_,
-      .successor = successor_,
-  };
-  // Just after a pause, reachability is out of date, and would make a minority serve clients.
-  own_status_.has_quorum =
-      role_ == Role::sequencer && current_time_ >= suspicion_start_time_ &&
-      log_.contains({state_.promised_epoch, stable_sequence_number_}) &&
-      has_voter_quorum(log_.get_latest_view(), [&](const MemberStatus& status) {
-        return status.promised_epoch == state_.promised_epoch && !status.is_disk_stalled;
-      });
-  // Peers act on these fields, so a change does not wait for the next heartbeat.
-  const auto get_urgent_fields = [](const MemberStatus& status) {
-    return std::tie(status.role, status.promised_epoch, status.durable_promised_epoch,
-                    status.has_sequencer, status.is_starting, status.is_verified, status.has_quorum,
-                    status.successor, status.service.is_leaving);
-  };
-  if (get_urgent_fields(previous) != get_urgent_fields(own_status_)) {
-    next_heartbeat_time_ = current_time_;
-  }
-}
-
-void GroupMember::send_heartbeats() {
-  // A new incarnation is announced only once a crash cannot bring the old one back.
-  if (current_time_ < next_heartbeat_time_ || durable_incarnation_ != state_.incarnation) {
-    return;
-  }
-  update_reachability();
-  update_own_status();
-  next_heartbeat_time_ = current_time_ + options_.heartbeat_interval;
-  ++heartbeat_counter_;
-  for (const auto& [node, peer] : peers_) {
-    const auto stream = stream_starts_.find(node);
-    effects_.messages.push_back(
-        {{node},
-         Heartbeat{
-             .counter = heartbeat_counter_,
-             .send_time = current_time_,
-             .wall_time = wall_time_,
-             .echo = peer.make_echo(current_time_),
-             .status = own_status_,
-             .destination_record = peer.get_record(),
-             .epoch_end = find_epoch_end_for(peer),
-             .stream_start = stream != stream_starts_.end() ? stream->second : SequenceNumber{}}});
-  }
-}
-
-void GroupMember::start_log_write() {
-  if (outstanding_write_ || (!is_state_dirty_ && pending_write_.is_empty())) {
-    return;
-  }
-  if (std::exchange(is_state_dirty_, false)) {
-    pending_write_.state = state_;
-  }
-  outstanding_write_ = {.start_time = current_time_,
-                        .incarnation = state_.incarnation,
-                        .promised_epoch = state_.promised_epoch,
-                        .promised_boot = promised_boot_,
-                        .is_verified = is_verified_,
-                        .last_sequence_number = log_.get_last_position().sequence_number,
-                        .byte_count = unwritten_byte_count_};
-  effects_.log_write = std::exchange(pending_write_, {});
-}
-
-void GroupMember::confirm_log_write() {
-  QUORATE_ASSERT(outstanding_write_.has_value(), "no log write is outstanding");
-  const OutstandingWrite write = *std::exchange(outstanding_write_, std::nullopt);
-  unwritten_byte_count_ -= write.byte_count;
-  durable_incarnation_ = write.incarnation;
-  durable_sequence_number_ = write.last_sequence_number;
-  const bool is_new_promise = durable_promised_epoch_ != write.promised_epoch;
-  durable_promised_epoch_ = write.promised_epoch;
-  durable_promised_boot_ = write.promised_boot;
-  append_buffered_batches();
-  if (write.is_verified) {
-    send_acknowledgement();
-  }
-  if (is_new_promise) {
-    evaluate_role();
-  }
-}
-
-void GroupMember::set_service_status(const ServiceStatus& status) {
-  service_status_ = status;
-}
-
-GroupEffects GroupMember::take_effects() {
-  start_log_write();
-  send_heartbeats();
-  return std::exchange(effects_, {});
-}
-
-bool GroupMember::has_live_sequencer() const {
-  if (role_ != Role::follower || !sequencer_) {
-    return role_ == Role::sequencer;
-  }
-  const Peer& peer = peers_.at(sequencer_);
-  return peer.is_reachable() && peer.get_status().role == Role::sequencer &&
-         peer.get_status().promised_epoch == state_.promised_epoch;
-}
-
-bool GroupMember::has_quorum() const {
-  if (role_ == Role::sequencer) {
-    return own_status_.has_quorum;
-  }
-  return has_live_sequencer() && peers_.at(sequencer_).get_status().has_quorum;
-}
-
-bool GroupMember::is_primary() const {
-  return last_quorum_time_ && current_time_ - *last_quorum_time_ < options_.quorum_loss_timeout;
-}
-
-bool GroupMember::is_disk_stalled() const {
-  return outstanding_write_ &&
-         current_time_ - outstanding_write_->start_time >
-             options_.stall_timeout * (1 + outstanding_write_->byte_count / stall_byte_count);
-}
-
-bool GroupMember::is_starting() const {
-  return !last_quorum_time_ && current_time_ - start_time_ < options_.startup_timeout &&
-         !std::ranges::all_of(
-             peers_, [](const auto& entry) { return entry.second.is_reachable(); });
-}
-
-Duration GroupMember::compute_distance() const {
-  Duration distance{0};
-  for (const ViewNode& node : get_election_view().nodes) {
-    const auto peer = peers_.find(node.id);
-    if (node.descriptor.weight > 0 && peer != peers_.end()) {
-      distance +=
-          peer->second.is_reachable() ? peer->second.get_round_trip_time() : unreachable_distance;
+void GroupMember::evaluate_follower() {
+  if (has_live_sequencer()) {
+    election_.reset_eligibility();
+    const MemberStatus& status = get_peers().at(sequencer_).get_status();
+    if (status.successor == context_.identity.node &&
+        status.last_position <= context_.get_last_position()) {
+      start_candidacy(fmt::format("handover from {}", get_node_name(sequencer_)));
     }
+  } else if (failure_detector_.is_outdated()) {
+    // The heartbeats that queued up during the pause describe an election that has ended.
+    election_.reset_eligibility();
+  } else if (election_.should_start_candidacy(static_cast<bool>(sequencer_))) {
+    start_candidacy(election_.get_view().is_seed() ? "cluster created"
+                    : sequencer_ ? fmt::format("sequencer {} was lost", get_node_name(sequencer_))
+                                 : "no sequencer");
   }
-  return distance;
 }
 
-std::optional<GroupMember::Observation> GroupMember::observe_node(NodeId node) const {
-  if (node == identity_.node) {
-    return Observation{identity_.boot, &own_status_, acknowledgement_};
+void GroupMember::evaluate_candidate() {
+  if (std::optional<View> view = election_.count_promises()) {
+    open_epoch(*std::move(view));
+  } else if (election_.has_timed_out()) {
+    resign("the election timed out");
   }
-  const auto peer = peers_.find(node);
-  if (peer == peers_.end() || !peer->second.is_reachable()) {
-    return std::nullopt;
-  }
-  return Observation{peer->second.get_boot(), &peer->second.get_status(),
-                     peer->second.get_acknowledgement()};
 }
 
-bool GroupMember::has_voter_quorum(const View& view,
-                                   absl::FunctionRef<bool(const MemberStatus&)> predicate) const {
-  return view.is_quorum([&](const ViewNode& node) {
-    const std::optional<Observation> observation = observe_node(node.id);
-    return observation && node.is_voter && node.incarnation == observation->status->incarnation &&
-           predicate(*observation->status);
-  });
+void GroupMember::evaluate_sequencer() {
+  if (const std::optional<std::string_view> reason = handover_.find_resignation_reason()) {
+    resign(*reason);
+  } else if (handover_.is_later_epoch_needed()) {
+    start_candidacy("a node has promised a later epoch");
+  } else {
+    is_view_check_due_ = true;
+    membership_.update_streams();
+    handover_.update_handover();
+  }
 }
 
-std::string GroupMember::get_node_name(NodeId node) const {
-  const auto name = node_names_.find(node);
-  return name != node_names_.end() ? name->second : fmt::format("{:016x}", node);
+void GroupMember::promise_epoch(Epoch epoch, BootId candidate_boot) {
+  resign(fmt::format("it promised epoch {}", epoch));
+  sequencer_ = {};
+  context_.disk.promise_epoch(epoch, candidate_boot);
+  log_.handle_promise();
+  election_.record_promise();
+}
+
+void GroupMember::start_candidacy(std::string reason) {
+  promise_epoch(election_.select_next_epoch(), context_.identity.boot);
+  role_ = Role::candidate;
+  context_.add_notice("candidate for epoch {} at position {}: {}", get_promised_epoch(),
+                      context_.get_last_position(), reason);
+  candidacy_reason_ = std::move(reason);
+}
+
+void GroupMember::open_epoch(View view) {
+  role_ = Role::sequencer;
+  sequencer_ = context_.identity.node;
+  election_.discard_seed_view();
+  log_.handle_election_victory();
+  update_own_status();
+  membership_.update_streams();
+  view.reason = fmt::format("epoch {} opened: {}", get_promised_epoch(), candidacy_reason_);
+  append_and_broadcast(membership_.make_opening_entry(std::move(view)));
+}
+
+void GroupMember::resign(std::string_view reason) {
+  if (role_ == Role::follower) {
+    return;
+  }
+  context_.add_notice("no longer {} of epoch {}: {}",
+                      role_ == Role::sequencer ? "sequencer" : "candidate", get_promised_epoch(),
+                      reason);
+  role_ = Role::follower;
+  sequencer_ = {};
+  election_.reset_eligibility();
+  membership_.reset();
+  handover_.reset();
+}
+
+void GroupMember::append_and_broadcast(const Batch& batch) {
+  QUORATE_ASSERT(can_order(), "role={} cannot order in epoch={}", static_cast<int>(role_),
+                 get_promised_epoch());
+  log_.append_batch(batch);
+  context_.effects.messages.push_back(
+      {membership_.list_stream_destinations(), LiveBatch{batch.get_bytes()}});
 }
 
 }  // namespace quorate

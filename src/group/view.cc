@@ -1,5 +1,7 @@
 #include "group/view.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/codec.h"
 
 namespace quorate {
@@ -19,6 +21,11 @@ bool View::has_voter(NodeId id, Incarnation incarnation) const {
   return node != nullptr && node->is_voter && node->incarnation == incarnation;
 }
 
+bool View::has_weight(NodeId id) const {
+  const ViewNode* node = find_node(id);
+  return node != nullptr && node->descriptor.weight > 0;
+}
+
 bool View::is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const {
   std::uint64_t configured_weight = 0;
   std::uint64_t configured_count = 0;
@@ -36,6 +43,23 @@ bool View::is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const
     }
   }
   return 2 * selected_weight > configured_weight && 2 * selected_count > configured_count;
+}
+
+SequenceNumber View::find_quorum_sequence_number(
+    absl::FunctionRef<SequenceNumber(const ViewNode&)> get_sequence_number) const {
+  absl::InlinedVector<SequenceNumber, max_weighted_node_count + 1> sequence_numbers;
+  for (const ViewNode& node : nodes) {
+    sequence_numbers.push_back(get_sequence_number(node));
+  }
+  SequenceNumber result;
+  for (const SequenceNumber candidate : sequence_numbers) {
+    if (candidate > result && is_quorum([&](const ViewNode& node) {
+          return sequence_numbers[&node - nodes.data()] >= candidate;
+        })) {
+      result = candidate;
+    }
+  }
+  return result;
 }
 
 bool View::is_seed() const {

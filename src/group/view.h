@@ -63,9 +63,14 @@ struct View {
   [[nodiscard]] const ViewNode* find_node(NodeId id) const;
   [[nodiscard]] bool has_member(NodeId id, BootId boot) const;
   [[nodiscard]] bool has_voter(NodeId id, Incarnation incarnation) const;
+  // False for a learner, and for a node outside the configuration.
+  [[nodiscard]] bool has_weight(NodeId id) const;
   // True if the selected nodes hold a strict majority of the configured weight and of the
   // configured nodes.
   [[nodiscard]] bool is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const;
+  // The highest value that a quorum has reached.
+  [[nodiscard]] SequenceNumber find_quorum_sequence_number(
+      absl::FunctionRef<SequenceNumber(const ViewNode&)> get_sequence_number) const;
   // A seed view starts a new cluster: it has no voters, so its first epoch needs every node.
   [[nodiscard]] bool is_seed() const;
 

@@ -18,7 +18,7 @@ bool has_configuration(const View& view, const std::vector<NodeDescriptor>& node
 
 void Replica::Implementation::initialize_cluster(StatusCallback callback) {
   const absl::Status status = context_.group.initialize_cluster(
-      make_seed_view(ClusterId{random_() | 1U}, context_.options.nodes));
+      make_seed_view(generate_identifier<ClusterId>(random_), context_.options.nodes));
   if (!status.ok()) {
     callback(status);
     return;

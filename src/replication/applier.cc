@@ -114,7 +114,8 @@ std::uint64_t Applier::get_lag_entry_count() const {
 bool Applier::is_stalled() const {
   constexpr std::uint64_t bytes_per_timeout = std::uint64_t{64} << 20U;
   return context_.current_time - last_progress_time_ >
-         context_.options.apply_stall_timeout * (1 + hooks_.staged_byte_count / bytes_per_timeout);
+         scale_timeout(context_.options.apply_stall_timeout, hooks_.staged_byte_count,
+                       bytes_per_timeout);
 }
 
 }  // namespace quorate

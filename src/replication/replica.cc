@@ -9,15 +9,10 @@
 namespace quorate {
 namespace {
 
-// Random identifiers are odd, because zero means none.
-std::uint64_t generate_identifier(std::mt19937_64& random) {
-  return random() | 1U;
-}
-
 GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& environment,
                        RecoveredNode recovered, std::mt19937_64& random) {
   return {{.node = make_node_id(options.node_name),
-           .boot = {generate_identifier(random)},
+           .boot = generate_identifier<BootId>(random),
            .random_seed = random()},
           options.group,
           std::move(recovered.state),
@@ -311,7 +306,7 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& opt
                                                        ReplicaHooks hooks) {
   std::mt19937_64 random(options.random_seed);
   absl::StatusOr<RecoveredNode> recovered =
-      recover_node(environment.log, environment.storage, {generate_identifier(random)});
+      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random));
   if (!recovered.ok()) {
     return recovered.status();
   }

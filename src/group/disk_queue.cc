@@ -1,0 +1,115 @@
+#include "group/disk_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/assert.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t bytes_per_stall_timeout = std::size_t{16} << 20U;
+
+}  // namespace
+
+DiskQueue::DiskQueue(DurableState state, LogIndex log)
+    : state_(std::move(state)),
+      log_(std::move(log)),
+      synced_{.incarnation = state_.incarnation,
+              .promised_epoch = state_.promised_epoch,
+              .last_sequence_number = log_.get_last_position().sequence_number} {
+  QUORATE_ASSERT(state_.promised_epoch >= log_.get_last_position().epoch,
+                 "promised_epoch={} is before last_position={}", state_.promised_epoch,
+                 log_.get_last_position());
+}
+
+void DiskQueue::promise_epoch(Epoch epoch, BootId candidate_boot) {
+  state_.promised_epoch = epoch;
+  promised_boot_ = candidate_boot;
+  is_state_dirty_ = true;
+}
+
+void DiskQueue::replace_incarnation(Incarnation incarnation) {
+  state_.incarnation = incarnation;
+  state_.is_restored = true;
+  is_state_dirty_ = true;
+}
+
+void DiskQueue::clear_restored_flag() {
+  is_state_dirty_ |= std::exchange(state_.is_restored, false);
+}
+
+void DiskQueue::store_peer_record(NodeId node, const PeerRecord& record) {
+  is_state_dirty_ |= std::exchange(state_.peer_records[node], record) != record;
+}
+
+void DiskQueue::append_batch(const Batch& batch) {
+  log_.append(batch);
+  pending_write_.batches.push_back(batch);
+  unwritten_byte_count_ += batch.get_bytes().size();
+}
+
+void DiskQueue::truncate_after(SequenceNumber sequence_number) {
+  log_.truncate_after(sequence_number);
+  std::vector<Batch>& batches = pending_write_.batches;
+  if (batches.empty() || batches.front().get_header().first_sequence_number > sequence_number + 1) {
+    pending_write_.truncation_sequence_number = sequence_number;
+  }
+  while (!batches.empty() && batches.back().get_header().first_sequence_number > sequence_number) {
+    unwritten_byte_count_ -= batches.back().get_bytes().size();
+    batches.pop_back();
+  }
+  synced_.last_sequence_number = std::min(synced_.last_sequence_number, sequence_number);
+  if (outstanding_write_) {
+    SequenceNumber& last_sequence_number = outstanding_write_->synced.last_sequence_number;
+    last_sequence_number = std::min(last_sequence_number, sequence_number);
+  }
+}
+
+void DiskQueue::reset_log(LogPosition position, View view) {
+  log_.reset(position, std::move(view));
+  for (const Batch& batch : pending_write_.batches) {
+    unwritten_byte_count_ -= batch.get_bytes().size();
+  }
+  pending_write_ = {.reset_position = position};
+  // Recovery resets a log that lacks the storage's position, so this holds before the write.
+  synced_.last_sequence_number = position.sequence_number;
+  if (outstanding_write_) {
+    outstanding_write_->is_verified = false;
+    outstanding_write_->synced.last_sequence_number = position.sequence_number;
+  }
+}
+
+std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime current_time) {
+  if (outstanding_write_ || (!is_state_dirty_ && pending_write_.is_empty())) {
+    return std::nullopt;
+  }
+  if (std::exchange(is_state_dirty_, false)) {
+    pending_write_.state = state_;
+  }
+  outstanding_write_ = {
+      .start_time = current_time,
+      .synced = {.incarnation = state_.incarnation,
+                 .promised_epoch = state_.promised_epoch,
+                 .promised_boot = promised_boot_,
+                 .last_sequence_number = log_.get_last_position().sequence_number},
+      .is_verified = is_verified,
+      .byte_count = unwritten_byte_count_};
+  return std::exchange(pending_write_, {});
+}
+
+bool DiskQueue::confirm_write() {
+  QUORATE_ASSERT(outstanding_write_.has_value(), "no log write is outstanding");
+  const OutstandingWrite write = *std::exchange(outstanding_write_, std::nullopt);
+  unwritten_byte_count_ -= write.byte_count;
+  synced_ = write.synced;
+  return write.is_verified;
+}
+
+bool DiskQueue::is_stalled(Duration timeout, MonotonicTime current_time) const {
+  return outstanding_write_ &&
+         current_time - outstanding_write_->start_time >
+             scale_timeout(timeout, outstanding_write_->byte_count, bytes_per_stall_timeout);
+}
+
+}  // namespace quorate

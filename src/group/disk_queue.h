@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "group/durable_state.h"
+#include "group/log_index.h"
+
+namespace quorate {
+
+// What is known to be on a node's disk.
+struct SyncedState {
+  Incarnation incarnation;
+  Epoch promised_epoch;
+  // The candidate that promised_epoch was promised to; zero after a restart.
+  BootId promised_boot;
+  SequenceNumber last_sequence_number;
+};
+
+// A node's DurableState and log, which run ahead of the disk, and the writes that bring the disk up
+// to date. Changes accumulate while one write is outstanding.
+class DiskQueue {
+ public:
+  // `state` and all of `log` are durable.
+  DiskQueue(DurableState state, LogIndex log);
+
+  void promise_epoch(Epoch epoch, BootId candidate_boot);
+  // The old incarnation's directory was rolled back.
+  void replace_incarnation(Incarnation incarnation);
+  void clear_restored_flag();
+  void store_peer_record(NodeId node, const PeerRecord& record);
+  // Writes the state again, although it may be unchanged.
+  void request_write() { is_state_dirty_ = true; }
+
+  void append_batch(const Batch& batch);
+  void truncate_after(SequenceNumber sequence_number);
+  // Discards the log. The storage durably holds the state through `position`.
+  void reset_log(LogPosition position, View view);
+  void advance_base(LogPosition base_position) { log_.advance_base(base_position); }
+  void mark_stable(SequenceNumber sequence_number) { log_.mark_stable(sequence_number); }
+
+  // Returns the accumulated changes, unless there are none or a write is outstanding.
+  // `is_verified` says whether the log is a prefix of the promised epoch's log.
+  [[nodiscard]] std::optional<LogWrite> start_write(bool is_verified, MonotonicTime current_time);
+  // Returns true if the log that the outstanding write made durable was verified.
+  [[nodiscard]] bool confirm_write();
+
+  [[nodiscard]] const DurableState& get_state() const { return state_; }
+  [[nodiscard]] const LogIndex& get_log() const { return log_; }
+  [[nodiscard]] const SyncedState& get_synced_state() const { return synced_; }
+  [[nodiscard]] bool is_incarnation_synced() const {
+    return synced_.incarnation == state_.incarnation;
+  }
+  [[nodiscard]] std::size_t get_unwritten_byte_count() const { return unwritten_byte_count_; }
+  // True if the outstanding write has exceeded `timeout`, scaled by its size.
+  [[nodiscard]] bool is_stalled(Duration timeout, MonotonicTime current_time) const;
+
+ private:
+  struct OutstandingWrite {
+    MonotonicTime start_time;
+    // What becomes true when the write is confirmed.
+    SyncedState synced;
+    bool is_verified = false;
+    std::size_t byte_count = 0;
+  };
+
+  DurableState state_;
+  BootId promised_boot_;
+  LogIndex log_;
+  bool is_state_dirty_ = false;
+  LogWrite pending_write_;
+  std::optional<OutstandingWrite> outstanding_write_;
+  std::size_t unwritten_byte_count_ = 0;
+  SyncedState synced_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include <absl/status/status.h>
+
+#include "group/group_context.h"
+
+namespace quorate {
+
+// The decisions of an epoch change; GroupMember carries them out. The pre-vote is the has_sequencer
+// flag of every heartbeat. The node with the highest (epoch, sequence number) then coordinates, and
+// so appoints itself: a node promises an epoch only to a candidate whose log is at least as high as
+// its own. That candidate therefore holds every stable view entry, and counts promises against a
+// configuration and incarnations that are current.
+class Election {
+ public:
+  explicit Election(GroupContext& context) : context_(context) {}
+
+  // Makes the nodes of a new cluster the electorate, if all are reachable and empty.
+  absl::Status set_seed_view(const View& seed_view);
+  void discard_seed_view() { seed_view_.reset(); }
+  // The view against which promises are counted.
+  [[nodiscard]] const View& get_view() const;
+
+  // A voter's calls.
+
+  // True while this boot waits for absent nodes, and neither votes nor stands.
+  [[nodiscard]] bool is_starting() const;
+  [[nodiscard]] bool should_promise(const MemberStatus& peer_status) const;
+  // Sets the deadline of the promised epoch's election, with a randomized back-off.
+  void record_promise();
+  void record_sequencer_status(const MemberStatus& status);
+  void reset_backoff() { attempt_count_ = 0; }
+
+  // A candidate's calls.
+
+  // Precondition: the node is a follower without a live sequencer. `had_sequencer` says whether the
+  // promised epoch had one.
+  [[nodiscard]] bool should_start_candidacy(bool had_sequencer);
+  // Restarts the wait for a better candidate.
+  void reset_eligibility() { eligible_time_.reset(); }
+  [[nodiscard]] Epoch select_next_epoch() const;
+  // If the promises elect this node, returns the view from which its epoch starts.
+  [[nodiscard]] std::optional<View> count_promises();
+  [[nodiscard]] bool has_timed_out() const { return context_.current_time >= deadline_; }
+
+ private:
+  [[nodiscard]] bool requires_unanimous_election() const;
+  [[nodiscard]] bool is_electorate_complete(bool is_unanimous,
+                                            NodeTable::StatusPredicate predicate) const;
+  [[nodiscard]] bool has_better_candidate() const;
+  [[nodiscard]] View make_elected_view(bool is_unanimous);
+
+  GroupContext& context_;
+  std::optional<View> seed_view_;
+  // A restarted node supports only candidates that hold what it found the cluster had committed.
+  std::optional<SequenceNumber> vote_floor_;
+  MonotonicTime deadline_;
+  unsigned attempt_count_ = 0;
+  std::optional<MonotonicTime> eligible_time_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "group/group_context.h"
+
+namespace quorate {
+
+// The sequencer's decisions on who belongs to the group: the contents of view entries, and the
+// peers that receive live batches.
+class Membership {
+ public:
+  explicit Membership(GroupContext& context) : context_(context) {}
+
+  // The node is no longer the sequencer.
+  void reset();
+
+  void update_streams();
+  [[nodiscard]] std::vector<NodeId> list_stream_destinations() const;
+  // The first entry that was sent live to `node`; zero if it receives none.
+  [[nodiscard]] SequenceNumber get_stream_start(NodeId node) const;
+
+  // Returns the latest view with the given nodes, or the reason why that is not safe now.
+  [[nodiscard]] absl::StatusOr<View> validate_proposal(
+      const std::vector<NodeDescriptor>& nodes) const;
+  // Precondition: validate_proposal() succeeded.
+  void accept_proposal(const std::vector<NodeDescriptor>& nodes) { proposed_nodes_ = nodes; }
+
+  // Returns the view entry that continues the log and opens the promised epoch.
+  [[nodiscard]] Batch make_opening_entry(View view) const;
+  // Returns the view entry that continues the log, if members, incarnations or the configuration
+  // have changed.
+  [[nodiscard]] std::optional<Batch> take_view_change();
+
+ private:
+  void update_view_nodes(View& view) const;
+  [[nodiscard]] Batch encode_next_view(View view) const;
+
+  GroupContext& context_;
+  std::map<NodeId, SequenceNumber> stream_starts_;
+  std::optional<std::vector<NodeDescriptor>> proposed_nodes_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include <absl/functional/function_ref.h>
+
+#include "group/peer.h"
+#include "group/view.h"
+
+namespace quorate {
+
+struct GroupIdentity {
+  NodeId node;
+  BootId boot;
+  std::uint64_t random_seed = 0;
+};
+
+// The latest status of every node, this node's own included, for counting quorums.
+class NodeTable {
+ public:
+  struct Observation {
+    BootId boot;
+    const MemberStatus* status = nullptr;
+    LogPosition acknowledged_position;
+  };
+  using StatusPredicate = absl::FunctionRef<bool(const MemberStatus&)>;
+
+  explicit NodeTable(const GroupIdentity& identity) : identity_(identity) {}
+
+  // `record` is what the disk holds about the node. Ignored if the node is known.
+  void add_node(NodeId node, const std::string& name, const PeerRecord& record);
+
+  [[nodiscard]] std::map<NodeId, Peer>& get_peers() { return peers_; }
+  [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const { return peers_; }
+  // GroupMember refreshes it before any part counts a quorum.
+  [[nodiscard]] MemberStatus& get_own_status() { return own_status_; }
+  [[nodiscard]] const MemberStatus& get_own_status() const { return own_status_; }
+  [[nodiscard]] std::string get_node_name(NodeId node) const;
+
+  // Empty if the node is unreachable.
+  [[nodiscard]] std::optional<Observation> observe_node(NodeId node) const;
+  // True if a quorum of `view` is reachable, has its voting incarnation and satisfies `predicate`.
+  [[nodiscard]] bool has_voter_quorum(const View& view, StatusPredicate predicate) const;
+  // The sum of the round trips to the weighted nodes of `view`.
+  [[nodiscard]] Duration compute_distance(const View& view) const;
+  // The median of a majority's clocks, so that one wrong clock cannot advance it; else zero.
+  [[nodiscard]] WallTime estimate_cluster_time(const View& view, WallTime own_time,
+                                               MonotonicTime current_time) const;
+
+ private:
+  GroupIdentity identity_;
+  std::map<NodeId, Peer> peers_;
+  std::map<NodeId, std::string> node_names_;
+  MemberStatus own_status_;
+};
+
+}  // namespace quorate
