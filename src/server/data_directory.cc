@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/errors.h"
+#include "sql/table/row_codec.h"
 #include "storage/disk_storage.h"
 
 namespace quorate {
@@ -52,7 +53,8 @@ void DataDirectory::open_stores(const NodeResources& resources, bool replaces_da
   const DiskStorageOptions options{
       .directory = path_ / "storage",
       .memory_budget = resources.get_storage_memory(),
-      .background_thread_count = static_cast<int>(resources.storage_thread_count)};
+      .background_thread_count = static_cast<int>(resources.storage_thread_count),
+      .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size}};
   auto storage = open_disk_storage(options);
   if (absl::IsDataLoss(storage.status()) && replaces_damaged_storage) {
     spdlog::error("storage is damaged and will be rebuilt: error={:?}",

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include <rocksdb/convenience.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/version.h>
@@ -12,6 +13,7 @@
 #include "storage/database_iterator.h"
 #include "storage/layered_snapshot.h"
 #include "storage/nonblocking_scope.h"
+#include "storage/prefix_filter.h"
 #include "storage/rocksdb_status.h"
 #include "storage/stored_value.h"
 #include "storage/table_file_system.h"
@@ -24,7 +26,9 @@ constexpr std::uint32_t storage_format_version = 1;
 // Present once a checksum has failed, so that the next start does not run into the same block.
 constexpr const char* damage_file_name = "DAMAGED";
 // Ingestion bypasses RocksDB's own write stalls.
-constexpr int max_level_zero_file_count = 36;
+constexpr std::size_t max_level_zero_file_count = 36;
+constexpr std::uint64_t min_deleted_bytes_per_second = std::uint64_t{256} << 20U;
+constexpr std::uint64_t deletion_chunk_size = std::uint64_t{8} << 20U;
 
 }  // namespace
 
@@ -86,7 +90,8 @@ class Database::DatabaseSnapshot final : public Snapshot {
   }
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
-    return make_database_iterator(*database_->rocksdb_, *options_.snapshot, range, direction,
+    return make_database_iterator(*database_->rocksdb_, *options_.snapshot,
+                                  database_->options_.key_prefix_rule, range, direction,
                                   timestamp_);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
@@ -102,9 +107,13 @@ class Database::DatabaseSnapshot final : public Snapshot {
   rocksdb::ReadOptions options_;
 };
 
-Database::Database(std::filesystem::path directory, rocksdb::Options options)
+Database::Database(std::filesystem::path directory, DatabaseOptions options)
     : directory_(std::move(directory)), options_(std::move(options)) {
   configure_reclamation(options_, expiry_horizon_);
+  // adjust_deletion_rate() bounds the backlog, so the limit on its ratio to the data is disabled.
+  options_.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options_.env, nullptr, "", min_deleted_bytes_per_second, /*delete_existing_trash=*/false,
+      nullptr, /*max_trash_db_ratio=*/1e9, deletion_chunk_size));
 }
 
 Database::~Database() {
@@ -115,14 +124,14 @@ Database::~Database() {
   }
 }
 
-absl::Status Database::create(const std::filesystem::path& directory, rocksdb::Options options) {
+absl::Status Database::create(const std::filesystem::path& directory, DatabaseOptions options) {
   options.create_if_missing = true;
   options.error_if_exists = true;
   return open(directory, std::move(options)).status();
 }
 
 absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::path& directory,
-                                                         rocksdb::Options options) {
+                                                         DatabaseOptions options) {
   if (std::error_code ignored; std::filesystem::exists(directory / damage_file_name, ignored)) {
     return absl::DataLossError(fmt::format("{} records an earlier checksum failure",
                                            (directory / damage_file_name).string()));
@@ -141,7 +150,9 @@ absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::
 rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator& rows,
                                             const std::vector<DiscardedRange>& discarded_ranges,
                                             const StorageState& state) {
-  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options_), options_, nullptr,
+  rocksdb::Options options = options_;
+  enable_prefix_filter(options, options_.key_prefix_rule);
+  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr,
                                 /*invalidate_page_cache=*/false);
   rocksdb::Status status = writer.Open(path);
   std::string stored_value;
@@ -178,11 +189,12 @@ absl::Status Database::record_damage(const rocksdb::Status& status) const {
 absl::Status Database::ingest(RowIterator& rows,
                               const std::vector<DiscardedRange>& discarded_ranges,
                               const StorageState& state) {
-  if (count_level_zero_files() >= max_level_zero_file_count) {
+  if (count_level_zero_files(*rocksdb_) >= max_level_zero_file_count) {
     const rocksdb::Status status = rocksdb_->Resume();
     return status.ok() || status.IsBusy() ? absl::UnavailableError("level 0 is full")
                                           : record_damage(status);
   }
+  adjust_deletion_rate();
   // A crash during ingestion can leave this name as a second link to a live file, which writing
   // to it would destroy.
   const std::string path = directory_ / flush_file_name;
@@ -248,25 +260,22 @@ void Database::compact_expired_files() {
   quorate::compact_expired_files(*rocksdb_, expiry_horizon_->get_timestamp(), is_stopping_);
 }
 
-int Database::count_level_zero_files() const {
-  std::string count;
-  return rocksdb_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count)
-             ? std::stoi(count)
-             : 0;
+// A file system that discards freed blocks stalls the log's syncs when gigabytes go at once.
+void Database::adjust_deletion_rate() {
+  constexpr std::uint64_t max_backlog_seconds = 20;
+  rocksdb::SstFileManager& files = *options_.sst_file_manager;
+  files.SetDeleteRateBytesPerSecond(static_cast<std::int64_t>(
+      std::max(min_deleted_bytes_per_second, files.GetTotalTrashSize() / max_backlog_seconds)));
 }
 
 StorageStatistics Database::get_statistics() const {
   using Properties = rocksdb::DB::Properties;
-  const auto get_property = [this](const std::string& name) {
-    std::uint64_t value = 0;
-    rocksdb_->GetIntProperty(name, &value);
-    return value;
-  };
-  return {
-      .disk_byte_count = get_property(Properties::kTotalSstFilesSize),
-      .memory_byte_count = get_property(Properties::kBlockCacheUsage) +
-                           get_property(Properties::kEstimateTableReadersMem),
-      .pending_compaction_byte_count = get_property(Properties::kEstimatePendingCompactionBytes)};
+  rocksdb::DB& database = *rocksdb_;
+  return {.disk_byte_count = get_integer_property(database, Properties::kTotalSstFilesSize),
+          .memory_byte_count = get_integer_property(database, Properties::kBlockCacheUsage) +
+                               get_integer_property(database, Properties::kEstimateTableReadersMem),
+          .pending_compaction_byte_count =
+              get_integer_property(database, Properties::kEstimatePendingCompactionBytes)};
 }
 
 void Database::stop_background_work() {

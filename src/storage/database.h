@@ -7,6 +7,8 @@
 
 #include <rocksdb/db.h>
 
+#include "storage/database_options.h"
+#include "storage/level_zero_compaction.h"
 #include "storage/recent_table.h"
 #include "storage/reclamation.h"
 #include "storage/storage.h"
@@ -22,9 +24,9 @@ rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string&
 class Database : public std::enable_shared_from_this<Database> {
  public:
   // Creates an empty database in a directory that does not exist.
-  static absl::Status create(const std::filesystem::path& directory, rocksdb::Options options);
+  static absl::Status create(const std::filesystem::path& directory, DatabaseOptions options);
   static absl::StatusOr<std::shared_ptr<Database>> open(const std::filesystem::path& directory,
-                                                        rocksdb::Options options);
+                                                        DatabaseOptions options);
   ~Database();
 
   // Durably adds `rows`, where an absent row is a removal. One call at a time.
@@ -40,6 +42,8 @@ class Database : public std::enable_shared_from_this<Database> {
   absl::Status write_checkpoint(const std::filesystem::path& directory);
   // Reads every block.
   absl::Status verify_checksums();
+  // One thread at a time calls these two, which block while they compact.
+  void compact_level_zero_if_due() { level_zero_compactor_.compact_if_due(*rocksdb_); }
   void compact_expired_files();
   [[nodiscard]] StorageStatistics get_statistics() const;
 
@@ -51,16 +55,17 @@ class Database : public std::enable_shared_from_this<Database> {
  private:
   class DatabaseSnapshot;
 
-  Database(std::filesystem::path directory, rocksdb::Options options);
-  [[nodiscard]] int count_level_zero_files() const;
+  Database(std::filesystem::path directory, DatabaseOptions options);
+  void adjust_deletion_rate();
   absl::Status record_damage(const rocksdb::Status& status) const;
   rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
                                     const std::vector<DiscardedRange>& discarded_ranges,
                                     const StorageState& state);
 
   std::filesystem::path directory_;
-  rocksdb::Options options_;
+  DatabaseOptions options_;
   std::shared_ptr<ExpiryHorizon> expiry_horizon_ = std::make_shared<ExpiryHorizon>();
+  LevelZeroCompactor level_zero_compactor_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_obsolete_ = false;
   std::unique_ptr<rocksdb::DB> rocksdb_;

@@ -16,7 +16,7 @@ constexpr std::string_view temporary_prefix = "temporary-";
 
 }  // namespace
 
-DatabaseDirectory::DatabaseDirectory(fs::path path, rocksdb::Options options)
+DatabaseDirectory::DatabaseDirectory(fs::path path, DatabaseOptions options)
     : path_(std::move(path)), options_(std::move(options)), staging_(path_ / "staging") {}
 
 fs::path DatabaseDirectory::get_database_path() const {
@@ -68,7 +68,7 @@ absl::Status DatabaseDirectory::verify_staged() {
   if (!expected_state.ok()) {
     return expected_state.status();
   }
-  rocksdb::Options options = options_;
+  DatabaseOptions options = options_;
   options.disable_auto_compactions = true;
   const auto database = Database::open(staging_.get_path(), std::move(options));
   if (!database.ok()) {

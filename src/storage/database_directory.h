@@ -14,7 +14,7 @@ namespace quorate {
 // N, so one rename replaces it atomically, and the old one stays readable until it is closed.
 class DatabaseDirectory {
  public:
-  DatabaseDirectory(std::filesystem::path path, rocksdb::Options options);
+  DatabaseDirectory(std::filesystem::path path, DatabaseOptions options);
 
   // One thread at a time calls these three. The first also removes what a crash left behind.
   absl::StatusOr<std::shared_ptr<Database>> open_current();
@@ -34,7 +34,7 @@ class DatabaseDirectory {
   absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
 
   std::filesystem::path path_;
-  rocksdb::Options options_;
+  DatabaseOptions options_;
   StagingDirectory staging_;
   std::uint64_t database_number_ = 0;
   std::atomic<std::uint64_t> checkpoint_count_ = 0;

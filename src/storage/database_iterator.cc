@@ -5,6 +5,7 @@
 
 #include "storage/block_load_monitor.h"
 #include "storage/nonblocking_scope.h"
+#include "storage/prefix_filter.h"
 #include "storage/rocksdb_status.h"
 #include "storage/stored_value.h"
 #include "storage/table_file_system.h"
@@ -18,10 +19,12 @@ constexpr std::uint64_t max_cached_step_count = 256;
 // A RocksDB iterator that has failed is reopened on the part of the range not yet passed.
 class DatabaseIterator final : public RowIterator {
  public:
-  DatabaseIterator(rocksdb::DB& database, const rocksdb::Snapshot& snapshot, KeyRange range,
-                   ScanDirection direction, WallTime timestamp)
+  DatabaseIterator(rocksdb::DB& database, const rocksdb::Snapshot& snapshot,
+                   const KeyPrefixRule& prefix_rule, KeyRange range, ScanDirection direction,
+                   WallTime timestamp)
       : database_(database),
         snapshot_(snapshot),
+        prefix_rule_(prefix_rule),
         begin_(range.begin),
         end_(std::min(range.end, key_space_end)),
         is_forward_(direction == ScanDirection::forward),
@@ -90,6 +93,7 @@ class DatabaseIterator final : public RowIterator {
     options.iterate_upper_bound = &upper_bound_;
     options.max_skippable_internal_keys =
         has_skip_limit ? NonblockingScope::max_skipped_row_count : 0;
+    use_prefix_filter(options, prefix_rule_, {begin_, end_});
     has_skip_limit_ = has_skip_limit;
     iterator_.reset(database_.NewIterator(options));
     is_forward_ ? iterator_->Seek(lower_bound_) : iterator_->SeekToLast();
@@ -98,6 +102,7 @@ class DatabaseIterator final : public RowIterator {
 
   rocksdb::DB& database_;
   const rocksdb::Snapshot& snapshot_;
+  const KeyPrefixRule& prefix_rule_;
   std::string begin_;
   std::string end_;
   rocksdb::Slice lower_bound_;
@@ -117,9 +122,11 @@ class DatabaseIterator final : public RowIterator {
 
 std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
                                                     const rocksdb::Snapshot& snapshot,
+                                                    const KeyPrefixRule& prefix_rule,
                                                     KeyRange range, ScanDirection direction,
                                                     WallTime timestamp) {
-  return std::make_unique<DatabaseIterator>(database, snapshot, range, direction, timestamp);
+  return std::make_unique<DatabaseIterator>(database, snapshot, prefix_rule, range, direction,
+                                            timestamp);
 }
 
 }  // namespace quorate

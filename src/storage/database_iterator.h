@@ -4,6 +4,7 @@
 
 #include <rocksdb/db.h>
 
+#include "storage/disk_storage.h"
 #include "storage/snapshot.h"
 
 namespace quorate {
@@ -11,6 +12,7 @@ namespace quorate {
 // The rows of `snapshot` in `range` that are live at `timestamp`. Obeys NonblockingScope.
 std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
                                                     const rocksdb::Snapshot& snapshot,
+                                                    const KeyPrefixRule& prefix_rule,
                                                     KeyRange range, ScanDirection direction,
                                                     WallTime timestamp);
 

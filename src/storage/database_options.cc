@@ -1,6 +1,7 @@
 #include "storage/database_options.h"
 
 #include <algorithm>
+#include <bit>
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
@@ -11,14 +12,15 @@
 #endif
 
 #include "storage/block_load_monitor.h"
+#include "storage/level_zero_compaction.h"
 #include "storage/table_file_system.h"
 
 namespace quorate {
 namespace {
 
 constexpr std::size_t mebibyte = std::size_t{1} << 20U;
-// Bounds the log that a restart replays to two tables, about a second each.
-constexpr std::size_t max_recent_table_size = 256 * mebibyte;
+// Bounds the log that a restart replays to two tables, about two seconds each.
+constexpr std::size_t max_recent_table_size = 512 * mebibyte;
 
 std::size_t get_block_cache_size(const MemoryPlan& plan, std::uint64_t database_size) {
   return std::min<std::uint64_t>(plan.cache_size / 4 * 3, 128 * mebibyte + database_size / 10);
@@ -56,23 +58,31 @@ std::size_t resize_block_cache(const rocksdb::Options& options, const MemoryPlan
   return plan.cache_size - size;
 }
 
-rocksdb::Options make_database_options(const DiskStorageOptions& storage_options) {
+DatabaseOptions make_database_options(const DiskStorageOptions& storage_options) {
   const MemoryPlan plan(storage_options.memory_budget);
-  rocksdb::Options options;
+  DatabaseOptions options;
+  options.key_prefix_rule = storage_options.key_prefix_rule;
   options.env = get_database_environment();
   options.statistics = make_block_load_statistics();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
   options.compression = rocksdb::kNoCompression;
 
   options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 4 * plan.recent_table_size;
+  // About three times what one compaction takes from level 0. Below that size, rewriting the whole
+  // level costs less than passing through one more.
+  options.max_bytes_for_level_base = 16 * plan.recent_table_size;
+  options.level0_file_num_compaction_trigger = LevelZeroCompactor::backlog_file_count;
   options.target_file_size_base = 64 * mebibyte;
   options.max_background_jobs = storage_options.background_thread_count;
   // More would finish sooner, but take the processors from clients in bursts.
   options.max_subcompactions = 2;
-  options.compaction_readahead_size = 2 * mebibyte;
+  // Each input file has such a buffer.
+  options.compaction_readahead_size =
+      std::clamp(std::bit_floor(storage_options.memory_budget / 512), mebibyte / 16, 2 * mebibyte);
   // Writes files out steadily, so that their final sync does not delay the log's.
   options.bytes_per_sync = mebibyte;
+  // Waits for each range before it starts the next, so that a slow disk has no queue of them.
+  options.strict_bytes_per_sync = true;
   // Rewriting files by age would reclaim nothing that reclamation.h does not.
   options.ttl = 0;
   options.periodic_compaction_seconds = 0;

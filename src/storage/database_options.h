@@ -6,6 +6,10 @@
 
 namespace quorate {
 
+struct DatabaseOptions : rocksdb::Options {
+  KeyPrefixRule key_prefix_rule;
+};
+
 // The shares of DiskStorageOptions::memory_budget.
 struct MemoryPlan {
   explicit MemoryPlan(std::size_t memory_budget);
@@ -23,6 +27,6 @@ std::size_t resize_block_cache(const rocksdb::Options& options, const MemoryPlan
                                std::uint64_t database_size);
 
 // Copies share one block cache.
-rocksdb::Options make_database_options(const DiskStorageOptions& storage_options);
+DatabaseOptions make_database_options(const DiskStorageOptions& storage_options);
 
 }  // namespace quorate

@@ -92,7 +92,7 @@ class DiskStorage final : public Storage {
   void run_flush_thread();
   absl::Status flush_oldest_table();
   bool continue_loading_cache();
-  void run_reclamation_thread();
+  void run_compaction_thread();
   [[nodiscard]] std::shared_ptr<Database> get_database() const {
     const std::scoped_lock lock(mutex_);
     return database_;
@@ -109,7 +109,7 @@ class DiskStorage final : public Storage {
   void publish_snapshot();
 
   const DiskStorageOptions options_;
-  const rocksdb::Options database_options_ = make_database_options(options_);
+  const DatabaseOptions database_options_ = make_database_options(options_);
   const MemoryPlan memory_plan_{options_.memory_budget};
   const std::size_t table_size_ = memory_plan_.recent_table_size;
   // Varies from table to table, so that the replicas do not all flush and compact at once.
@@ -146,7 +146,7 @@ class DiskStorage final : public Storage {
   std::shared_ptr<const Snapshot> snapshot_;
 
   std::thread flush_thread_;
-  std::thread reclamation_thread_;
+  std::thread compaction_thread_;
 };
 
 absl::Status DiskStorage::open() {
@@ -154,7 +154,7 @@ absl::Status DiskStorage::open() {
     return status;
   }
   flush_thread_ = std::thread([this] { run_flush_thread(); });
-  reclamation_thread_ = std::thread([this] { run_reclamation_thread(); });
+  compaction_thread_ = std::thread([this] { run_compaction_thread(); });
   return absl::OkStatus();
 }
 
@@ -169,7 +169,7 @@ DiskStorage::~DiskStorage() {
   }
   flush_thread_.join();
   database_->stop_background_work();
-  reclamation_thread_.join();
+  compaction_thread_.join();
 }
 
 absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Database>> database) {
@@ -384,12 +384,18 @@ bool DiskStorage::continue_loading_cache() {
   return cache_loader_.load_next_rows(*flushed_snapshot_, *cache_);
 }
 
-void DiskStorage::run_reclamation_thread() {
-  pthread_setname_np(pthread_self(), "storage-reclaim");
+void DiskStorage::run_compaction_thread() {
+  pthread_setname_np(pthread_self(), "storage-compact");
+  auto reclamation_time = SteadyClock::now() + options_.reclamation_interval;
   std::unique_lock lock(mutex_);
-  while (!changed_.wait_for(lock, options_.reclamation_interval, [this] { return is_stopping_; })) {
+  while (!changed_.wait_for(lock, std::min<Duration>(options_.reclamation_interval, poll_interval),
+                            [this] { return is_stopping_; })) {
     lock.unlock();
-    get_database()->compact_expired_files();
+    get_database()->compact_level_zero_if_due();
+    if (SteadyClock::now() >= reclamation_time) {
+      get_database()->compact_expired_files();
+      reclamation_time = SteadyClock::now() + options_.reclamation_interval;
+    }
     lock.lock();
   }
 }

@@ -3,10 +3,21 @@
 #include <cstddef>
 #include <filesystem>
 #include <memory>
+#include <string>
+#include <string_view>
 
 #include "storage/storage.h"
 
 namespace quorate {
+
+// Tells storage which keys are usually scanned together. Affects only speed.
+struct KeyPrefixRule {
+  // Stored with the filters that the function produced, so it must change whenever that does.
+  std::string name;
+  // Zero if `key`, which may be any bytes, has no complete prefix. Every key that starts with that
+  // prefix must give the same size. Null: no key has one.
+  std::size_t (*get_prefix_size)(std::string_view key) = nullptr;
+};
 
 struct DiskStorageOptions {
   // Created if missing. Storage owns everything in it.
@@ -19,6 +30,7 @@ struct DiskStorageOptions {
   Duration max_flush_interval = std::chrono::seconds(60);
   // How often to look for files of expired rows.
   Duration reclamation_interval = std::chrono::seconds(10);
+  KeyPrefixRule key_prefix_rule;
 };
 
 // Opens the RocksDB-backed storage at its last flushed state. DataLoss: the files are damaged.

@@ -77,7 +77,14 @@ class GarbageCollector final : public rocksdb::TablePropertiesCollector {
     if (row_count_ >= min_garbage_count) {
       const auto tercile = sampled_deadlines_.begin() + std::ssize(sampled_deadlines_) / 3;
       std::ranges::nth_element(sampled_deadlines_, tercile);
-      properties->emplace(rewrite_time_property, encode(*tercile));
+      // Rows that expire soon afterwards would otherwise be copied, only to be dropped next time.
+      WallTime rewrite_time = *tercile;
+      for (auto deadline = tercile; deadline != sampled_deadlines_.end(); ++deadline) {
+        if (*deadline != no_expiry && *deadline - max_rewrite_delay <= *tercile) {
+          rewrite_time = std::max(rewrite_time, *deadline);
+        }
+      }
+      properties->emplace(rewrite_time_property, encode(rewrite_time));
     }
     return rocksdb::Status::OK();
   }
@@ -92,6 +99,7 @@ class GarbageCollector final : public rocksdb::TablePropertiesCollector {
  private:
   static constexpr std::uint64_t sampling_interval = 127;
   static constexpr std::uint64_t min_garbage_count = 1000;
+  static constexpr std::chrono::seconds max_rewrite_delay{30};
 
   std::uint64_t row_count_ = 0;
   std::uint64_t removal_count_ = 0;

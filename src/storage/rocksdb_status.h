@@ -3,7 +3,7 @@
 #include <string>
 
 #include <absl/status/status.h>
-#include <rocksdb/status.h>
+#include <rocksdb/db.h>
 
 namespace quorate {
 
@@ -17,6 +17,13 @@ inline absl::Status convert_status(const rocksdb::Status& status) {
   }
   return status.IsCorruption() || status.IsPathNotFound() ? absl::DataLossError(message)
                                                           : absl::InternalError(message);
+}
+
+// Zero if RocksDB does not know the property `name`.
+inline std::uint64_t get_integer_property(rocksdb::DB& database, const std::string& name) {
+  std::uint64_t value = 0;
+  database.GetIntProperty(name, &value);
+  return value;
 }
 
 }  // namespace quorate

@@ -23,6 +23,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::size_t prefix_size = 3;
+
 #define ASSERT_OK(expression) ASSERT_EQ((expression), absl::OkStatus())
 
 std::vector<std::string> read_rows(const Snapshot& snapshot, KeyRange range,
@@ -48,7 +50,10 @@ class DiskStorageTest : public testing::Test {
   [[nodiscard]] DiskStorageOptions make_options(const char* name) const {
     return {.directory = root / name,
             .memory_budget = std::size_t{2} << 20U,
-            .reclamation_interval = std::chrono::milliseconds(20)};
+            .reclamation_interval = std::chrono::milliseconds(20),
+            .key_prefix_rule = {"test", [](std::string_view key) -> std::size_t {
+                                  return key.size() < prefix_size ? 0 : prefix_size;
+                                }}};
   }
   [[nodiscard]] std::unique_ptr<Storage> open_storage(const char* name) const {
     return open_disk_storage(make_options(name)).value();
@@ -116,6 +121,9 @@ class DiskStorageTest : public testing::Test {
       const auto direction = count % 2 == 0 ? ScanDirection::forward : ScanDirection::reverse;
       ASSERT_EQ(read_rows(actual, {key, end}, direction),
                 read_rows(expected, {key, end}, direction));
+      const std::string extension = key + "b";
+      ASSERT_EQ(read_rows(actual, {key, extension}, direction),
+                read_rows(expected, {key, extension}, direction));
     }
   }
   static void stage_until(const Checkpoint& checkpoint, Storage& joiner, std::uint64_t end) {
@@ -219,6 +227,34 @@ TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {
     }
     EXPECT_EQ(rows->read_next(), nullptr);
     EXPECT_GE(unavailable_count, 3);
+  }
+}
+
+// Each flush changes one prefix, so the filters of the other files lack it.
+TEST_F(DiskStorageTest, PrefixScansSeeRowsRemovalsAndDiscardedRangesOfEveryFile) {
+  for (const Mutation& mutation :
+       std::initializer_list<Mutation>{{MutationKind::put, "aaa", "1"},
+                                       {MutationKind::put, "bbb1", "2"},
+                                       {MutationKind::put, "ccc1", "3"},
+                                       {MutationKind::put, "aaa2", "4"},
+                                       {MutationKind::remove, "bbb1"},
+                                       {MutationKind::discard_range, "c", "d"}}) {
+    std::string mutations;
+    append_mutation(mutations, mutation);
+    apply({mutations});
+    ASSERT_OK(storage->flush());
+    storage.reset();
+    storage = open_storage("node");
+    for (const KeyRange range : {KeyRange{"aaa", "aaa\xFF"},
+                                 {"aaa1", "aaa3"},
+                                 {"aaa3", "bbb2"},
+                                 {"bbb", "bbb\xFF"},
+                                 {"ccc", "ccc\xFF"}}) {
+      for (const ScanDirection direction : {ScanDirection::forward, ScanDirection::reverse}) {
+        ASSERT_EQ(read_rows(*storage->get_snapshot(), range, direction),
+                  read_rows(*model->get_snapshot(), range, direction));
+      }
+    }
   }
 }
 

@@ -21,6 +21,11 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr std::uint64_t parcel_count = 10'000'000;
 constexpr std::size_t batch_size = 64;
+// The log's clock advances as it would at 150,000 write-sets per second.
+constexpr Duration batch_interval{batch_size * 1'000'000 / 150'000};
+constexpr Duration event_lifetime = std::chrono::seconds(30);
+// A table byte and a parcel.
+constexpr std::size_t key_prefix_size = 5;
 
 double get_cpu_microseconds(clockid_t clock = CLOCK_THREAD_CPUTIME_ID) {
   timespec time{};
@@ -63,6 +68,11 @@ class Workload {
     append_big_endian(key, parcel, 4);
     return key;
   }
+  static std::string make_route_key(char table, std::uint64_t parcel) {
+    std::string key = make_key(table, parcel % 1000);
+    append_big_endian(key, parcel, 4);
+    return key;
+  }
   std::string make_event_key(std::uint64_t parcel) {
     std::string key = make_key('e', parcel);
     append_big_endian(key, random_(), 7);
@@ -76,10 +86,18 @@ class Workload {
     }
     return value;
   }
-  std::string make_scan_mutations() {
+  // One write-set in 20 also moves an entry of the route index, and adds an audit row.
+  std::string make_scan_mutations(WallTime timestamp = {}) {
     const std::uint64_t parcel = choose_parcel();
     std::string mutations;
-    append_mutation(mutations, {MutationKind::put, make_event_key(parcel), make_value(24)});
+    if (random_() % 20 == 0) {
+      append_mutation(mutations, {MutationKind::put, make_key('a', random_()), make_value(24)});
+      append_mutation(mutations, {MutationKind::remove, make_route_key('b', parcel)});
+      append_mutation(mutations, {MutationKind::put, make_route_key('c', parcel)});
+    } else {
+      append_mutation(mutations, {MutationKind::put, make_event_key(parcel), make_value(16),
+                                  timestamp + event_lifetime});
+    }
     append_mutation(mutations, {MutationKind::put, make_key('p', parcel), make_value(192)});
     return mutations;
   }
@@ -90,6 +108,7 @@ class Workload {
 
 // Returns the CPU time of the call to apply().
 double apply_batch(Storage& storage, StorageState& state, const std::vector<std::string>& batch) {
+  state.timestamp += batch_interval;
   std::vector<CommittedMutations> commits;
   for (const std::string& mutations : batch) {
     state.position.sequence_number = state.position.sequence_number + 1;
@@ -112,6 +131,12 @@ void wait_until_idle(Storage& storage) {
 void load_parcels(Storage& storage, StorageState& state, Workload& workload) {
   for (std::uint64_t parcel = 0; parcel < parcel_count;) {
     std::string mutations;
+    // Each route's index entries ascend, as the mutations of a commit must.
+    for (std::uint64_t index = 0; index < 5000; ++index) {
+      append_mutation(mutations,
+                      {MutationKind::put,
+                       Workload::make_route_key('b', parcel + index % 5 * 1000 + index / 5)});
+    }
     for (const std::uint64_t end = parcel + 5000; parcel < end; ++parcel) {
       append_mutation(mutations, {MutationKind::put, Workload::make_key('p', parcel),
                                   workload.make_value(192)});
@@ -148,10 +173,9 @@ double measure_reads(const Storage& storage, const std::atomic<bool>& is_done) {
                      "parcel={} is missing", parcel);
     });
     scan_time += repeat(group_size / 5, [&](std::uint64_t parcel) {
-      const auto rows =
-          snapshot->scan({Workload::make_key('e', parcel), Workload::make_key('e', parcel + 1)},
-                         ScanDirection::forward);
-      for (int count = 0; count < 10 && rows->read_next() != nullptr; ++count) {
+      const std::string prefix = Workload::make_key('e', parcel);
+      const auto rows = snapshot->scan({prefix, prefix + '\xFF'}, ScanDirection::forward);
+      while (rows->read_next() != nullptr) {
       }
     });
   }
@@ -212,7 +236,7 @@ void measure_storage(const DiskStorageOptions& options, double write_set_count, 
   double apply_cpu = 0;
   for (std::uint64_t count = 0; static_cast<double>(count) < write_set_count; count += batch_size) {
     std::vector<std::string> batch(batch_size);
-    std::ranges::generate(batch, [&] { return workload.make_scan_mutations(); });
+    std::ranges::generate(batch, [&] { return workload.make_scan_mutations(state.timestamp); });
     std::this_thread::sleep_until(start_time + Seconds(static_cast<double>(count) / rate));
     apply_cpu += apply_batch(*storage, state, batch);
   }
@@ -246,9 +270,14 @@ int main(int argument_count, char** arguments) {
     return index < argument_count ? std::stod(arguments[index]) : default_value;
   };
   quorate::measure_certification();
-  quorate::measure_storage(
-      {.directory = arguments[1],
-       .memory_budget = static_cast<std::size_t>(get_argument(4, 4096)) << 20U},
-      get_argument(2, 15e6), get_argument(3, 1e9));
+  quorate::measure_storage({.directory = arguments[1],
+                            .memory_budget = static_cast<std::size_t>(get_argument(4, 4096)) << 20U,
+                            .key_prefix_rule = {"benchmark",
+                                                [](std::string_view key) {
+                                                  return key.size() < quorate::key_prefix_size
+                                                             ? 0
+                                                             : quorate::key_prefix_size;
+                                                }}},
+                           get_argument(2, 15e6), get_argument(3, 1e9));
   std::filesystem::remove_all(arguments[1]);
 }

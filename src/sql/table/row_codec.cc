@@ -68,6 +68,13 @@ std::string_view strip_storage_prefix(std::string_view key) {
   return key;
 }
 
+std::size_t get_first_column_prefix_size(std::string_view key) {
+  std::string_view remainder = key;
+  return read_storage_prefix(remainder).value != 0 && try_skip_key(remainder)
+             ? key.size() - remainder.size()
+             : 0;
+}
+
 void encode_row_key(std::string& key, const Relation& table, std::span<const Value> row) {
   const Index& index = table.get_clustered_index();
   key.clear();

@@ -20,6 +20,10 @@ void append_storage_prefix(std::string& key, StorageId storage_id);
 // Consumes the prefix. Returns zero, consuming nothing, if `key` belongs to no index.
 StorageId read_storage_prefix(std::string_view& key);
 [[nodiscard]] std::string_view strip_storage_prefix(std::string_view key);
+// The size of the storage prefix and the first column, read as ascending, or zero if `key` has no
+// such start. Stored filters depend on the result: rename first_column_rule_name if it changes.
+[[nodiscard]] std::size_t get_first_column_prefix_size(std::string_view key);
+inline constexpr const char* first_column_rule_name = "quorate.first_column_filter.1";
 
 // Assigns the complete key of `row`.
 void encode_row_key(std::string& key, const Relation& table, std::span<const Value> row);

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <optional>
 
 #include "common/codec.h"
 #include "sql/types/interval.h"
@@ -148,9 +149,10 @@ struct SplitKey {
   std::string_view body;
 };
 
-SplitKey consume_key(std::string_view& input, KeyOrder order) {
+// Nullopt, consuming nothing, if the tag is unknown or the key is truncated.
+std::optional<SplitKey> try_consume_key(std::string_view& input, KeyOrder order) {
   if (input.empty()) {
-    throw DecodeError("key is truncated");
+    return std::nullopt;
   }
   const unsigned mask = order.is_descending ? 0xFF : 0;
   const unsigned tag = static_cast<unsigned char>(input[0]) ^ mask;
@@ -165,14 +167,23 @@ SplitKey consume_key(std::string_view& input, KeyOrder order) {
     body_size = tag - positive_integer_tag + 1;
   } else if (tag - small_integer_tag >= small_integer_count && tag != null_first_tag &&
              tag != null_last_tag) {
-    throw DecodeError(fmt::format("unknown key tag {}", tag));
+    return std::nullopt;
   }
   if (1 + body_size + terminator_size > input.size()) {
-    throw DecodeError("key is truncated");
+    return std::nullopt;
   }
   const SplitKey key{tag, input.substr(1, body_size)};
   input.remove_prefix(1 + body_size + terminator_size);
   return key;
+}
+
+SplitKey consume_key(std::string_view& input, KeyOrder order) {
+  const std::optional<SplitKey> key = try_consume_key(input, order);
+  if (!key) {
+    throw DecodeError(
+        fmt::format("key of {} bytes is truncated or has an unknown tag", input.size()));
+  }
+  return *key;
 }
 
 Value decode_string_body(std::string_view body, KeyOrder order) {
@@ -254,6 +265,10 @@ Value read_key(std::string_view& input, KeyOrder order) {
     bits = (bits << 8U) | (static_cast<unsigned char>(byte) ^ mask);
   }
   return Value::from_integer(static_cast<std::int64_t>(bits));
+}
+
+bool try_skip_key(std::string_view& input, KeyOrder order) {
+  return try_consume_key(input, order).has_value();
 }
 
 void skip_key(std::string_view& input, KeyOrder order) {

@@ -36,5 +36,7 @@ void append_key(std::string& output, const Value& value, KeyOrder order = {});
 // skip_key() accepts keys of every type.
 [[nodiscard]] Value read_key(std::string_view& input, KeyOrder order = {});
 void skip_key(std::string_view& input, KeyOrder order = {});
+// Returns false where skip_key() would throw.
+[[nodiscard]] bool try_skip_key(std::string_view& input, KeyOrder order = {});
 
 }  // namespace quorate::sql
