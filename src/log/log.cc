@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/assert.h"
+#include "log/evicted_files.h"
 #include "log/manifest.h"
 #include "log/recovery.h"
 #include "log/segment.h"
@@ -192,15 +193,15 @@ class Log::Implementation {
 
   absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required) {
     QUORATE_LOG_DECLARE_OR_RETURN(evicted, unlist_old_segments(retention_bytes, first_required));
-    QUORATE_LOG_RETURN_IF_ERROR(remove_segment_files(evicted));
+    QUORATE_LOG_RETURN_IF_ERROR(remove_segment_files_gradually(evicted));
     std::unique_lock lock(state_mutex_);
     const SegmentDescriptor active = segments_.back().descriptor;
     const std::uint64_t first_id = segments_.front().descriptor.id;
     lock.unlock();
     drop_cached_segments(first_id, active.id);
-    // Paced by the writer: complete when the active segment is half full, and idle when it is.
-    const absl::Status status =
-        spare_.fill(std::min(options_.segment_size, 2 * (active.end_offset - active.data_offset)));
+    // Paced by the writer: complete when the active segment is four fifths full.
+    const absl::Status status = spare_.fill(
+        std::min(options_.segment_size, (active.end_offset - active.data_offset) * 5 / 4));
     // The spare is only an optimization.
     return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
   }
@@ -308,6 +309,18 @@ class Log::Implementation {
       }
     }
     return descriptors.empty() ? absl::OkStatus() : file_system_.sync_directory();
+  }
+
+  absl::Status remove_segment_files_gradually(std::span<const SegmentDescriptor> descriptors) {
+    for (const SegmentDescriptor& descriptor : descriptors) {
+      auto file = file_system_.open_file(format_segment_name(descriptor.id), OpenMode::existing);
+      QUORATE_LOG_RETURN_IF_ERROR(remove_segment_files({&descriptor, 1}));
+      if (file.ok()) {
+        evicted_files_.add_file(*std::move(file));
+      }
+    }
+    evicted_files_.shrink_oldest_file();
+    return absl::OkStatus();
   }
 
   absl::StatusOr<std::vector<SegmentDescriptor>> unlist_old_segments(
@@ -436,6 +449,7 @@ class Log::Implementation {
 
   // The evicting thread's state.
   std::uint64_t first_cached_id_ = 0;
+  log_format::EvictedFiles evicted_files_;
 
   // Held across manifest writes, and never by append or sync unless the segment is full.
   // Locked before state_mutex_.

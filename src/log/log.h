@@ -98,8 +98,8 @@ class Log {
 
   // Removes the oldest segments while the log exceeds retention_bytes, but no entry from
   // first_required_sequence_number on. Also preallocates the next segment and drops old ones from
-  // the page cache. Call it from one background thread, a few times a second: the writer does not
-  // wait for this work.
+  // the page cache. Call it from one background thread, about 40 times a second: each call frees
+  // and writes only a little, and the writer does not wait for this work.
   absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required_sequence_number);
 
  private:

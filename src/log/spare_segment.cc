@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::string_view spare_name = "spare";
 // Small writes, synced one by one, keep the disk's queue short for the log writer's syncs.
-constexpr std::uint64_t chunk_size = std::uint64_t{1} << 20U;
+constexpr std::uint64_t chunk_size = std::uint64_t{256} << 10U;
 // Linux sizes a page-cache folio by the write that creates it, and every later sync of a few
 // kilobytes walks the whole folio.
 constexpr std::size_t write_size = std::size_t{32} << 10U;

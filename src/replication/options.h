@@ -47,7 +47,7 @@ struct ReplicaOptions {
   double min_free_disk_fraction = 0.05;
   // With less free space the node stops writing, and so withdraws, until space is freed.
   std::uint64_t reserved_disk_byte_count = std::uint64_t{256} << 20U;
-  Duration maintenance_interval = std::chrono::milliseconds(200);
+  Duration maintenance_interval = std::chrono::milliseconds(25);
 
   std::size_t transfer_chunk_size = std::size_t{2} << 20U;
   // Per joiner. Lifted while the quorum needs the joiner.

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "log/evicted_files.h"
 #include "log_test_support.h"
 #include "simulated_file_system.h"
 
@@ -81,6 +82,25 @@ TEST_F(LogTest, EvictionStopsAtRetentionSize) {
   ASSERT_TRUE(log->evict(20000, SequenceNumber{71}).ok());
   EXPECT_EQ(log->get_base_position().sequence_number.value, 40U);
   EXPECT_LE(log->get_size(), 20000U);
+}
+
+TEST(EvictedFilesTest, FreesInStepsAndBoundsTheBacklog) {
+  constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
+  simulation::SimulatedFileSystem file_system(1);
+  log_format::EvictedFiles evicted_files;
+  std::vector<std::shared_ptr<File>> files;
+  for (const char* name : {"first", "second", "third"}) {
+    files.push_back(file_system.open_file(name, OpenMode::create_if_missing).value());
+    ASSERT_TRUE(files.back()->resize(3 * mebibyte).ok());
+    ASSERT_TRUE(file_system.remove_file(name).ok() && file_system.sync_directory().ok());
+    evicted_files.add_file(files.back());
+  }
+  EXPECT_EQ(files[0].use_count(), 1);
+  evicted_files.shrink_oldest_file();
+  EXPECT_EQ(files[1]->get_size().value(), mebibyte);
+  evicted_files.shrink_oldest_file();
+  EXPECT_EQ(files[1].use_count(), 1);
+  EXPECT_EQ(files[2]->get_size().value(), 3 * mebibyte);
 }
 
 TEST_F(LogTest, CorruptLastSyncedBatchIsDamage) {

@@ -37,6 +37,7 @@ ReplicaOptions draw_replica_options(Random& random) {
   }
   GroupOptions& group = options.group;
   options.tick_interval = 50ms;
+  options.maintenance_interval = 200ms;
   group.heartbeat_interval = 100ms;
   group.startup_timeout = draw_one_of<Duration>(random, {200ms, 600ms, 2s});
   group.handover_stability_period = draw_one_of<Duration>(random, {1s, 30s});
