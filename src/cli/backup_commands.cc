@@ -98,7 +98,7 @@ void back_up_cluster(const Configuration& configuration, const std::string& node
 
 void archive_log(const Configuration& configuration, const std::filesystem::path& directory,
                  bool exits_when_current) {
-  BackupDirectory backup(directory);
+  BackupDirectory backup(directory, AccessMode::read_write);
   Log& log = backup.get_log();
   const BackupDescription& description = backup.get_description();
   // What remains of a damaged archive is a valid prefix, and the rest is fetched again.

@@ -31,11 +31,12 @@ std::uint64_t hash_bytes(std::string_view bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-std::unique_ptr<FileSystem> open_complete_backup(const std::filesystem::path& path) {
+std::unique_ptr<FileSystem> open_complete_backup(const std::filesystem::path& path,
+                                                 AccessMode access_mode) {
   if (!std::filesystem::exists(path / manifest_name) || !std::filesystem::exists(path / "log")) {
     throw OperationError("--directory={} holds no complete backup", path.string());
   }
-  return require_value(open_posix_file_system(path));
+  return require_value(open_posix_file_system(path, access_mode));
 }
 
 }  // namespace
@@ -66,8 +67,8 @@ void BackupDirectory::create_backup(
                         encode(backup_format_version, hash_bytes(body)) + body);
 }
 
-BackupDirectory::BackupDirectory(const std::filesystem::path& path)
-    : files_(open_complete_backup(path)) {
+BackupDirectory::BackupDirectory(const std::filesystem::path& path, AccessMode access_mode)
+    : files_(open_complete_backup(path, access_mode)) {
   const std::string manifest =
       require_value(require_value(files_->open_file(manifest_name, OpenMode::existing))
                         ->read(0, max_manifest_size));
@@ -85,8 +86,9 @@ BackupDirectory::BackupDirectory(const std::filesystem::path& path)
   } catch (const DecodeError& error) {
     throw OperationError("cannot read {}: {}", files_->get_path(manifest_name), error.what());
   }
-  log_files_ = require_value(open_posix_file_system(path / "log"));
-  log_ = require_value(Log::open(*log_files_));
+  log_files_ = require_value(open_posix_file_system(path / "log", access_mode));
+  log_ = require_value(
+      Log::open(*log_files_, {.keeps_entries_before_gap = true, .access_mode = access_mode}));
 }
 
 void BackupDirectory::read_checkpoint(

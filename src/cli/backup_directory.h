@@ -20,13 +20,13 @@ class BackupDirectory {
   static void create_backup(const std::filesystem::path& path, const BackupDescription& description,
                             absl::FunctionRef<std::string(std::uint64_t offset)> read_chunk);
 
-  explicit BackupDirectory(const std::filesystem::path& path);
+  BackupDirectory(const std::filesystem::path& path, AccessMode access_mode);
 
   [[nodiscard]] const BackupDescription& get_description() const { return description_; }
   // Throws after the last chunk if the checksum differs.
   void read_checkpoint(
       absl::FunctionRef<void(std::uint64_t offset, std::string_view chunk)> handle_chunk) const;
-  // Starts at the checkpoint's position.
+  // Starts at the checkpoint's position unless it is damaged, and ends before the first gap.
   Log& get_log() { return *log_; }
 
  private:

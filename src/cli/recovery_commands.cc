@@ -38,10 +38,10 @@ WallTime parse_time(const std::string& text) {
   return WallTime(Duration(absl::ToUnixMicros(time)));
 }
 
-// Calls `handle_batches` with consecutive parts of the archive after `position`.
-void read_archive(const Log& log, SequenceNumber position,
+// Calls `handle_batches` with consecutive parts of the archive after `position`, until it returns
+// false or has received entry `last`.
+void read_archive(const Log& log, SequenceNumber position, SequenceNumber last,
                   absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) {
-  const SequenceNumber last = log.get_state().last_position.sequence_number;
   for (bool continues = true; continues && position < last;) {
     std::vector<Batch> batches =
         split_batches(require_value(log.read(position + 1, replay_byte_count)));
@@ -55,7 +55,9 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
   const StorageState& base = backup.get_description().manifest.state;
   const Log& log = backup.get_log();
   const SequenceNumber first = base.position.sequence_number;
-  const SequenceNumber last = std::max(first, log.get_state().last_position.sequence_number);
+  const LogState state = log.get_state();
+  const SequenceNumber last =
+      state.base_position == base.position ? state.last_position.sequence_number : first;
   ReplayLimit limit{.sequence_number = {target.sequence_number.value_or(last.value)}};
   if (const LogRecovery& recovery = log.get_recovery();
       recovery.condition == LogCondition::damaged && !target.sequence_number) {
@@ -69,7 +71,7 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
   if (target.time) {
     limit.time = parse_time(*target.time);
     WallTime reached_time = base.timestamp;
-    read_archive(log, first, [&](const std::vector<Batch>& batches) {
+    read_archive(log, first, last, [&](const std::vector<Batch>& batches) {
       reached_time = batches.back().get_header().timestamp;
       return limit.time < base.timestamp || reached_time < limit.time;
     });
@@ -117,7 +119,7 @@ void require_no_primary_component(const Configuration& configuration) {
 void restore_backup(const Configuration& configuration, const std::string& node_name,
                     const std::filesystem::path& directory, const RestoreTarget& target) {
   const NodeConfiguration& node = configuration.get_node(node_name);
-  BackupDirectory backup(directory);
+  BackupDirectory backup(directory, AccessMode::read_only);
   const ReplayLimit limit = resolve_target(backup, target);
 
   DataDirectory data_directory(configuration, node);
@@ -136,7 +138,7 @@ void restore_backup(const Configuration& configuration, const std::string& node_
     require_ok(storage.stage_chunk(offset, chunk));
   });
   require_ok(storage.install_staged_checkpoint());
-  read_archive(backup.get_log(), manifest.state.position.sequence_number,
+  read_archive(backup.get_log(), manifest.state.position.sequence_number, limit.sequence_number,
                [&](std::vector<Batch>& batches) {
                  const auto end = std::ranges::find_if(
                      batches, [&](const Batch& batch) { return limit.excludes_batch(batch); });

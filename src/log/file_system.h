@@ -36,6 +36,7 @@ class File {
   }
 };
 
+enum class AccessMode : std::uint8_t { read_write, read_only };
 enum class OpenMode : std::uint8_t { existing, create_if_missing };
 
 struct DirectoryEntry {
@@ -67,6 +68,9 @@ class FileSystem {
 
 // Durably creates `directory` with mode 0700 if it is missing, and locks it until the result is
 // destroyed. Returns FailedPrecondition if another process holds the lock.
-absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory);
+// With read_only, nothing is created, files are opened for reading, and other readers may share the
+// lock.
+absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(
+    const std::string& directory, AccessMode access_mode = AccessMode::read_write);
 
 }  // namespace quorate

@@ -31,9 +31,13 @@ class Log::Implementation {
       : file_system_(file_system), options_(options), spare_(file_system, options.segment_size) {}
 
   absl::Status recover() {
-    QUORATE_LOG_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_));
+    QUORATE_LOG_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_, options_));
     manifest_ = std::move(recovered.manifest);
     recovery_ = {manifest_.condition, manifest_.description, manifest_.metadata};
+    if (!recovered.active_segment && options_.access_mode == AccessMode::read_only) {
+      segments_.push_back({{}, SparseIndex({})});
+      return absl::OkStatus();
+    }
     if (!recovered.active_segment) {
       return reset({});
     }

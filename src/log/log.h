@@ -19,6 +19,11 @@ namespace quorate {
 struct LogOptions {
   // A segment is closed once it holds this many bytes. Bounds the time that open() takes.
   std::uint64_t segment_size = std::uint64_t{64} << 20U;
+  // Which side of a missing or truncated segment open() keeps: a node needs the newest entries, an
+  // archive those that continue its checkpoint.
+  bool keeps_entries_before_gap = false;
+  // With read_only, open() repairs nothing on disk, and only the const methods may be called.
+  AccessMode access_mode = AccessMode::read_write;
 };
 
 enum class LogCondition : std::uint8_t {

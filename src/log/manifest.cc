@@ -1,5 +1,7 @@
 #include "log/manifest.h"
 
+#include <fmt/ranges.h>
+
 #include "log/record.h"
 
 namespace quorate::log_format {
@@ -17,20 +19,26 @@ struct ManifestRecord {
 
 }  // namespace
 
-absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_system) {
+absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_system,
+                                                              AccessMode access_mode) {
+  const bool is_read_only = access_mode == AccessMode::read_only;
   LoadResult result;
-  std::string errors;
+  std::vector<std::string> errors;
   std::size_t newest_index = 0;
   for (std::size_t index = 0; index < files_.size(); ++index) {
     const std::string path = file_system.get_path(file_names[index]);
-    QUORATE_LOG_DECLARE_OR_RETURN(
-        file, file_system.open_file(file_names[index], OpenMode::create_if_missing));
+    auto opened = file_system.open_file(
+        file_names[index], is_read_only ? OpenMode::existing : OpenMode::create_if_missing);
+    if (is_read_only && absl::IsNotFound(opened.status())) {
+      errors.push_back(fmt::format("\"{}\" is missing", path));
+      continue;
+    }
+    QUORATE_LOG_DECLARE_OR_RETURN(file, std::move(opened));
     QUORATE_LOG_DECLARE_OR_RETURN(identity, file->get_identity());
     files_[index] = {file, identity};
     auto record = read_record<ManifestRecord>(*file, 0, path);
     if (absl::IsDataLoss(record.status())) {
-      errors +=
-          fmt::format("{}{}", errors.empty() ? "" : "; ", std::string(record.status().message()));
+      errors.emplace_back(record.status().message());
       continue;
     }
     QUORATE_LOG_RETURN_IF_ERROR(record.status());
@@ -46,7 +54,10 @@ absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_s
     }
   }
   if (!result.manifest) {
-    result.description = errors;
+    result.description = fmt::to_string(fmt::join(errors, "; "));
+  }
+  if (is_read_only) {
+    return result;
   }
   // After a process crash, the newest manifest may exist only in the page cache.
   std::swap(files_[newest_index], files_.back());

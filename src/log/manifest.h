@@ -39,8 +39,8 @@ class ManifestStore {
     std::string description;
   };
 
-  // Creates missing files. Must be called once, before store().
-  absl::StatusOr<LoadResult> load(FileSystem& file_system);
+  // Must be called once, before store(). With read_write, creates missing files.
+  absl::StatusOr<LoadResult> load(FileSystem& file_system, AccessMode access_mode);
   // After a failure, one file may be torn, so every later call fails too.
   absl::Status store(const Manifest& manifest);
 

@@ -139,13 +139,17 @@ class PosixFile final : public File {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(FileDescriptor descriptor, std::string directory)
-      : descriptor_(std::move(descriptor)), directory_(std::move(directory)) {}
+  PosixFileSystem(FileDescriptor descriptor, std::string directory, AccessMode access_mode)
+      : descriptor_(std::move(descriptor)),
+        directory_(std::move(directory)),
+        access_mode_(access_mode) {}
 
   absl::StatusOr<std::shared_ptr<File>> open_file(std::string_view name, OpenMode mode) override {
     std::string path = get_path(name);
+    const int write_flags = mode == OpenMode::existing ? O_RDWR : O_RDWR | O_CREAT;
     QUORATE_LOG_DECLARE_OR_RETURN(
-        descriptor, open_descriptor(path, mode == OpenMode::existing ? O_RDWR : O_RDWR | O_CREAT));
+        descriptor,
+        open_descriptor(path, access_mode_ == AccessMode::read_only ? O_RDONLY : write_flags));
     return std::make_shared<PosixFile>(std::move(descriptor), std::move(path));
   }
 
@@ -193,6 +197,7 @@ class PosixFileSystem final : public FileSystem {
  private:
   FileDescriptor descriptor_;
   std::string directory_;
+  AccessMode access_mode_;
 };
 
 // Creates `path` and its missing ancestors, syncing the parent of each one that it creates.
@@ -213,17 +218,21 @@ absl::Status create_directories_durably(const std::filesystem::path& path) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory) {
-  QUORATE_LOG_RETURN_IF_ERROR(create_directories_durably(directory));
+absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory,
+                                                                   AccessMode access_mode) {
+  const bool is_read_only = access_mode == AccessMode::read_only;
+  if (!is_read_only) {
+    QUORATE_LOG_RETURN_IF_ERROR(create_directories_durably(directory));
+  }
   QUORATE_LOG_DECLARE_OR_RETURN(descriptor, open_descriptor(directory, O_RDONLY | O_DIRECTORY));
-  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+  if (::flock(descriptor.get(), (is_read_only ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) {
       return absl::FailedPreconditionError(
           fmt::format("directory \"{}\" is locked by another process", directory));
     }
     return make_system_error(errno, "lock", directory);
   }
-  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory);
+  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory, access_mode);
 }
 
 }  // namespace quorate

@@ -74,30 +74,48 @@ absl::StatusOr<std::optional<RecoveredSegment>> scan_active_segment(FileSystem& 
   return std::nullopt;
 }
 
+// Returns false, and records the damage, if the closed segment is missing or truncated.
+bool check_closed_segment(const FileSystem& file_system, const SegmentSizes& sizes,
+                          const SegmentDescriptor& segment, Manifest& manifest) {
+  const auto file = sizes.find(segment.id);
+  if (file != sizes.end() && file->second >= segment.end_offset) {
+    return true;
+  }
+  const std::string path = file_system.get_path(format_segment_name(segment.id));
+  record_damage(manifest, file == sizes.end()
+                              ? fmt::format("\"{}\" is missing", path)
+                              : fmt::format("\"{}\" has {} bytes, expected {}", path, file->second,
+                                            segment.end_offset));
+  return false;
+}
+
 // Keeps the closed segments after the last one that is missing or truncated.
 void drop_segments_before_gap(const FileSystem& file_system, const SegmentSizes& sizes,
                               Manifest& manifest) {
   auto& segments = manifest.segments;
   for (std::size_t next_index = segments.size(); next_index-- > 1;) {
-    const SegmentDescriptor& segment = segments[next_index - 1];
-    const auto file = sizes.find(segment.id);
-    if (file != sizes.end() && file->second >= segment.end_offset) {
-      continue;
+    if (!check_closed_segment(file_system, sizes, segments[next_index - 1], manifest)) {
+      segments.erase(segments.begin(), segments.begin() + static_cast<std::ptrdiff_t>(next_index));
+      return;
     }
-    const std::string path = file_system.get_path(format_segment_name(segment.id));
-    record_damage(manifest, file == sizes.end()
-                                ? fmt::format("\"{}\" is missing", path)
-                                : fmt::format("\"{}\" has {} bytes, expected {}", path,
-                                              file->second, segment.end_offset));
-    segments.erase(segments.begin(), segments.begin() + static_cast<std::ptrdiff_t>(next_index));
-    return;
+  }
+}
+
+// Makes the first closed segment that is missing or truncated the active one.
+void drop_segments_after_gap(const FileSystem& file_system, const SegmentSizes& sizes,
+                             Manifest& manifest) {
+  for (std::size_t count = 1; count < manifest.segments.size(); ++count) {
+    if (!check_closed_segment(file_system, sizes, manifest.segments[count - 1], manifest)) {
+      manifest.segments.resize(count);
+    }
   }
 }
 
 }  // namespace
 
-absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store) {
-  QUORATE_LOG_DECLARE_OR_RETURN(loaded, manifest_store.load(file_system));
+absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store,
+                                         const LogOptions& options) {
+  QUORATE_LOG_DECLARE_OR_RETURN(loaded, manifest_store.load(file_system, options.access_mode));
   QUORATE_LOG_DECLARE_OR_RETURN(sizes, list_segment_files(file_system));
   Manifest manifest = loaded.manifest.value_or(Manifest{});
   if (!loaded.manifest && !sizes.empty()) {
@@ -110,8 +128,14 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
     manifest.description = loaded.description;
   }
 
+  if (options.keeps_entries_before_gap) {
+    drop_segments_after_gap(file_system, sizes, manifest);
+  }
   QUORATE_LOG_DECLARE_OR_RETURN(active_segment, scan_active_segment(file_system, manifest));
   drop_segments_before_gap(file_system, sizes, manifest);
+  if (options.access_mode == AccessMode::read_only) {
+    return RecoveredLog{std::move(manifest), std::move(active_segment)};
+  }
 
   // The condition is durable before the repairs below remove the evidence for it.
   QUORATE_LOG_RETURN_IF_ERROR(manifest_store.store(manifest));

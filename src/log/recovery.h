@@ -14,8 +14,9 @@ struct RecoveredLog {
   std::optional<RecoveredSegment> active_segment;
 };
 
-// Loads the manifest, classifies the directory's condition, removes a torn tail, and removes
-// segment files that are not part of the log. Safe to interrupt at any point.
-absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store);
+// Loads the manifest, classifies the directory's condition, and unless read-only, removes a torn
+// tail and the segment files that are not part of the log. Safe to interrupt at any point.
+absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store,
+                                         const LogOptions& options);
 
 }  // namespace quorate::log_format

@@ -13,7 +13,12 @@ absl::Status replay_batches(std::span<const Batch> batches, Storage& storage) {
 }
 
 absl::Status replay_log(const Log& log, Storage& storage) {
-  const SequenceNumber last_sequence_number = log.get_state().last_position.sequence_number;
+  const LogPosition last_position = log.get_state().last_position;
+  // A snapshot installed just before a crash supersedes a longer tail from an older epoch.
+  if (last_position <= storage.get_applied_state().position) {
+    return absl::OkStatus();
+  }
+  const SequenceNumber last_sequence_number = last_position.sequence_number;
   for (SequenceNumber applied;
        (applied = storage.get_applied_state().position.sequence_number) < last_sequence_number;) {
     absl::StatusOr<SharedBytes> bytes =

@@ -88,6 +88,29 @@ def test_restore_to_a_sequence_number_and_to_a_time(cluster, backup_directory):
     assert result.returncode == 1 and "cluster_id" in result.stderr
 
 
+def test_restore_never_changes_a_damaged_backup(cluster, backup_directory):
+    insert_key(cluster, 2)
+    output = cluster.run_command("archive", "--directory", backup_directory, "--once").stdout
+    sequence_number = output.split()[-1]
+    (segment,) = (backup_directory / "log").glob("*.segment")
+    intact_size = segment.stat().st_size
+    insert_key(cluster, 3)
+    cluster.run_command("archive", "--directory", backup_directory, "--once")
+    # An interrupted copy.
+    segment.write_bytes(segment.read_bytes()[: intact_size + 10])
+
+    def read_files():
+        return {path: path.read_bytes() for path in backup_directory.rglob("*") if path.is_file()}
+
+    expected_files = read_files()
+    arguments = ["restore", "--node", "east-1", "--directory", backup_directory]
+    result = cluster.run_command(*arguments, check=False)
+    assert result.returncode == 1 and f"--sequence-number={sequence_number} " in result.stderr
+    restore_cluster(cluster, backup_directory, "--sequence-number", sequence_number)
+    assert read_keys(cluster.nodes[0]) == [1, 2]
+    assert read_files() == expected_files
+
+
 def test_old_node_cannot_join_the_restored_cluster(cluster, backup_directory):
     insert_key(cluster, 2)
     restore_cluster(cluster, backup_directory)

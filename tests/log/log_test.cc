@@ -123,6 +123,21 @@ TEST_F(LogTest, TruncatedClosedSegmentIsDamage) {
   expect_damage("000000000002.segment", 40, 70);
 }
 
+TEST_F(LogTest, ArchiveKeepsTheEntriesBeforeAGap) {
+  truncate_file("000000000002.segment", 5000);
+  ASSERT_TRUE(file_system.remove_file("000000000003.segment").ok());
+  ASSERT_TRUE(file_system.remove_file("manifest-a").ok());
+  for (const AccessMode mode : {AccessMode::read_only, AccessMode::read_write}) {
+    const auto contents = file_system.copy_contents();
+    log = Log::open(file_system, {.keeps_entries_before_gap = true, .access_mode = mode}).value();
+    EXPECT_EQ(log->get_recovery().condition, LogCondition::damaged);
+    EXPECT_THAT(log->get_recovery().description, HasSubstr("000000000002.segment"));
+    EXPECT_EQ(log->get_state().base_position, LogPosition{});
+    EXPECT_EQ(read_all_batches(*log, 4096).value().size(), 14U);
+    EXPECT_EQ(file_system.copy_contents() == contents, mode == AccessMode::read_only);
+  }
+}
+
 TEST_F(LogTest, TruncationIntoCorruptSegmentIsRepairedByReopening) {
   flip_byte("000000000002.segment", 2000);
   EXPECT_TRUE(absl::IsDataLoss(log->truncate_after(SequenceNumber{30})));
