@@ -51,10 +51,9 @@ class NotSyncedError : public TransactionError {
 
 class CommitOutcomeUnknownError : public TransactionError {
  public:
-  CommitOutcomeUnknownError()
-      : TransactionError("08007",
-                         "the node left the primary component before the commit outcome was "
-                         "known") {}
+  explicit CommitOutcomeUnknownError(
+      const std::string& cause = "the node left the primary component")
+      : TransactionError("08007", cause + " before the commit outcome was known") {}
 };
 
 // A key or the write-set exceeds its documented size limit.

@@ -114,6 +114,18 @@ void ReadSet::add(const CertifiedRead& read) {
   }
 }
 
+bool ReadSet::has_early_read_at(std::string_view key) const {
+  constexpr std::size_t max_searched_size = 4096;
+  for (Decoder decoder{std::string_view(reads_)};
+       !decoder.is_at_end() &&
+       reads_.size() - decoder.get_remaining().size() < max_searched_size;) {
+    if (decode_read(decoder).key == key) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::string ReadSet::encode(SequenceNumber snapshot_sequence_number) const {
   std::string read_set = begin_read_set({snapshot_sequence_number, earliest_expiry_});
   const std::size_t header_size = read_set.size();

@@ -34,6 +34,8 @@ class ReadSet {
       }
     }
   }
+  // Whether one of the first 4 KiB of reads starts at `key`. The bound keeps it cheap to repeat.
+  [[nodiscard]] bool has_early_read_at(std::string_view key) const;
   // The read-set part of a WriteSet.
   [[nodiscard]] std::string encode(SequenceNumber snapshot_sequence_number) const;
 

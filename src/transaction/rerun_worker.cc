@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
 #include "transaction/merge_request.h"
 #include "transaction/transaction_state.h"
@@ -25,12 +26,13 @@ std::size_t get_cost(const ForwardedRequest& request) {
 
 }  // namespace
 
-Outcome forward_request(CommitChannel& channel, RequestKind kind, std::string request) {
+Outcome forward_request(CommitChannel& channel, RequestKind kind, std::string request,
+                        const TransactionClient* client) {
   if (request.size() > max_request_size) {
     return {.kind = OutcomeKind::declined};
   }
   request.insert(request.begin(), static_cast<char>(kind));
-  return wait_for_outcome([&](OutcomeCallback callback) {
+  return wait_for_commit_outcome(client, [&](OutcomeCallback callback) {
     channel.submit_forwarded_request(std::move(request), std::move(callback));
   });
 }

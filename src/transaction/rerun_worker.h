@@ -22,7 +22,8 @@ enum class RequestKind : std::uint8_t {
 };
 
 // The origin's side. Waits. An oversized request is declined at once.
-Outcome forward_request(CommitChannel& channel, RequestKind kind, std::string request);
+Outcome forward_request(CommitChannel& channel, RequestKind kind, std::string request,
+                        const TransactionClient* client);
 
 // Executes forwarded requests on the sequencer, one at a time and in arrival order, each on the
 // result of all commits ordered before it. Thread-safe.

@@ -30,11 +30,15 @@ void ReservationTable::add(Reservation reservation) {
 void ReservationTable::remove(std::uint64_t id) {
   const std::scoped_lock lock(mutex_);
   if (const auto entry = find_entry(entries_, id); entry != entries_.end()) {
-    run_callbacks(entry->callbacks);
-    entries_.erase(entry);
-    is_empty_ = entries_.empty();
-    activate_entries();
+    remove_entry(entry);
   }
+}
+
+void ReservationTable::remove_entry(std::list<Entry>::iterator entry) {
+  run_callbacks(entry->callbacks);
+  entries_.erase(entry);
+  is_empty_ = entries_.empty();
+  activate_entries();
 }
 
 bool ReservationTable::contains(std::uint64_t id) const {
@@ -45,8 +49,7 @@ bool ReservationTable::contains(std::uint64_t id) const {
 void ReservationTable::activate_entries() {
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     const auto shares_key = [&](const Entry& earlier) {
-      const std::vector<std::string>& keys = earlier.reservation.keys;
-      return std::ranges::find_first_of(keys, entry->reservation.keys) != keys.end();
+      return earlier.reservation.keys.intersects(entry->reservation.keys);
     };
     if (!entry->is_active && std::none_of(entries_.begin(), entry, shares_key)) {
       entry->is_active = true;
@@ -69,24 +72,25 @@ bool ReservationTable::defer_until_active(std::uint64_t id, Task resume) {
 
 bool ReservationTable::defer_if_reserved(const WriteBuffer& writes, std::uint64_t own_id,
                                          Task resume) {
-  if (is_empty_.load(std::memory_order_relaxed)) {
+  if (is_empty()) {
     return false;
   }
-  const auto is_written = [&](const std::string& key) {
-    return writes.find(key, writes.get_position()) != nullptr;
-  };
   const std::scoped_lock lock(mutex_);
   // Two owners that waited for each other would both time out.
   if (const auto own = find_entry(entries_, own_id); own != entries_.end() && own->is_active) {
     return false;
   }
-  for (Entry& entry : entries_) {
-    if (entry.is_active && std::ranges::any_of(entry.reservation.keys, is_written)) {
-      entry.callbacks.push_back(std::move(resume));
-      return true;
-    }
+  const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
+    return candidate.is_active && candidate.reservation.keys.intersects(writes);
+  });
+  if (entry == entries_.end()) {
+    return false;
   }
-  return false;
+  entry->callbacks.push_back(std::move(resume));
+  if (entry->callbacks.size() > entry->reservation.max_delayed_commit_count) {
+    remove_entry(entry);
+  }
+  return true;
 }
 
 }  // namespace quorate

@@ -2,24 +2,27 @@
 
 #include <atomic>
 #include <cstdint>
+#include <limits>
 #include <list>
 #include <mutex>
-#include <string>
 #include <vector>
 
 #include "common/executor.h"
 #include "runtime/worker_thread.h"
+#include "transaction/key_interval_set.h"
 #include "transaction/write_buffer.h"
 
 namespace quorate {
 
 struct Reservation {
   std::uint64_t id = 0;
-  std::vector<std::string> keys;
+  KeyIntervalSet keys;
   // Counted on each node from the moment that it becomes active there.
   Duration timeout{0};
+  // A node ends the reservation rather than delay more commits.
+  std::uint64_t max_delayed_commit_count = std::numeric_limits<std::uint64_t>::max();
 
-  void serialize(auto& archive) { archive(id, keys, timeout); }
+  void serialize(auto& archive) { archive(id, keys, timeout, max_delayed_commit_count); }
 };
 
 // The reservations that this node has applied, in log order. One is active when no earlier one
@@ -33,6 +36,7 @@ class ReservationTable {
   void add(Reservation reservation);
   void remove(std::uint64_t id);
   [[nodiscard]] bool contains(std::uint64_t id) const;
+  [[nodiscard]] bool is_empty() const { return is_empty_.load(std::memory_order_relaxed); }
 
   // If the reservation is waiting for earlier ones, returns true and calls `resume` once it is
   // active or removed.
@@ -50,6 +54,7 @@ class ReservationTable {
     std::vector<Task> callbacks;
   };
 
+  void remove_entry(std::list<Entry>::iterator entry);
   void activate_entries();
 
   mutable std::mutex mutex_;

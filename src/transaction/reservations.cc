@@ -1,8 +1,11 @@
 #include "transaction/reservations.h"
 
 #include <algorithm>
+#include <memory>
 #include <random>
 #include <utility>
+
+#include "transaction/interruptible_wait.h"
 
 namespace quorate {
 namespace {
@@ -10,9 +13,11 @@ namespace {
 using std::chrono::milliseconds;
 
 // Includes the format version. A marker without keys ends the reservation.
-constexpr std::string_view marker_prefix = "reservation/1/";
-constexpr int starvation_conflict_count = 4;
-constexpr std::size_t max_reserved_key_count = 8;
+constexpr std::string_view marker_prefix = "reservation/2/";
+constexpr int starvation_loss_count = 4;
+constexpr std::size_t max_reserved_interval_count = 8;
+// A range can be a whole table, whose writers must not all queue behind one client.
+constexpr std::uint64_t max_commits_delayed_by_range = 32;
 constexpr Duration min_timeout = milliseconds(100);
 constexpr Duration max_timeout = milliseconds(3000);
 
@@ -21,73 +26,125 @@ std::string encode_marker(const Reservation& reservation) {
 }
 
 // `defer` takes a Task, and returns whether it will be called.
-void wait_if_deferred(const auto& defer) {
-  OneShotEvent resumption;
-  if (defer([&resumption] { resumption.signal(); })) {
-    resumption.wait();
+void wait_if_deferred(TransactionClient* client, const auto& defer) {
+  const auto resumption = std::make_shared<OneShotEvent>();
+  if (defer([resumption] { resumption->signal(); }) &&
+      !wait_unless_interrupted(*resumption, client, Duration::zero())) {
+    client->throw_interruption();
   }
 }
 
-void submit_release(TransactionManager::State& manager, RetryState& retry) {
-  if (const std::uint64_t id = std::exchange(retry.reservation_id, 0); id != 0) {
-    manager.channel->submit_marker(encode_marker({.id = id}), [](const Outcome&) {});
+// Returns the key itself if the transaction certified it alone, or else the range that contains it.
+KeyInterval find_certified_interval(const Transaction::State& transaction, std::string_view key) {
+  std::optional<CertifiedRead> found;
+  if (!transaction.writes.get_latest_writes().contains(key)) {
+    transaction.reads.visit_reads([&](const CertifiedRead& read) {
+      if (read.kind == ReadKind::range ? !found && KeyRange{read.key, read.range_end}.contains(key)
+                                       : read.key == key) {
+        found = read;
+      }
+    });
   }
+  return KeyInterval::from_read(found.value_or(CertifiedRead{.key = key}));
 }
 
 }  // namespace
 
-void wait_for_reserved_keys(Transaction::State& transaction) {
-  const RetryState* retry = transaction.retry_state;
-  wait_if_deferred([&](Task resume) {
-    return transaction.manager.reservations.defer_if_reserved(
-        transaction.writes, retry != nullptr ? retry->reservation_id : 0, std::move(resume));
-  });
+CommitReservation::CommitReservation(Transaction::State& transaction, MonotonicTime commit_time)
+    : transaction_(transaction) {
+  if (!transaction.is_retried_by_client) {
+    return;
+  }
+  transaction.record_cursor_ranges();
+  const auto certifies_interval = [&](const KeyInterval& interval) {
+    return transaction.writes.get_latest_writes().contains(interval.begin) ||
+           transaction.reads.has_early_read_at(interval.begin);
+  };
+  history_ = transaction.manager.losses
+                 .take_history(
+                     {transaction.client, transaction.start_time, commit_time, certifies_interval})
+                 .value_or(LossHistory{});
+  history_.client = transaction.client;
+  history_.execution_duration =
+      std::min(history_.execution_duration, commit_time - transaction.start_time);
 }
 
-void reserve_if_starving(Transaction::State& transaction, const std::string& conflicting_key) {
-  if (transaction.retry_state == nullptr || conflicting_key.empty()) {
-    return;
+CommitReservation::~CommitReservation() {
+  release_keys();
+}
+
+void CommitReservation::release_keys() {
+  if (const std::uint64_t id = std::exchange(history_.reservation_id, 0); id != 0) {
+    transaction_.manager.channel->submit_marker(encode_marker({.id = id}), [](const Outcome&) {});
   }
-  TransactionManager::State& manager = transaction.manager;
-  RetryState& retry = *transaction.retry_state;
-  std::vector<std::string>& keys = retry.conflicting_keys;
-  const bool is_new_key = std::erase(keys, conflicting_key) == 0;
-  keys.push_back(conflicting_key);
-  if (keys.size() > max_reserved_key_count) {
-    keys.erase(keys.begin());
+}
+
+bool CommitReservation::is_held() const {
+  return history_.reservation_id != 0 &&
+         transaction_.manager.reservations.contains(history_.reservation_id);
+}
+
+void CommitReservation::wait_for_reserved_keys() {
+  ReservationTable& reservations = transaction_.manager.reservations;
+  if (!reservations.is_empty()) {
+    wait_if_deferred(transaction_.client, [&](Task resume) {
+      return reservations.defer_if_reserved(transaction_.writes, history_.reservation_id,
+                                            std::move(resume));
+    });
   }
-  // Losses on ever different keys are no sign that a reservation would help. An owner can still
-  // lose to a write-set that was already on its way.
-  if (++retry.consecutive_conflict_count < starvation_conflict_count ||
-      (retry.reservation_id == 0
-           ? is_new_key
-           : !is_new_key && manager.reservations.contains(retry.reservation_id))) {
-    return;
-  }
-  // Time for two attempts and the markers, unless even one would hold up the others too long.
-  const Duration attempt_duration =
-      manager.storage.get_snapshot()->get_timestamp() - transaction.snapshot->get_timestamp();
-  submit_release(manager, retry);
-  if (attempt_duration > max_timeout) {
-    return;
-  }
+}
+
+void CommitReservation::reserve_keys(Reservation reservation) {
+  TransactionManager::State& manager = transaction_.manager;
+  release_keys();
   std::random_device random;
-  retry.reservation_id = std::uniform_int_distribution<std::uint64_t>(1)(random);
-  const Reservation reservation{retry.reservation_id, keys,
-                                std::min(min_timeout + 3 * attempt_duration, max_timeout)};
+  history_.reservation_id = reservation.id =
+      std::uniform_int_distribution<std::uint64_t>(1)(random);
   ++manager.reservation_count;
-  wait_for_outcome([&](OutcomeCallback callback) {
+  wait_for_auxiliary_outcome(transaction_.client, [&](OutcomeCallback callback) {
     manager.channel->submit_marker(encode_marker(reservation), std::move(callback));
   });
-  wait_if_deferred([&](Task resume) {
+  wait_if_deferred(transaction_.client, [&](Task resume) {
     return manager.reservations.defer_until_active(reservation.id, std::move(resume));
   });
 }
 
-void end_reservation(Transaction::State& transaction) {
-  if (RetryState* retry = transaction.retry_state; retry != nullptr) {
-    submit_release(transaction.manager, *retry);
-    *retry = {};
+void CommitReservation::reserve_for_retry() {
+  // Time for two attempts and the markers, unless even one would hold up the others too long.
+  const Duration attempt_duration = transaction_.manager.storage.get_snapshot()->get_timestamp() -
+                                    transaction_.snapshot->get_timestamp();
+  if (attempt_duration > max_timeout) {
+    release_keys();
+    return;
+  }
+  Reservation reservation{.keys = KeyIntervalSet(history_.intervals),
+                          .timeout = std::min(min_timeout + 3 * attempt_duration, max_timeout)};
+  if (!std::ranges::all_of(history_.intervals, &KeyInterval::is_single_key)) {
+    reservation.max_delayed_commit_count = max_commits_delayed_by_range;
+  }
+  reserve_keys(std::move(reservation));
+}
+
+void CommitReservation::record_loss(std::string_view conflicting_key) {
+  std::vector<KeyInterval>& intervals = history_.intervals;
+  // No reservation prevents the expiry of a row, which has no key.
+  if (transaction_.is_retried_by_client && !conflicting_key.empty()) {
+    KeyInterval interval = find_certified_interval(transaction_, conflicting_key);
+    const bool is_new_interval = std::erase(intervals, interval) == 0;
+    intervals.push_back(std::move(interval));
+    if (intervals.size() > max_reserved_interval_count) {
+      intervals.erase(intervals.begin());
+    }
+    // Losses on ever different keys are no sign that a reservation would help. An owner can still
+    // lose to a write-set that was already on its way.
+    if (++history_.loss_count >= starvation_loss_count &&
+        (history_.reservation_id == 0 ? !is_new_interval : is_new_interval || !is_held())) {
+      reserve_for_retry();
+    }
+  }
+  if (!intervals.empty()) {
+    history_.report_time = SystemClock().get_monotonic_time();
+    transaction_.manager.losses.add_history(std::exchange(history_, {}));
   }
 }
 
@@ -96,7 +153,7 @@ bool apply_reservation_marker(TransactionManager::State& manager, std::string_vi
     return false;
   }
   auto reservation = decode<Reservation>(payload.substr(marker_prefix.size()));
-  if (reservation.keys.empty()) {
+  if (reservation.keys.is_empty()) {
     manager.reservations.remove(reservation.id);
   } else if (manager.channel->get_state() == NodeState::synced) {  // Otherwise it is out of date.
     manager.reservations.add(std::move(reservation));

@@ -1,7 +1,7 @@
 #pragma once
 
-// Keeps a transaction that its client retries from losing forever to nearer or shorter ones.
-// Reservations travel as markers in the log. See docs/transactions.md.
+// Keeps a transaction from losing forever to nearer or shorter ones. Reservations travel as markers
+// in the log. See docs/transactions.md.
 
 #include <string>
 #include <string_view>
@@ -10,12 +10,32 @@
 
 namespace quorate {
 
-// Before a submission. Waits for the end of at most one other client's reservation.
-void wait_for_reserved_keys(Transaction::State& transaction);
-// After a lost commit. If it reserves keys, it waits until the reservation is active.
-void reserve_if_starving(Transaction::State& transaction, const std::string& conflicting_key);
-// After a successful commit.
-void end_reservation(Transaction::State& transaction);
+// The reservations that concern one call of commit(). Destruction ends the transaction's own one,
+// unless record_loss() has passed it on to the retry.
+class CommitReservation {
+ public:
+  // Takes over the history and the reservation of the attempt that `transaction` retries.
+  CommitReservation(Transaction::State& transaction, MonotonicTime commit_time);
+  ~CommitReservation();
+  CommitReservation(const CommitReservation&) = delete;
+  CommitReservation& operator=(const CommitReservation&) = delete;
+
+  // Before the first submission. Waits for the end of at most one other reservation.
+  void wait_for_reserved_keys();
+  // Replaces the transaction's reservation, and waits until the new one is active. Assigns its id.
+  void reserve_keys(Reservation reservation);
+  // Whether the transaction has a reservation that has not timed out.
+  [[nodiscard]] bool is_held() const;
+  // After a lost commit. Reserves keys for the retry if the transaction is starving.
+  void record_loss(std::string_view conflicting_key);
+
+ private:
+  void release_keys();
+  void reserve_for_retry();
+
+  Transaction::State& transaction_;
+  LossHistory history_;
+};
 
 // Returns false if `payload` is another module's.
 bool apply_reservation_marker(TransactionManager::State& manager, std::string_view payload);

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "runtime/fiber.h"
+#include "transaction/interruptible_wait.h"
 
 namespace quorate {
 namespace {
@@ -40,7 +41,7 @@ void StagedCommit::commit_fragment(std::uint64_t offset, std::string_view bytes)
         begin_read_set({state_.manager.storage.get_snapshot()->get_sequence_number()})};
     append_mutation(write_set.mutations,
                     {MutationKind::put, staged_.make_fragment_key(offset), bytes, expiry_});
-    outcome = wait_for_outcome([&](OutcomeCallback callback) {
+    outcome = wait_for_auxiliary_outcome(state_.client, [&](OutcomeCallback callback) {
                 state_.manager.channel->submit_write_set(std::move(write_set), std::move(callback));
               }).kind;
   }

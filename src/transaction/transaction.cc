@@ -4,6 +4,7 @@
 
 #include "common/assert.h"
 #include "storage/overlay_iterator.h"
+#include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
 #include "transaction/merge_request.h"
 #include "transaction/rerun_worker.h"
@@ -49,7 +50,8 @@ void add_write(Transaction::State& state, const Mutation& mutation,
   state.count_operation();
   state.writes.add(mutation, increment);
   // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
-  state.write_memory.grow_to(state.writes.get_allocated_size() + state.writes.get_encoded_size());
+  state.write_memory.grow_to(state.writes.get_allocated_size() + state.writes.get_encoded_size(),
+                             state.client);
 }
 
 // Returns the sequence number at which the transaction's reads still hold.
@@ -67,12 +69,13 @@ SequenceNumber revalidate_at_latest_snapshot(Transaction::State& state) {
 Outcome submit_write_set(Transaction::State& state, WriteSet write_set) {
   CommitChannel& channel = *state.manager.channel;
   if (state.writes.get_merged_keys().empty()) {
-    return wait_for_outcome([&](OutcomeCallback callback) {
+    return wait_for_commit_outcome(state.client, [&](OutcomeCallback callback) {
       channel.submit_write_set(std::move(write_set), std::move(callback));
     });
   }
-  Outcome outcome = forward_request(channel, RequestKind::merge,
-                                    encode(make_merge_request(std::move(write_set), state.writes)));
+  Outcome outcome =
+      forward_request(channel, RequestKind::merge,
+                      encode(make_merge_request(std::move(write_set), state.writes)), state.client);
   if (outcome.kind == OutcomeKind::committed && !outcome.result.empty()) {
     outcome.verdict = decode<Verdict>(std::string_view(outcome.result));
     outcome.kind = outcome.verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
@@ -277,9 +280,10 @@ void Transaction::confirm_reads() {
   if (state_->is_forwarded) {
     return;
   }
-  const Outcome outcome = wait_for_outcome([this](OutcomeCallback callback) {
-    state_->manager.channel->submit_barrier(std::move(callback));
-  });
+  const Outcome outcome =
+      wait_for_auxiliary_outcome(state_->client, [this](OutcomeCallback callback) {
+        state_->manager.channel->submit_barrier(std::move(callback));
+      });
   throw_if_unavailable(outcome.kind);
   state_->record_cursor_ranges();
   revalidate_at_latest_snapshot(*state_);
@@ -295,17 +299,17 @@ SequenceNumber Transaction::commit() {
     return {};
   }
   const MonotonicTime submission_time = SystemClock().get_monotonic_time();
-  wait_for_reserved_keys(state);
+  CommitReservation reservation(state, submission_time);
+  reservation.wait_for_reserved_keys();
   try {
     const SequenceNumber sequence_number = submit_until_decided(state);
-    end_reservation(state);
     state.manager.count_commit(submission_time);
     return sequence_number;
   } catch (const ConflictError& conflict) {
     ++state.manager.conflict_count;
     state.manager.contention.record_conflict(conflict.key,
                                              state.manager.storage.get_snapshot()->get_timestamp());
-    reserve_if_starving(state, conflict.key);
+    reservation.record_loss(conflict.key);
     throw;
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "transaction/interruptible_wait.h"
 #include "transaction/rerun_worker.h"
 #include "transaction/reservations.h"
 #include "transaction/transaction_state.h"
@@ -52,7 +53,8 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
   }
   SequenceNumber barrier_sequence_number;
   if (options.is_linearizable) {
-    const Outcome outcome = wait_for_outcome(
+    const Outcome outcome = wait_for_auxiliary_outcome(
+        options.client,
         [&](OutcomeCallback callback) { channel.submit_barrier(std::move(callback)); });
     if (outcome.kind != OutcomeKind::committed) {
       throw_refusal(outcome.kind == OutcomeKind::not_primary, options);
@@ -66,14 +68,20 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
   }
   auto transaction =
       std::make_unique<Transaction::State>(*state_, std::move(snapshot), options.isolation_level);
-  transaction->retry_state = options.retry_state;
+  transaction->client = options.client;
+  if (options.is_retried_by_client) {
+    transaction->is_retried_by_client = true;
+    transaction->start_time = SystemClock().get_monotonic_time();
+  }
   return Transaction(std::move(transaction));
 }
 
-std::optional<std::string> TransactionManager::forward_to_sequencer(std::string request) {
+std::optional<std::string> TransactionManager::forward_to_sequencer(
+    std::string request, const TransactionClient* client) {
   ++state_->forwarded_count;
   const MonotonicTime submission_time = SystemClock().get_monotonic_time();
-  Outcome outcome = forward_request(*state_->channel, RequestKind::execution, std::move(request));
+  Outcome outcome =
+      forward_request(*state_->channel, RequestKind::execution, std::move(request), client);
   throw_if_unavailable(outcome.kind);
   if (outcome.kind != OutcomeKind::committed) {
     state_->contention.record_decline(state_->storage.get_snapshot()->get_timestamp());

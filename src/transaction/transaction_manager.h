@@ -10,22 +10,13 @@
 #include <vector>
 
 #include "transaction/transaction.h"
+#include "transaction/transaction_client.h"
 
 namespace quorate {
 
 class CommitChannel;
 class Replica;
 class Storage;
-
-// One client's consecutive lost commits. After a few, commit() reserves the keys that were lost on
-// before it throws, and other commits of those keys wait briefly for the client's next attempts.
-// Only Transaction uses the fields.
-struct RetryState {
-  int consecutive_conflict_count = 0;
-  std::vector<std::string> conflicting_keys;
-  // Zero without a reservation.
-  std::uint64_t reservation_id = 0;
-};
 
 struct TransactionOptions {
   IsolationLevel isolation_level = IsolationLevel::serializable;
@@ -35,8 +26,12 @@ struct TransactionOptions {
   bool allows_stale_reads = false;
   // Outside the primary component, begin() then throws NotPrimaryError instead of NotSyncedError.
   bool starts_with_write = false;
-  // The connection's, for transactions that the client has to retry. Must outlive commit().
-  RetryState* retry_state = nullptr;
+  // Ends the waits of begin() and of the transaction if it is interrupted. May be null; otherwise
+  // it must outlive them.
+  TransactionClient* client = nullptr;
+  // After a ConflictError, the transaction is run again on this node. If it keeps losing, commit()
+  // reserves the contended keys before it throws, and other commits of those keys wait briefly.
+  bool is_retried_by_client = false;
 };
 
 // Executes forwarded implicit transactions on the sequencer.
@@ -95,7 +90,8 @@ class TransactionManager {
   // Waits. Has the sequencer's executor execute `request`, and returns its result once the entry is
   // stable and visible on this node. Nullopt: the request was declined and had no effect, so run it
   // locally again. Throws like Transaction::commit(), but never ConflictError.
-  [[nodiscard]] std::optional<std::string> forward_to_sequencer(std::string request);
+  [[nodiscard]] std::optional<std::string> forward_to_sequencer(
+      std::string request, const TransactionClient* client = nullptr);
   // Without an executor, every request is declined. Passing null waits for a running execute().
   void set_forwarded_request_executor(ForwardedRequestExecutor* executor);
 

@@ -10,10 +10,10 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "runtime/one_shot_event.h"
 #include "storage/storage.h"
 #include "transaction/commit_channel.h"
 #include "transaction/contention_tracker.h"
+#include "transaction/loss_table.h"
 #include "transaction/read_set.h"
 #include "transaction/reservation_table.h"
 #include "transaction/transaction_manager.h"
@@ -33,6 +33,7 @@ struct TransactionManager::State {
   std::shared_ptr<RerunWorker> rerun_worker;
   ContentionTracker contention;
   ReservationTable reservations;
+  LossTable losses;
   WriteMemoryPool write_memory;
 
   alignas(64) std::atomic<Duration::rep> commit_wait_microseconds = 0;
@@ -43,18 +44,6 @@ struct TransactionManager::State {
   std::atomic<std::uint64_t> rerun_count = 0;
   std::atomic<std::uint64_t> reservation_count = 0;
 };
-
-// Calls `submit` with an OutcomeCallback and waits for the outcome.
-Outcome wait_for_outcome(const auto& submit) {
-  Outcome outcome;
-  OneShotEvent completion;
-  submit([&](Outcome result) {
-    outcome = std::move(result);
-    completion.signal();
-  });
-  completion.wait();
-  return outcome;
-}
 
 // Throws the error of not_primary, not_synced and unknown outcomes.
 void throw_if_unavailable(OutcomeKind kind);
@@ -85,7 +74,10 @@ struct Transaction::State {
   TransactionManager::State& manager;
   std::shared_ptr<const Snapshot> snapshot;
   IsolationLevel isolation_level;
-  RetryState* retry_state = nullptr;
+  TransactionClient* client = nullptr;
+  bool is_retried_by_client = false;
+  // Set only if is_retried_by_client.
+  MonotonicTime start_time;
   WriteBuffer writes;
   WriteMemoryCharge write_memory{manager.write_memory};
   ReadSet reads{writes};

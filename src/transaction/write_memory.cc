@@ -31,7 +31,7 @@ bool WriteMemoryCharge::try_charge_pool(std::size_t size) {
 }
 
 // The exempt transaction never waits here, so waiters cannot deadlock.
-void WriteMemoryCharge::charge_pool(std::size_t size) {
+void WriteMemoryCharge::charge_pool(std::size_t size, TransactionClient* client) {
   constexpr Duration poll_interval = std::chrono::milliseconds(5);
   constexpr Duration timeout = std::chrono::seconds(10);
   for (Duration wait{0}; !try_charge_pool(size); wait += poll_interval) {
@@ -40,6 +40,9 @@ void WriteMemoryCharge::charge_pool(std::size_t size) {
           fmt::format("concurrent large transactions have used this node's {} MiB of memory for "
                       "uncommitted writes; retry when they have ended, or raise memory_budget",
                       pool_.capacity >> 20U));
+    }
+    if (client != nullptr && client->is_interrupted()) {
+      client->throw_interruption();
     }
     sleep_for(poll_interval);
   }

@@ -4,6 +4,8 @@
 #include <limits>
 #include <mutex>
 
+#include "transaction/transaction_client.h"
+
 namespace quorate {
 
 // The memory for the writes of a node's open transactions. One transaction at a time may go beyond
@@ -27,14 +29,14 @@ class WriteMemoryCharge {
   WriteMemoryCharge& operator=(const WriteMemoryCharge&) = delete;
 
   // In a fiber, waits up to 10 seconds for other transactions to end. Throws WriteMemoryError.
-  void grow_to(std::size_t size) {
+  void grow_to(std::size_t size, TransactionClient* client) {
     if (size >= charged_size_ + step_size && !is_exempt_) [[unlikely]] {
-      charge_pool(size);
+      charge_pool(size, client);
     }
   }
 
  private:
-  void charge_pool(std::size_t size);
+  void charge_pool(std::size_t size, TransactionClient* client);
   [[nodiscard]] bool try_charge_pool(std::size_t size);
 
   WriteMemoryPool& pool_;

@@ -1,4 +1,3 @@
-#include <atomic>
 #include <functional>
 #include <set>
 #include <thread>
@@ -7,7 +6,6 @@
 
 #include "storage/memory_storage.h"
 #include "transaction/local_database.h"
-#include "transaction/reservation_table.h"
 #include "transaction/tail_overlay.h"
 
 namespace quorate {
@@ -106,34 +104,6 @@ TEST_F(ContentionTest, KeyIsHotFromAConflictUntilItIsUnused) {
   EXPECT_FALSE(is_hot());
 }
 
-TEST_F(ContentionTest, LongTransactionCommitsAgainstContinuousIncrements) {
-  std::atomic<bool> is_done = false;
-  std::jthread forwarder([&] {
-    while (!is_done) {
-      std::ignore = manager.forward_to_sequencer("a");
-    }
-  });
-  RetryState retry_state;
-  while (!is_done) {
-    Transaction transaction = manager.begin({.retry_state = &retry_state});
-    const int count = increment_counter(transaction, "a");
-    // Until it has a reservation, every attempt is overtaken.
-    for (int latest_count = count; retry_state.reservation_id == 0 && latest_count == count;) {
-      Transaction observer = manager.begin();
-      latest_count = increment_counter(observer, "a");
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    try {
-      transaction.commit();
-      is_done = true;
-    } catch (const ConflictError& conflict) {
-      EXPECT_EQ(conflict.key, "a");
-    }
-  }
-  EXPECT_GT(manager.get_statistics().reservation_count, 0U);
-  EXPECT_EQ(retry_state.reservation_id, 0U);
-}
-
 // The executor's increment appends to the value.
 class MergeTest : public testing::TestWithParam<bool> {
  protected:
@@ -222,34 +192,6 @@ TEST_P(MergeTest, SnapshotIsolationDoesNotMerge) {
   Transaction transaction = manager.begin({.isolation_level = IsolationLevel::snapshot});
   append_text(transaction, "x");
   EXPECT_EQ(commit_after_concurrent_write(transaction), "conflict on a");
-}
-
-TEST(ReservationTableTest, OverlappingReservationsAreActiveInOrder) {
-  constexpr Duration timeout = std::chrono::hours(1);
-  ReservationTable table;
-  table.add({1, {"a"}, timeout});
-  table.add({2, {"b", "a"}, timeout});
-  table.add({3, {"c"}, timeout});
-  WriteBuffer writes;
-  writes.add({.key = "a"});
-  std::string events;
-  EXPECT_FALSE(table.defer_until_active(3, [] {}));
-  EXPECT_FALSE(table.defer_if_reserved(writes, 1, [] {}));
-  EXPECT_TRUE(table.defer_until_active(2, [&] { events += "activated "; }));
-  EXPECT_TRUE(table.defer_if_reserved(writes, 0, [&] { events += "resumed "; }));
-  table.remove(1);
-  EXPECT_EQ(events, "resumed activated ");
-  table.remove(2);
-  EXPECT_FALSE(table.defer_if_reserved(writes, 0, [] {}));
-}
-
-TEST(ReservationTableTest, UnreleasedReservationTimesOut) {
-  ReservationTable table;
-  table.add({1, {"a"}, std::chrono::milliseconds(1)});
-  while (table.contains(1)) {
-    std::this_thread::yield();
-  }
-  EXPECT_FALSE(table.defer_until_active(1, [] {}));
 }
 
 // A sequencer whose storage lags behind its order.

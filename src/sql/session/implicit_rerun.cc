@@ -131,7 +131,8 @@ bool rerun_on_sequencer(SessionState& session) {
     return false;
   }
   const std::optional<std::string> reply =
-      session.environment.get_engine().transaction_manager.forward_to_sequencer(std::move(request));
+      session.environment.get_engine().transaction_manager.forward_to_sequencer(std::move(request),
+                                                                                &session.monitor);
   if (!reply) {
     return false;
   }

@@ -72,7 +72,10 @@ void send_result_description(SessionState& session, const CompiledStatement& sta
 }  // namespace
 
 Session::State::State(Engine::State& engine, ClientChannel& client_channel)
-    : channel(client_channel), environment(engine), transaction(environment), monitor(environment) {
+    : channel(client_channel),
+      environment(engine),
+      monitor(environment),
+      transaction(environment, monitor) {
   environment.get_evaluation().set_service(this);
 }
 

@@ -37,8 +37,8 @@ struct Session::State {
 
   ClientChannel& channel;
   StatementEnvironment environment;
-  SessionTransaction transaction;
   StatementMonitor monitor;
+  SessionTransaction transaction;
   PortalSet portals;
   PreparedStatementSet prepared_statements;
   RerunLog rerun_log;

@@ -30,7 +30,7 @@ void SessionTransaction::finish_transaction(bool is_committed) {
 }
 
 Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
-                                              RetryState* retry_state) const {
+                                              bool is_retried_by_client) const {
   const Settings& settings = environment_.get_settings();
   const bool is_serializable =
       settings.is_serializable.value_or(settings.is_serializable_by_default);
@@ -39,7 +39,8 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
        .is_linearizable = request.is_fresh,
        .allows_stale_reads = settings.allows_stale_reads && !request.is_fresh,
        .starts_with_write = request.is_for_write,
-       .retry_state = retry_state});
+       .client = &client_,
+       .is_retried_by_client = is_retried_by_client});
 }
 
 void SessionTransaction::open_snapshot(SnapshotRequest request) {
@@ -58,7 +59,7 @@ void SessionTransaction::open_snapshot(SnapshotRequest request) {
     // A reservation helps only the next local attempt. A forwarded one would never release it.
     const bool retries_locally = is_in_block() || request.is_rerun ||
                                  !environment_.get_settings().retries_implicit_transactions;
-    snapshot_.emplace(take_snapshot(request, retries_locally ? &retry_state_ : nullptr));
+    snapshot_.emplace(take_snapshot(request, retries_locally));
     is_snapshot_fresh_ = request.is_fresh;
   }
   environment_.get_context().is_read_only = is_read_only();

@@ -26,7 +26,8 @@ struct SnapshotRequest {
 // snapshot is taken at the first statement that reads data. Not thread-safe.
 class SessionTransaction {
  public:
-  explicit SessionTransaction(StatementEnvironment& environment) : environment_(environment) {}
+  SessionTransaction(StatementEnvironment& environment, TransactionClient& client)
+      : environment_(environment), client_(client) {}
 
   // Begins an implicit transaction at `current_time`, unless one is active.
   void ensure_active(WallTime current_time) {
@@ -46,7 +47,7 @@ class SessionTransaction {
   void open_snapshot(SnapshotRequest request);
   // Returns a snapshot that is not the transaction's, for catalog look-ups.
   [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
-                                          RetryState* retry_state = nullptr) const;
+                                          bool is_retried_by_client = false) const;
   // Certifies and commits the writes. The snapshot is gone afterwards, also after an exception.
   void commit_snapshot();
   // Drops the snapshot and the writes.
@@ -91,10 +92,10 @@ class SessionTransaction {
   std::vector<Savepoint>::iterator find_savepoint(std::string_view name);
 
   StatementEnvironment& environment_;
+  TransactionClient& client_;
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_active_ = false;
   bool is_snapshot_fresh_ = false;
-  RetryState retry_state_;
   std::optional<Transaction> snapshot_;
   std::exception_ptr snapshot_error_;
   // Both are null until the transaction changes a setting. The second applies after a commit.

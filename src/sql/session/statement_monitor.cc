@@ -115,21 +115,26 @@ void StatementMonitor::log_slow_request(const StatementPointer& statement) {
   }
 }
 
-void StatementMonitor::throw_if_interrupted() {
-  if (record_->is_cancel_requested.load(std::memory_order_relaxed)) {
-    record_->is_cancel_requested = false;
-    throw SqlError(SqlState::query_canceled, "canceling statement due to user request");
-  }
+bool StatementMonitor::is_interrupted() const {
   const Duration timeout = environment_.get_settings().statement_timeout;
-  if (timeout == Duration::zero() && !abandonment_timeout_) {
-    return;
-  }
-  const Duration elapsed = SystemClock().get_monotonic_time() - work_start_time_;
-  if (abandonment_timeout_ && elapsed >= *abandonment_timeout_) {
+  return record_->is_cancel_requested.load(std::memory_order_relaxed) ||
+         (timeout > Duration::zero() &&
+          SystemClock().get_monotonic_time() - work_start_time_ >= timeout);
+}
+
+void StatementMonitor::throw_interruption() {
+  throw SqlError(SqlState::query_canceled, record_->is_cancel_requested.exchange(false)
+                                               ? "canceling statement due to user request"
+                                               : "canceling statement due to statement timeout");
+}
+
+void StatementMonitor::throw_if_interrupted() {
+  if (abandonment_timeout_ &&
+      SystemClock().get_monotonic_time() - work_start_time_ >= *abandonment_timeout_) {
     throw ConnectionClosedError();
   }
-  if (timeout > Duration::zero() && elapsed >= timeout) {
-    throw SqlError(SqlState::query_canceled, "canceling statement due to statement timeout");
+  if (is_interrupted()) {
+    throw_interruption();
   }
 }
 

@@ -6,17 +6,18 @@
 
 #include "sql/session/session_registry.h"
 #include "sql/session/statement_environment.h"
+#include "transaction/transaction_client.h"
 
 namespace quorate::sql {
 
 // Times a session's statements: it enforces cancellation and statement_timeout, publishes the
 // session's activity and writes the slow-query log. A request runs from the first message after a
 // ReadyForQuery to the next ReadyForQuery. Not thread-safe.
-class StatementMonitor {
+class StatementMonitor final : public TransactionClient {
  public:
   // Installs the interrupt check of `environment`.
   explicit StatementMonitor(StatementEnvironment& environment);
-  ~StatementMonitor();
+  ~StatementMonitor() override;
   StatementMonitor(const StatementMonitor&) = delete;
   StatementMonitor& operator=(const StatementMonitor&) = delete;
 
@@ -32,6 +33,9 @@ class StatementMonitor {
 
   // Throws 57014 or ConnectionClosedError if the work should stop.
   void throw_if_interrupted();
+  // These ignore abandon_work(), because a node that shuts down still reports its commits.
+  [[nodiscard]] bool is_interrupted() const override;
+  [[noreturn]] void throw_interruption() override;
   void abandon_work(Duration grace_period);
   // A measure of the rows that the session has processed.
   [[nodiscard]] std::uint32_t get_interrupt_check_count() const { return interrupt_check_count_; }

@@ -359,8 +359,13 @@ WallTime RowWriter::compute_expiry(std::span<const Value> row) const {
           ? row[*expiry->column].get_integer()
           : convert_to_timestamp(std::max(context_->transaction->get_snapshot_timestamp(),
                                           context_->evaluation->statement_time));
-  const __int128 deadline = static_cast<__int128>(start_timestamp) + expiry->duration.count() +
-                            convert_to_wall_time(0).time_since_epoch().count();
+  __int128 deadline = static_cast<__int128>(start_timestamp) + expiry->duration.count() +
+                      convert_to_wall_time(0).time_since_epoch().count();
+  // The expiry of a row aborts the transactions that read it. Rows that expired one by one would
+  // leave no interval in which a reader of many could commit. See journal/starvation.md.
+  const std::int64_t granularity =
+      std::clamp<Duration>(expiry->duration / 50, Duration(1), std::chrono::seconds(10)).count();
+  deadline = (deadline + granularity - 1) / granularity * granularity;
   return WallTime(
       Duration(static_cast<std::int64_t>(std::clamp<__int128>(deadline, 0, INT64_MAX))));
 }

@@ -1,0 +1,61 @@
+#pragma once
+
+// Waits that a client's cancellation or timeout ends. Each function suspends the calling fiber, or
+// blocks the thread if there is none. A null `client` never interrupts.
+
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "replication/submission.h"
+#include "runtime/one_shot_event.h"
+#include "transaction/errors.h"
+#include "transaction/transaction_client.h"
+
+namespace quorate {
+
+// Returns false if `client` is interrupted first, but not within `grace_period`. The event is then
+// signaled, and must outlive any other call of signal().
+[[nodiscard]] bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* client,
+                                           Duration grace_period);
+
+// Calls `submit` with an OutcomeCallback. Returns nullopt if interrupted.
+std::optional<Outcome> wait_for_outcome(const TransactionClient* client, Duration grace_period,
+                                        const auto& submit) {
+  struct PendingOutcome {
+    Outcome outcome;
+    OneShotEvent completion;
+  };
+  const auto pending = std::make_shared<PendingOutcome>();
+  submit([pending](Outcome outcome) {
+    pending->outcome = std::move(outcome);
+    pending->completion.signal();
+  });
+  if (!wait_unless_interrupted(pending->completion, client, grace_period)) {
+    return std::nullopt;
+  }
+  return std::move(pending->outcome);
+}
+
+// For a submission that cannot commit the transaction. Throws the client's error if interrupted.
+Outcome wait_for_auxiliary_outcome(TransactionClient* client, const auto& submit) {
+  std::optional<Outcome> outcome = wait_for_outcome(client, Duration::zero(), submit);
+  if (!outcome) {
+    client->throw_interruption();
+  }
+  return *std::move(outcome);
+}
+
+// For a submission that may commit the transaction, and cannot be withdrawn. Throws
+// CommitOutcomeUnknownError if interrupted.
+Outcome wait_for_commit_outcome(const TransactionClient* client, const auto& submit) {
+  // A known outcome is worth a short delay, and a healthy cluster delivers it within this time.
+  constexpr Duration grace_period = std::chrono::milliseconds(250);
+  std::optional<Outcome> outcome = wait_for_outcome(client, grace_period, submit);
+  if (!outcome) {
+    throw CommitOutcomeUnknownError("the statement was canceled or timed out");
+  }
+  return *std::move(outcome);
+}
+
+}  // namespace quorate

@@ -1,0 +1,17 @@
+#pragma once
+
+namespace quorate {
+
+// The connection that runs a transaction. Called only on the transaction's thread.
+class TransactionClient {
+ public:
+  virtual ~TransactionClient() = default;
+
+  // Whether the running statement is canceled or has timed out. Polled while a transaction waits.
+  [[nodiscard]] virtual bool is_interrupted() const = 0;
+  // Throws the client's own error. Called after is_interrupted() returned true, and only while the
+  // transaction is known to have written nothing.
+  [[noreturn]] virtual void throw_interruption() = 0;
+};
+
+}  // namespace quorate
