@@ -1,6 +1,7 @@
 #include "storage/database.h"
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <utility>
 
@@ -27,8 +28,8 @@ constexpr std::uint32_t storage_format_version = 1;
 constexpr const char* damage_file_name = "DAMAGED";
 // Ingestion bypasses RocksDB's own write stalls.
 constexpr std::size_t max_level_zero_file_count = 36;
-constexpr std::uint64_t min_deleted_bytes_per_second = std::uint64_t{256} << 20U;
-constexpr std::uint64_t deletion_chunk_size = std::uint64_t{8} << 20U;
+constexpr std::uint64_t min_background_bytes_per_second = std::uint64_t{48} << 20U;
+constexpr std::uint64_t deletion_chunk_size = std::uint64_t{2} << 20U;
 
 }  // namespace
 
@@ -110,9 +111,10 @@ class Database::DatabaseSnapshot final : public Snapshot {
 Database::Database(std::filesystem::path directory, DatabaseOptions options)
     : directory_(std::move(directory)), options_(std::move(options)) {
   configure_reclamation(options_, expiry_horizon_);
-  // adjust_deletion_rate() bounds the backlog, so the limit on its ratio to the data is disabled.
+  // adjust_background_rates() bounds the backlog, so the limit on its ratio to the data is
+  // disabled.
   options_.sst_file_manager.reset(rocksdb::NewSstFileManager(
-      options_.env, nullptr, "", min_deleted_bytes_per_second, /*delete_existing_trash=*/false,
+      options_.env, nullptr, "", min_background_bytes_per_second, /*delete_existing_trash=*/false,
       nullptr, /*max_trash_db_ratio=*/1e9, deletion_chunk_size));
 }
 
@@ -189,12 +191,12 @@ absl::Status Database::record_damage(const rocksdb::Status& status) const {
 absl::Status Database::ingest(RowIterator& rows,
                               const std::vector<DiscardedRange>& discarded_ranges,
                               const StorageState& state) {
+  adjust_background_rates();
   if (count_level_zero_files(*rocksdb_) >= max_level_zero_file_count) {
     const rocksdb::Status status = rocksdb_->Resume();
     return status.ok() || status.IsBusy() ? absl::UnavailableError("level 0 is full")
                                           : record_damage(status);
   }
-  adjust_deletion_rate();
   // A crash during ingestion can leave this name as a second link to a live file, which writing
   // to it would destroy.
   const std::string path = directory_ / flush_file_name;
@@ -260,12 +262,28 @@ void Database::compact_expired_files() {
   quorate::compact_expired_files(*rocksdb_, expiry_horizon_->get_timestamp(), is_stopping_);
 }
 
-// A file system that discards freed blocks stalls the log's syncs when gigabytes go at once.
-void Database::adjust_deletion_rate() {
-  constexpr std::uint64_t max_backlog_seconds = 20;
+void Database::compact_level_zero_if_due() {
+  adjust_background_rates();
+  level_zero_compactor_.compact_if_due(*rocksdb_);
+}
+
+// Compaction and deletion run as slowly as their backlog allows, to keep the log's syncs fast.
+// Deletion matters because a file system may discard all freed blocks at once.
+void Database::adjust_background_rates() {
+  constexpr double usual_file_count = 8;
+  constexpr double files_per_doubling = 3;
+  constexpr double compaction_backlog_seconds = 60;
+  constexpr std::uint64_t deletion_backlog_seconds = 30;
+  const auto file_count = static_cast<double>(count_level_zero_files(*rocksdb_));
+  const auto pending_byte_count = static_cast<double>(
+      get_integer_property(*rocksdb_, rocksdb::DB::Properties::kEstimatePendingCompactionBytes));
+  options_.pacers->compaction.set_rate(
+      std::max(min_background_bytes_per_second *
+                   std::exp2(std::max(file_count - usual_file_count, 0.0) / files_per_doubling),
+               pending_byte_count / compaction_backlog_seconds));
   rocksdb::SstFileManager& files = *options_.sst_file_manager;
-  files.SetDeleteRateBytesPerSecond(static_cast<std::int64_t>(
-      std::max(min_deleted_bytes_per_second, files.GetTotalTrashSize() / max_backlog_seconds)));
+  files.SetDeleteRateBytesPerSecond(static_cast<std::int64_t>(std::max(
+      min_background_bytes_per_second, files.GetTotalTrashSize() / deletion_backlog_seconds)));
 }
 
 StorageStatistics Database::get_statistics() const {

@@ -43,7 +43,7 @@ class Database : public std::enable_shared_from_this<Database> {
   // Reads every block.
   absl::Status verify_checksums();
   // One thread at a time calls these two, which block while they compact.
-  void compact_level_zero_if_due() { level_zero_compactor_.compact_if_due(*rocksdb_); }
+  void compact_level_zero_if_due();
   void compact_expired_files();
   [[nodiscard]] StorageStatistics get_statistics() const;
 
@@ -56,7 +56,7 @@ class Database : public std::enable_shared_from_this<Database> {
   class DatabaseSnapshot;
 
   Database(std::filesystem::path directory, DatabaseOptions options);
-  void adjust_deletion_rate();
+  void adjust_background_rates();
   absl::Status record_damage(const rocksdb::Status& status) const;
   rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
                                     const std::vector<DiscardedRange>& discarded_ranges,

@@ -62,7 +62,9 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options)
   const MemoryPlan plan(storage_options.memory_budget);
   DatabaseOptions options;
   options.key_prefix_rule = storage_options.key_prefix_rule;
-  options.env = get_database_environment();
+  options.pacers = std::make_shared<WritePacers>();
+  options.environment = make_database_environment(options.pacers);
+  options.env = options.environment.get();
   options.statistics = make_block_load_statistics();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
   options.compression = rocksdb::kNoCompression;
@@ -80,7 +82,7 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options)
   options.compaction_readahead_size =
       std::clamp(std::bit_floor(storage_options.memory_budget / 512), mebibyte / 16, 2 * mebibyte);
   // Writes files out steadily, so that their final sync does not delay the log's.
-  options.bytes_per_sync = mebibyte;
+  options.bytes_per_sync = options.writable_file_max_buffer_size = mebibyte / 4;
   // Waits for each range before it starts the next, so that a slow disk has no queue of them.
   options.strict_bytes_per_sync = true;
   // Rewriting files by age would reclaim nothing that reclamation.h does not.

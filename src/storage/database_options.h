@@ -3,11 +3,15 @@
 #include <rocksdb/options.h>
 
 #include "storage/disk_storage.h"
+#include "storage/write_pacer.h"
 
 namespace quorate {
 
 struct DatabaseOptions : rocksdb::Options {
   KeyPrefixRule key_prefix_rule;
+  std::shared_ptr<WritePacers> pacers;
+  // Owns `env`.
+  std::shared_ptr<rocksdb::Env> environment;
 };
 
 // The shares of DiskStorageOptions::memory_budget.
@@ -26,7 +30,7 @@ struct MemoryPlan {
 std::size_t resize_block_cache(const rocksdb::Options& options, const MemoryPlan& plan,
                                std::uint64_t database_size);
 
-// Copies share one block cache.
+// Copies share one block cache and the pacers.
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options);
 
 }  // namespace quorate

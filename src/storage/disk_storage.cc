@@ -3,6 +3,7 @@
 
 #include "storage/disk_storage.h"
 
+#include <cmath>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -105,6 +106,7 @@ class DiskStorage final : public Storage {
   // These require mutex_.
   void begin_active_table(std::size_t apply_size);
   void seal_if_due();
+  void adjust_flush_rate();
   void rebuild_layers();
   void publish_snapshot();
 
@@ -135,6 +137,7 @@ class DiskStorage final : public Storage {
   // Tables sealed so far, including those that a switch of the database dropped.
   std::uint64_t sealed_count_ = 0;
   SteadyClock::time_point flush_deadline_;
+  int flush_waiter_count_ = 0;
   bool has_active_changes_ = false;
   bool is_applying_ = false;
   bool is_flush_requested_ = false;
@@ -165,6 +168,7 @@ DiskStorage::~DiskStorage() {
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
+    adjust_flush_rate();
     changed_.notify_all();
   }
   flush_thread_.join();
@@ -178,6 +182,7 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
   if (!state.ok()) {
     return state.status();
   }
+  database_options_.pacers->flush.set_rate(WritePacer::unlimited_rate);
   const std::scoped_lock ingestion_lock(ingestion_mutex_);
   // Declared before the lock, because closing a database takes long.
   const std::shared_ptr<Database> previous = get_database();
@@ -229,6 +234,20 @@ void DiskStorage::seal_if_due() {
   changed_.notify_all();
 }
 
+// A flush starts slowly, to keep the log's syncs fast, and speeds up as the next table fills.
+void DiskStorage::adjust_flush_rate() {
+  constexpr double min_bytes_per_second = 32 << 20U;
+  constexpr double doublings_per_table = 4;
+  const double backlog =
+      sealed_.size() > 1 || flush_waiter_count_ > 0
+          ? 1
+          : static_cast<double>(active_.used_size) / static_cast<double>(flush_threshold_);
+  database_options_.pacers->flush.set_rate(is_stopping_ || backlog >= 1
+                                               ? WritePacer::unlimited_rate
+                                               : min_bytes_per_second *
+                                                     std::exp2(backlog * doublings_per_table));
+}
+
 void DiskStorage::rebuild_layers() {
   auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_, .cache = cache_});
   const auto add_table = [&](const UnflushedTable& table) {
@@ -268,6 +287,7 @@ absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
       is_flush_requested_ = true;
       seal_if_due();
     } else {
+      adjust_flush_rate();
       const auto start_time = SteadyClock::now();
       changed_.wait(lock);
       stall_duration_ += std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
@@ -292,6 +312,7 @@ absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
     rebuild_layers();
   }
   seal_if_due();
+  adjust_flush_rate();
   publish_snapshot();
   return absl::OkStatus();
 }
@@ -301,11 +322,14 @@ absl::Status DiskStorage::flush() {
   const std::shared_ptr<Database> database = database_;
   const std::uint64_t target_count = sealed_count_ + (has_active_changes_ ? 1 : 0);
   is_flush_requested_ = true;
+  ++flush_waiter_count_;
+  adjust_flush_rate();
   changed_.notify_all();
   changed_.wait(lock, [&] {
     return sealed_count_ - sealed_.size() >= target_count || database_ != database ||
            !failure_.ok();
   });
+  --flush_waiter_count_;
   return failure_;
 }
 
@@ -348,6 +372,7 @@ absl::Status DiskStorage::flush_oldest_table() {
   }
   const UnflushedTable table = sealed_.front();
   const std::shared_ptr<Database> database = database_;
+  adjust_flush_rate();
   lock.unlock();
 
   cache_->begin_flush(table.state, table.discarded_ranges);

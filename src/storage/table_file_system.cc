@@ -71,11 +71,13 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 // may go on writing after an error, and Debian's build then fails an assertion.
 class TableFileWriter final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+  TableFileWriter(std::unique_ptr<rocksdb::FSWritableFile> file, WritePacer& pacer)
+      : FSWritableFileOwnerWrapper(std::move(file)), pacer_(pacer) {}
 
   rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
                            rocksdb::IODebugContext* context) override {
     if (status_.ok()) {
+      pacer_.wait_before_write(data.size());
       status_ = target()->Append(data, options, context);
     }
     return rocksdb::IOStatus::OK();
@@ -108,20 +110,24 @@ class TableFileWriter final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
+  WritePacer& pacer_;
   rocksdb::IOStatus status_;
 };
 
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  TableFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  explicit TableFileSystem(std::shared_ptr<WritePacers> pacers)
+      : FileSystemWrapper(rocksdb::FileSystem::Default()), pacers_(std::move(pacers)) {}
 
   [[nodiscard]] const char* Name() const override { return "QuorateTableFileSystem"; }
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                     std::unique_ptr<rocksdb::FSWritableFile>* file,
                                     rocksdb::IODebugContext* context) override {
     rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok() && (path.ends_with(".sst") || path.ends_with(flush_file_name))) {
-      *file = std::make_unique<TableFileWriter>(std::move(*file));
+    const bool is_flush = path.ends_with(flush_file_name);
+    if (status.ok() && (is_flush || path.ends_with(".sst"))) {
+      *file = std::make_unique<TableFileWriter>(std::move(*file),
+                                                is_flush ? pacers_->flush : pacers_->compaction);
     }
     return status;
   }
@@ -136,15 +142,15 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     *file = std::make_unique<TableFile>(path, descriptor);
     return rocksdb::IOStatus::OK();
   }
+
+ private:
+  std::shared_ptr<WritePacers> pacers_;
 };
 
 }  // namespace
 
-rocksdb::Env* get_database_environment() {
-  // Never destroyed, because RocksDB's threads may use it until the process ends.
-  static rocksdb::Env* const environment =
-      rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>()).release();
-  return environment;
+std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePacers> pacers) {
+  return rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>(std::move(pacers)));
 }
 
 CachedReadAttempt::CachedReadAttempt(bool is_enabled) {

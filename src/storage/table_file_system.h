@@ -1,14 +1,19 @@
 #pragma once
 
+#include <memory>
+
 #include <rocksdb/env.h>
+
+#include "storage/write_pacer.h"
 
 namespace quorate {
 
 // The table file being flushed. RocksDB ignores files without one of its own suffixes.
 inline constexpr const char* flush_file_name = "flush.partial";
 
-// RocksDB's default environment, except that its table files obey CachedReadAttempt.
-rocksdb::Env* get_database_environment();
+// RocksDB's default environment, except that its table files obey CachedReadAttempt, and are
+// written at the rates of `pacers`.
+std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePacers> pacers);
 
 // While an enabled one exists on a thread, reads of table files fail unless the page cache has the
 // bytes. RocksDB hides some read errors, so check has_missed() before trusting any result.
