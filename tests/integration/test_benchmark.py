@@ -5,7 +5,7 @@ import signal
 
 import psycopg
 import pytest
-from cluster import DEFAULT_TIMEOUT, run_program, wait_until
+from cluster import BINARY_DIRECTORY, DEFAULT_TIMEOUT, Benchmark, run_program, wait_until
 from postgres_server import run_postgres
 
 SMALL_RUN = ["--duration", 3, "--warmup", 0, "--connections", 12, "--parcels", 2000, "--json"]
@@ -29,6 +29,21 @@ def test_hot_row_has_no_visible_abort(cluster):
     assert report["writes"]["count"] > 0 and report["writes"]["abort_count"] == 0
     rows = cluster.nodes[0].execute_sql("SELECT n FROM depots WHERE id = 1")
     assert rows == [(report["writes"]["count"],)]
+
+
+def test_several_clients_share_one_report_and_check(cluster):
+    def start_client(node):
+        command = [BINARY_DIRECTORY / "quorate-bench", "evening-sort", *SMALL_RUN, "--rate", 300]
+        command += ["--directory", cluster.directory, "--home-node", node.name]
+        command += ["--clients", len(cluster.nodes), "--coordinator", f"{cluster.host}:18498"]
+        command += ["--listen"] * (node is cluster.nodes[0])
+        return Benchmark(list(map(str, command)), cluster.directory / f"client-{node.name}.log")
+
+    coordinator, *others = [start_client(node) for node in cluster.nodes]
+    report = coordinator.collect_report()
+    assert [client.process.wait(DEFAULT_TIMEOUT) for client in others] == [0] * len(others)
+    assert report["check"]["status"] == "passed"
+    assert all(node["writes"]["count"] > 0 for node in report["nodes"].values())
 
 
 @pytest.mark.parametrize("retention_mode", ["delete", "expiry"])

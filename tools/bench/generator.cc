@@ -12,12 +12,19 @@ constexpr double events_per_retention_batch = 100;
 
 double compute_arrivals_per_microsecond(const Options& options) {
   const double read_share = options.workload == Workload::evening_sort ? reads_per_write : 0;
-  return options.writes_per_second * (1 + read_share) / static_cast<double>(options.thread_count) /
-         1e6;
+  return options.writes_per_second * options.compute_home_share() * (1 + read_share) /
+         static_cast<double>(options.thread_count) / 1e6;
 }
 
 std::int64_t compute_sweep_boundary(const Options& options, std::size_t worker_index) {
-  return 1 + static_cast<std::int64_t>(options.parcel_count * worker_index / options.thread_count);
+  const std::size_t share_index = options.client_index * options.thread_count + worker_index;
+  const std::size_t share_count = options.client_count * options.thread_count;
+  return 1 + static_cast<std::int64_t>(options.parcel_count * share_index / share_count);
+}
+
+// Differs between all workers of all clients, even if their thread counts differ.
+std::size_t compute_stream_index(const Options& options, std::size_t worker_index) {
+  return worker_index * options.client_count + options.client_index;
 }
 
 }  // namespace
@@ -25,13 +32,13 @@ std::int64_t compute_sweep_boundary(const Options& options, std::size_t worker_i
 Generator::Generator(const Options& options, const Schedule& schedule, std::size_t worker_index)
     : options_(options),
       schedule_(schedule),
-      node_count_(options.count_active_nodes()),
-      random_(options.seed * 1024 + worker_index),
+      home_node_indexes_(options.list_home_node_indexes()),
+      random_(options.seed * 65536 + compute_stream_index(options, worker_index)),
       parcel_ranks_(options.parcel_count, parcel_exponent),
       depot_ranks_(options.depot_count, depot_exponent),
       arrival_gap_microseconds_(compute_arrivals_per_microsecond(options)),
       next_serial_number_(schedule.get_first_serial_number() +
-                          static_cast<std::int64_t>(worker_index)),
+                          static_cast<std::int64_t>(compute_stream_index(options, worker_index))),
       sweep_first_id_(compute_sweep_boundary(options, worker_index)),
       sweep_size_(compute_sweep_boundary(options, worker_index + 1) - sweep_first_id_) {
   advance_arrival_time();
@@ -44,11 +51,15 @@ MonotonicTime Generator::get_next_arrival_time() const {
 Transaction Generator::take_arrival() {
   const MonotonicTime scheduled_time = get_next_arrival_time();
   advance_arrival_time();
-  return draw_transaction(random_() % node_count_, scheduled_time);
+  return draw_transaction(draw_home_node_index(), scheduled_time);
 }
 
 void Generator::advance_arrival_time() {
   next_arrival_microseconds_ += arrival_gap_microseconds_(random_);
+}
+
+std::size_t Generator::draw_home_node_index() {
+  return home_node_indexes_[random_() % home_node_indexes_.size()];
 }
 
 TransactionType Generator::draw_type() {
@@ -95,7 +106,7 @@ Transaction Generator::draw_transaction(std::size_t home_node_index, MonotonicTi
   if (transaction.type != TransactionType::resend) {
     transaction.parcel_id = draw_parcel_id();
     transaction.serial_number = next_serial_number_;
-    next_serial_number_ += static_cast<std::int64_t>(options_.thread_count);
+    next_serial_number_ += static_cast<std::int64_t>(options_.thread_count * options_.client_count);
     transaction.device_id = static_cast<std::int32_t>(1 + random_() % device_count);
     transaction.depot_id = options_.workload == Workload::hot_row
                                ? 1
@@ -127,7 +138,7 @@ std::optional<Transaction> Generator::take_retention_batch(MonotonicTime current
   }
   swept_parcel_count_ += batch_size;
   return Transaction{.type = TransactionType::retention,
-                     .home_node_index = random_() % node_count_,
+                     .home_node_index = draw_home_node_index(),
                      .scheduled_time = current_time,
                      .parcel_id = sweep_first_id_ + offset,
                      .end_parcel_id = sweep_first_id_ + offset + batch_size,

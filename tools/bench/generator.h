@@ -48,12 +48,13 @@ class Generator {
 
  private:
   TransactionType draw_type();
+  std::size_t draw_home_node_index();
   std::int64_t draw_parcel_id();
   void advance_arrival_time();
 
   const Options& options_;
   Schedule schedule_;
-  std::size_t node_count_;
+  std::vector<std::size_t> home_node_indexes_;
   std::mt19937_64 random_;
   ZipfDistribution parcel_ranks_;
   ZipfDistribution depot_ranks_;

@@ -21,6 +21,8 @@ class LatencyHistogram {
   // Returns nullopt if the quantile is infinite, and zero for an empty histogram.
   [[nodiscard]] std::optional<Duration> compute_quantile(double fraction) const;
 
+  void serialize(auto& archive) { archive(bucket_counts_, finite_count_, infinite_count_); }
+
  private:
   std::vector<std::uint64_t> bucket_counts_;
   std::uint64_t finite_count_ = 0;

@@ -23,6 +23,26 @@ bool CounterBounds::permits_value(std::int64_t id, std::int64_t value) const {
   return iterator != unknown_counts_.end() && excess <= iterator->second;
 }
 
+CounterIncrements CounterBounds::list_increments() const {
+  CounterIncrements increments;
+  for (std::int64_t id = 0; id < std::ssize(minimums_); ++id) {
+    increments.acknowledged_ids.insert(increments.acknowledged_ids.end(), get_minimum(id), id);
+  }
+  const std::lock_guard lock(mutex_);
+  increments.unknown_counts = {unknown_counts_.begin(), unknown_counts_.end()};
+  return increments;
+}
+
+void CounterBounds::add_increments(const CounterIncrements& increments) {
+  for (const std::int64_t id : increments.acknowledged_ids) {
+    add_increment(id, true);
+  }
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, count] : increments.unknown_counts) {
+    unknown_counts_[id] += count;
+  }
+}
+
 Ledger::Ledger(const Options& options)
     : options_(options),
       scan_counts_(options.parcel_count),
@@ -86,6 +106,30 @@ std::vector<InsertedRow> Ledger::take_events() {
 
 std::vector<InsertedRow> Ledger::take_reroutes() {
   return take_sorted_rows(&WorkerRows::reroutes);
+}
+
+LedgerRecord Ledger::take_record() {
+  return {scan_counts_.list_increments(),
+          reroute_counts_.list_increments(),
+          depot_counts_.list_increments(),
+          take_events(),
+          take_reroutes(),
+          get_last_discarded_serial_number(),
+          violation_count_,
+          violations_};
+}
+
+void Ledger::merge_record(const LedgerRecord& record) {
+  scan_counts_.add_increments(record.scans);
+  reroute_counts_.add_increments(record.reroutes);
+  depot_counts_.add_increments(record.depots);
+  worker_rows_.push_back({{record.event_rows.begin(), record.event_rows.end()},
+                          {record.reroute_rows.begin(), record.reroute_rows.end()},
+                          record.last_discarded_serial_number});
+  for (const std::string& violation : record.violations) {
+    record_violation(violation);
+  }
+  violation_count_ += record.violation_count - record.violations.size();
 }
 
 std::int64_t Ledger::get_last_discarded_serial_number() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -13,6 +14,15 @@
 #include "bench/transaction.h"
 
 namespace quorate::bench {
+
+// What one client added to a set of counters.
+struct CounterIncrements {
+  // An identifier appears once per acknowledged increment.
+  std::vector<std::int64_t> acknowledged_ids;
+  std::map<std::int64_t, std::int64_t> unknown_counts;
+
+  void serialize(auto& archive) { archive(acknowledged_ids, unknown_counts); }
+};
 
 // The permitted values of a set of database counters. Thread-safe.
 class CounterBounds {
@@ -27,6 +37,10 @@ class CounterBounds {
     return minimums_.at(id).load(std::memory_order_relaxed);
   }
   [[nodiscard]] bool permits_value(std::int64_t id, std::int64_t value) const;
+
+  // Precondition: no initial value was set.
+  [[nodiscard]] CounterIncrements list_increments() const;
+  void add_increments(const CounterIncrements& increments);
 
  private:
   std::vector<std::atomic<std::int64_t>> minimums_;
@@ -44,6 +58,24 @@ struct InsertedRow {
   bool is_acknowledged = false;
 
   [[nodiscard]] auto get_identity() const { return std::pair(range_key, detail); }
+  void serialize(auto& archive) { archive(range_key, detail, timestamp, is_acknowledged); }
+};
+
+// The contents of a Ledger, for another client's Ledger.
+struct LedgerRecord {
+  CounterIncrements scans;
+  CounterIncrements reroutes;
+  CounterIncrements depots;
+  std::vector<InsertedRow> event_rows;
+  std::vector<InsertedRow> reroute_rows;
+  std::int64_t last_discarded_serial_number = 0;
+  std::uint64_t violation_count = 0;
+  std::vector<std::string> violations;
+
+  void serialize(auto& archive) {
+    archive(scans, reroutes, depots, event_rows, reroute_rows, last_discarded_serial_number,
+            violation_count, violations);
+  }
 };
 
 // What the clients were told, for comparison with the database after the run.
@@ -64,6 +96,8 @@ class Ledger {
   // These require that the workers have stopped. Rows are sorted by identity.
   std::vector<InsertedRow> take_events();
   std::vector<InsertedRow> take_reroutes();
+  LedgerRecord take_record();
+  void merge_record(const LedgerRecord& record);
   // Expired events with serial numbers up to this one may be absent from take_events().
   [[nodiscard]] std::int64_t get_last_discarded_serial_number() const;
   [[nodiscard]] std::uint64_t get_violation_count() const { return violation_count_; }

@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 
 #include "bench/checker.h"
+#include "bench/client_group.h"
 #include "bench/loader.h"
 #include "bench/report.h"
 #include "bench/runner.h"
@@ -18,6 +19,7 @@ namespace {
 struct Arguments {
   Options options;
   std::vector<std::string> nodes;
+  std::vector<std::string> home_nodes;
   std::string directory;
   std::string endpoints_file;
   bool skips_load = false;
@@ -42,6 +44,24 @@ CLI::Option* add_choice_option(CLI::App& app, const std::string& name, Enumerati
           name, [&target, choices](const std::string& choice) { target = choices.at(choice); },
           description)
       ->check(CLI::IsMember(choices));
+}
+
+void define_client_group_arguments(CLI::App& app, Arguments& arguments) {
+  Options& options = arguments.options;
+  auto* group = app.add_option_group("Several client machines");
+  auto* clients = group->add_option("--clients", options.client_count, "Processes in this run")
+                      ->check(CLI::Range(1, 256));
+  group
+      ->add_option("--coordinator", options.coordinator_address,
+                   "HOST:PORT of the process that loads, checks and reports")
+      ->needs(clients);
+  group->add_flag("--listen", options.is_coordinator, "This process is the coordinator")
+      ->needs(clients);
+  group
+      ->add_option("--home-node", arguments.home_nodes,
+                   "A node whose share of the load this process supplies; repeat it")
+      ->allow_extra_args(false)
+      ->default_str("all");
 }
 
 void define_arguments(CLI::App& app, Arguments& arguments) {
@@ -107,6 +127,21 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_flag("--skip-load", arguments.skips_load, "Use the tables of an earlier run");
   app.add_flag("--skip-check", arguments.skips_check, "Omit the final data check");
   app.add_flag("--json", arguments.prints_json, "Print the report as JSON");
+  define_client_group_arguments(app, arguments);
+}
+
+void select_home_nodes(const std::vector<std::string>& names, Options& options) {
+  const auto endpoints = std::span(options.endpoints).first(options.count_active_nodes());
+  for (Endpoint& endpoint : endpoints) {
+    endpoint.is_home = names.empty();
+  }
+  for (const std::string& name : names) {
+    const auto endpoint = std::ranges::find(endpoints, name, &Endpoint::name);
+    if (endpoint == endpoints.end()) {
+      throw std::invalid_argument(fmt::format("--home-node={} is not one of the nodes", name));
+    }
+    endpoint->is_home = true;
+  }
 }
 
 void complete_options(Arguments& arguments) {
@@ -124,10 +159,16 @@ void complete_options(Arguments& arguments) {
     throw std::invalid_argument(fmt::format("--connections={} must cover each of {} nodes",
                                             options.connection_count, node_count));
   }
+  select_home_nodes(arguments.home_nodes, options);
+  if (options.client_count > 1 && options.coordinator_address.empty()) {
+    throw std::invalid_argument(
+        fmt::format("--clients={} needs --coordinator", options.client_count));
+  }
   if (options.thread_count == 0) {
     const std::size_t limit = std::max(std::thread::hardware_concurrency() / 3, 1U);
     // A write costs about 45 us here, and a loop that is over half busy adds to the measured waits.
-    const auto needed = static_cast<std::size_t>(std::ceil(options.writes_per_second / 8000));
+    const auto needed = static_cast<std::size_t>(
+        std::ceil(options.writes_per_second * options.compute_home_share() / 8000));
     options.thread_count = options.is_closed_loop ? limit : std::min(needed, limit);
   }
   options.thread_count = std::min(options.thread_count, options.connection_count / node_count);
@@ -142,18 +183,26 @@ void complete_options(Arguments& arguments) {
   }
 }
 
-int run_benchmark(const Arguments& arguments) {
+int run_benchmark(Arguments& arguments) {
+  ClientGroup clients(arguments.options);
   const Options& options = arguments.options;
+  const bool is_coordinator = options.client_index == 0;
   const std::unique_ptr<Backend> backend = options.protocol == Protocol::mariadb
                                                ? make_mariadb_backend(options)
                                                : make_postgres_backend(options);
   Ledger ledger(options);
-  if (!arguments.skips_load) {
+  if (is_coordinator && !arguments.skips_load) {
     load_tables(options, *backend);
-  } else if (!arguments.skips_check) {
+  } else if (is_coordinator && !arguments.skips_check) {
     read_initial_counters(options, *backend, ledger);
   }
-  const RunResult run = run_workload(options, *backend, ledger);
+  clients.wait_for_clients();
+  RunResult run =
+      run_workload(options, *backend, ledger, [&clients] { return clients.agree_on_start_time(); });
+  clients.gather_results(run, ledger);
+  if (!is_coordinator) {
+    return 0;
+  }
   std::vector<NodeCheck> checks;
   try {
     if (!arguments.skips_check) {

@@ -14,6 +14,21 @@ std::size_t Options::count_active_nodes() const {
   return std::ranges::count(endpoints, false, &Endpoint::is_standby);
 }
 
+std::vector<std::size_t> Options::list_home_node_indexes() const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < count_active_nodes(); ++index) {
+    if (endpoints[index].is_home) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+double Options::compute_home_share() const {
+  return static_cast<double>(list_home_node_indexes().size()) /
+         static_cast<double>(count_active_nodes());
+}
+
 Endpoint parse_endpoint(const std::string& text) {
   Endpoint endpoint{.name = text, .site = "default"};
   std::string address = text;

@@ -20,6 +20,8 @@ struct Endpoint {
   std::string pid_file;
   // Receives no load; takes part in the final check and in CPU accounting.
   bool is_standby = false;
+  // This process generates the node's arrivals. It uses the other nodes only for failover.
+  bool is_home = true;
 };
 
 enum class Protocol : std::uint8_t { postgres, mariadb };
@@ -51,8 +53,17 @@ struct Options {
   Duration retention = std::chrono::seconds(30);
   std::uint64_t seed = 0;
 
+  // Several processes can share a run; see ClientGroup.
+  std::size_t client_count = 1;
+  std::size_t client_index = 0;
+  std::string coordinator_address;
+  bool is_coordinator = false;
+
   // The number of endpoints that receive load.
   [[nodiscard]] std::size_t count_active_nodes() const;
+  [[nodiscard]] std::vector<std::size_t> list_home_node_indexes() const;
+  // The part of `writes_per_second` and `connection_count` that this process supplies.
+  [[nodiscard]] double compute_home_share() const;
 };
 
 // Parses [NAME@SITE=]HOST:PORT. Throws std::invalid_argument.

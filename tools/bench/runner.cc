@@ -48,12 +48,42 @@ SecondSummary report_progress(std::deque<Worker>& workers, Duration offset) {
   return summary;
 }
 
+// nullopt is an infinite latency.
+std::optional<Duration> get_higher_latency(std::optional<Duration> first,
+                                           std::optional<Duration> second) {
+  return first && second ? std::max(first, second) : std::nullopt;
+}
+
 }  // namespace
 
-RunResult run_workload(const Options& options, const Backend& backend, Ledger& ledger) {
+void RunResult::merge_from(const RunResult& other) {
+  statistics.merge_from(other.statistics);
+  for (std::size_t node_index = 0; node_index < commits_per_millisecond.size(); ++node_index) {
+    std::vector<std::uint32_t>& commits = commits_per_millisecond[node_index];
+    for (std::size_t index = 0; index < commits.size(); ++index) {
+      commits[index] += other.commits_per_millisecond.at(node_index).at(index);
+    }
+  }
+  for (std::size_t index = 0; index < seconds.size(); ++index) {
+    SecondSummary& second = seconds[index];
+    const SecondSummary& addend = other.seconds.at(index);
+    second = {second.completed_count + addend.completed_count,
+              second.failure_count + addend.failure_count,
+              get_higher_latency(second.p50, addend.p50),
+              get_higher_latency(second.p99, addend.p99)};
+  }
+  cpu.client += other.cpu.client;
+  cpu.machine += other.cpu.machine;
+}
+
+RunResult run_workload(const Options& options, const Backend& backend, Ledger& ledger,
+                       absl::FunctionRef<WallTime()> choose_start_time) {
   const std::size_t node_count = options.count_active_nodes();
+  // A login over a real network mostly waits for round trips, so more threads than processors help.
   const std::size_t connector_thread_count =
-      std::clamp<std::size_t>(std::thread::hardware_concurrency() / 8, 1, 4);
+      options.client_count > 1
+          ? 12
+          : std::clamp<std::size_t>(std::thread::hardware_concurrency() / 8, 1, 4);
   std::deque<Connector> connectors;
   std::deque<CommitTimeline> timelines;
   for (std::size_t index = 0; index < node_count; ++index) {
@@ -65,13 +95,17 @@ RunResult run_workload(const Options& options, const Backend& backend, Ledger& l
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     workers.emplace_back(options, index, connectors, ledger, timelines);
   }
-  fmt::print(stderr, "Opening {} connections to {} nodes\n", options.connection_count, node_count);
+  fmt::print(stderr, "Opening {:.0f} connections to {} nodes\n",
+             options.compute_home_share() * static_cast<double>(options.connection_count),
+             options.list_home_node_indexes().size());
   wait_for_all(start_on_each_worker(workers, [](Worker& worker) { worker.open_connections(); }));
 
   RunResult result;
   Schedule& schedule = result.schedule;
-  schedule.start = SystemClock().get_monotonic_time();
-  schedule.start_wall_time = SystemClock().get_wall_time();
+  schedule.start_wall_time = choose_start_time();
+  schedule.start = SystemClock().get_monotonic_time() +
+                   (schedule.start_wall_time - SystemClock().get_wall_time());
+  std::this_thread::sleep_until(schedule.start);
   schedule.measurement_start = schedule.start + options.warmup;
   schedule.end = schedule.measurement_start + options.duration;
   auto futures =

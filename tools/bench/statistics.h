@@ -20,11 +20,18 @@ struct TransactionStatistics {
   std::uint64_t unknown_count = 0;
 
   void merge_from(const TransactionStatistics& other);
+  void serialize(auto& archive) { archive(latencies, abort_count, refusal_count, unknown_count); }
 };
 
 // Covers the transactions scheduled in the measured period.
 struct RunStatistics {
-  using ByType = std::array<TransactionStatistics, transaction_type_names.size()>;
+  struct ByType : std::array<TransactionStatistics, transaction_type_names.size()> {
+    void serialize(auto& archive) {
+      for (TransactionStatistics& statistics : *this) {
+        archive(statistics);
+      }
+    }
+  };
 
   // Indexed by the node at which the transaction arrived, whichever node served it.
   std::vector<ByType> by_node;
@@ -33,6 +40,9 @@ struct RunStatistics {
   std::map<std::string, std::uint64_t> failure_reasons;
 
   void merge_from(const RunStatistics& other);
+  void serialize(auto& archive) {
+    archive(by_node, deleted_event_count, lost_connection_count, failure_reasons);
+  }
 };
 
 // Covers the writing transactions that ended since the last progress report.

@@ -26,6 +26,7 @@ Worker::Worker(const Options& options, std::size_t worker_index, std::deque<Conn
                Ledger& ledger, std::deque<CommitTimeline>& timelines)
     : options_(options),
       worker_index_(worker_index),
+      home_share_(options.compute_home_share()),
       ledger_(ledger),
       timelines_(timelines),
       pool_(options, connectors, worker_index),
@@ -90,14 +91,15 @@ void Worker::enqueue_arrivals() {
     return;
   }
   const double scans_per_second =
-      static_cast<double>(scan_count_ * options_.thread_count) /
+      static_cast<double>(scan_count_ * options_.thread_count) / home_share_ /
       std::chrono::duration<double>(current_time_ - schedule_.start + 1us).count();
   while (const auto batch = generator_->take_retention_batch(current_time_, scans_per_second)) {
     enqueue_transaction(*batch);
   }
   if (options_.is_closed_loop) {
     for (std::size_t node_index = 0; node_index < queues_.size(); ++node_index) {
-      while (queues_[node_index].size() < pool_.get_idle_count(node_index)) {
+      while (options_.endpoints[node_index].is_home &&
+             queues_[node_index].size() < pool_.get_idle_count(node_index)) {
         enqueue_transaction(generator_->draw_transaction(node_index, current_time_));
       }
     }

@@ -43,6 +43,7 @@ class Worker {
 
   const Options& options_;
   std::size_t worker_index_;
+  double home_share_;
   Ledger& ledger_;
   std::deque<CommitTimeline>& timelines_;
   ConnectionPool pool_;
