@@ -13,12 +13,17 @@ std::uint64_t read_memory_limit() {
   auto limit = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   std::ifstream memberships("/proc/self/cgroup");
   for (std::string line; std::getline(memberships, line);) {
-    if (!line.starts_with("0::/")) {
+    // A line is ID:CONTROLLERS:/GROUP. Version 2 of control groups lists no controller.
+    const bool is_version_2 = line.starts_with("0::/");
+    if (!is_version_2 && line.find(":memory:/") == std::string::npos) {
       continue;
     }
-    for (std::filesystem::path group = line.substr(4);; group = group.parent_path()) {
+    const char* root = is_version_2 ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
+    const char* file_name = is_version_2 ? "memory.max" : "memory.limit_in_bytes";
+    for (std::filesystem::path group = line.substr(line.find('/') + 1);;
+         group = group.parent_path()) {
       std::uint64_t group_limit = 0;
-      if (std::ifstream("/sys/fs/cgroup" / group / "memory.max") >> group_limit) {
+      if (std::ifstream(root / group / file_name) >> group_limit) {
         limit = std::min(limit, group_limit);
       }
       if (!group.has_relative_path()) {
