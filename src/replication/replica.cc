@@ -205,8 +205,12 @@ void Replica::Implementation::update_sequencer() {
 // moved. After that, an address changes when a view entry changes it.
 void Replica::Implementation::update_peers() {
   const View& view = context_.group.get_log().get_latest_view();
+  const View& applied_view = applier_.get_view();
   const bool is_first_call = peer_addresses_.empty();
-  if (!is_first_call &&
+  const bool is_current = state_ == NodeState::synced;
+  const auto enforced_configuration =
+      is_current ? std::optional(applied_view.configuration_sequence_number) : std::nullopt;
+  if (!is_first_call && enforced_configuration == enforced_configuration_ &&
       view.configuration_sequence_number == addressed_view_.configuration_sequence_number &&
       view.nodes.size() == addressed_view_.nodes.size()) {
     return;
@@ -217,7 +221,6 @@ void Replica::Implementation::update_peers() {
     context_.group.add_peer(descriptor.name);
   };
   // A node that replays old views must not go back to the addresses in them.
-  const bool is_current = state_ == NodeState::synced;
   for (const ViewNode& node : view.nodes) {
     const ViewNode* previous_node = addressed_view_.find_node(node.id);
     if (!peer_addresses_.contains(node.id) ||
@@ -230,10 +233,14 @@ void Replica::Implementation::update_peers() {
     std::ranges::for_each(context_.options.nodes, set_address);
   }
   addressed_view_ = view;
+  enforced_configuration_ = enforced_configuration;
   std::vector<PeerAddress> addresses;
   addresses.reserve(peer_addresses_.size());
   for (const auto& [id, address] : peer_addresses_) {
-    addresses.push_back(address);
+    // Only a synced node refuses removed nodes: an outdated view may lack one that a quorum needs.
+    if (!is_current || view.find_node(id) != nullptr || applied_view.find_node(id) != nullptr) {
+      addresses.push_back(address);
+    }
   }
   context_.environment.network.set_peers(std::move(addresses));
 }

@@ -87,6 +87,8 @@ class Replica::Implementation {
   std::map<NodeId, PeerAddress> peer_addresses_;
   // The view whose addresses peer_addresses_ reflects.
   View addressed_view_;
+  // The applied configuration to which the network's peers are restricted, if they are.
+  std::optional<SequenceNumber> enforced_configuration_;
   SequenceNumber archive_pin_;
 
   SubmissionInbox inbox_;
