@@ -22,8 +22,8 @@ groups:
           summary: "{{ $labels.instance }} serves no clients."
       - alert: QuorateNoSpareNode
         expr: >
-          2 * (quorate_member_nodes - 1) <= quorate_configured_nodes
-          and quorate_configured_nodes > 2 and quorate_is_sequencer == 1
+          quorate_tolerated_failures < 1 and quorate_member_nodes < quorate_configured_nodes
+          and quorate_is_sequencer == 1
         for: 1m
         labels: {severity: critical}
         annotations:

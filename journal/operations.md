@@ -32,3 +32,17 @@ The request names one node and the sequencer edits its current view. Sending the
 ## HTTP
 
 cpp-httplib was the first choice. It serves each connection on a pool thread, so a few idle connections can starve `/ready`, and by default it waits with `select`, which cannot take descriptors above 1023 in a process with 10,200 clients. Boost.Beast on one event loop has neither problem; a test holds 50 idle connections open while it probes.
+
+## Removed nodes
+
+A removed node kept its links: the others refused its requests one by one, it asked for a snapshot for ever, and once it was stopped its dead link stayed in the metrics and raised an alert.
+
+Dropping it from every node's peers at the removal was rejected on paper. A node that missed a later re-adding would refuse a peer that its quorum needs. So only a synced node, whose view is current, restricts its peers to its latest and its applied view. The applied view keeps the link until the removed node has been sent the acknowledgements for its own removal. A node that is not synced still exchanges heartbeats with a removed one, and gives it no data.
+
+## What following the manual found
+
+- `recover` is run on a node's host, and needs the administrator's certificate, which the manual kept off those hosts.
+- A lost `admin` password could not be replaced, although the administrator's certificate already allows a backup of everything. `password reset` now does it.
+- A rolling restart said "wait until it is synced" and had no command for that; `status --wait` is one.
+- The alert for "one more failure stops writes" counted nodes and ignored weights. It now uses a metric computed by the quorum rule.
+- Replacing a leaked key was documented as a restart of all nodes. `ca.crt` may hold two authorities, so it needs no outage.

@@ -17,6 +17,16 @@ std::string describe_state(const NodeStatus& status) {
       "error", fmt::format("node {} is {}", status.value("name", ""), status.value("state", "")));
 }
 
+std::shared_ptr<TlsCredentials> load_admin_credentials(const Configuration& configuration) {
+  auto credentials =
+      TlsCredentials::load(get_admin_credential_files(configuration.credentials_directory));
+  if (!credentials.ok()) {
+    throw OperationError("this command needs the administrator's certificate: {}",
+                         get_message(credentials.status()));
+  }
+  return *std::move(credentials);
+}
+
 }  // namespace
 
 bool wait_until(Duration timeout, absl::FunctionRef<bool()> is_done) {
@@ -31,9 +41,7 @@ bool wait_until(Duration timeout, absl::FunctionRef<bool()> is_done) {
 }
 
 ClusterClient::ClusterClient(const Configuration& configuration)
-    : configuration_(configuration),
-      credentials_(require_value(
-          TlsCredentials::load(get_admin_credential_files(configuration.credentials_directory)))) {
+    : configuration_(configuration), credentials_(load_admin_credentials(configuration)) {
   for (const NodeConfiguration& node : configuration.nodes) {
     connections_[node.name] = nullptr;
   }

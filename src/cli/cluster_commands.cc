@@ -1,6 +1,5 @@
 #include "cli/cluster_commands.h"
 
-#include <bit>
 #include <future>
 #include <random>
 #include <set>
@@ -93,6 +92,16 @@ absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const st
                                   : absl::DataLossError((*result)->error);
 }
 
+// Only warns: the password is set, so the caller must still report a generated one.
+void wait_for_password(ClusterClient& client, const std::string& node_name,
+                       SequenceNumber sequence_number) {
+  try {
+    client.wait_until_synced(node_name, 30s, sequence_number);
+  } catch (const OperationError& error) {
+    fmt::print(stderr, "quorate: warning: {}\n", error.what());
+  }
+}
+
 }  // namespace
 
 void create_credentials(const Configuration& configuration) {
@@ -131,14 +140,7 @@ void reload_node_certificates(const Configuration& configuration) {
 void print_failure_tolerance(const Configuration& configuration) {
   const View view = make_seed_view(ClusterId{1}, configuration.get_descriptors());
   const std::size_t node_count = view.nodes.size();
-  std::size_t tolerated_count = node_count;
-  for (unsigned failed_set = 0; failed_set < 1U << node_count; ++failed_set) {
-    if (!view.is_quorum([&](const ViewNode& node) {
-          return (failed_set >> (&node - view.nodes.data()) & 1U) == 0;
-        })) {
-      tolerated_count = std::min<std::size_t>(tolerated_count, std::popcount(failed_set) - 1);
-    }
-  }
+  const int tolerated_count = view.count_tolerated_failures([](const ViewNode&) { return true; });
   fmt::print("The configuration is valid: cluster {} has {} nodes.\n", configuration.cluster_name,
              node_count);
   fmt::print("Writes continue after the loss of any {} of them.\n\n", tolerated_count);
@@ -189,15 +191,30 @@ void initialize_cluster(const Configuration& configuration, const std::string& a
   });
   require_ok(result.status());
   for (const NodeConfiguration& node : configuration.nodes) {
-    try {
-      client.wait_until_synced(node.name, 30s, *result);
-    } catch (const OperationError& error) {
-      // The cluster exists, so the caller must still report a generated password.
-      fmt::print(stderr, "quorate: warning: {}\n", error.what());
-    }
+    wait_for_password(client, node.name, *result);
   }
   fmt::print("Initialized cluster {} with {} nodes\n", configuration.cluster_name,
              configuration.nodes.size());
+}
+
+void reset_admin_password(const Configuration& configuration, const std::string& admin_password) {
+  ClusterClient client(configuration);
+  const SequenceNumber sequence_number = require_value(
+      client.call_node(client.find_synced_node()["name"], ResetPasswordRequest{admin_password}));
+  for (const NodeStatus& status : client.fetch_all_statuses()) {
+    if (status["state"] == "synced") {
+      wait_for_password(client, status["name"], sequence_number);
+    }
+  }
+  fmt::print("Changed the password of role admin\n");
+}
+
+bool wait_until_all_synced(const Configuration& configuration, Duration timeout) {
+  ClusterClient client(configuration);
+  return wait_until(timeout, [&] {
+    return std::ranges::all_of(client.fetch_all_statuses(),
+                               [](const auto& status) { return status["state"] == "synced"; });
+  });
 }
 
 bool print_status(const Configuration& configuration, bool is_json) {

@@ -8,6 +8,7 @@
 #include "cli/dev_cluster.h"
 #include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
+#include "server/errors.h"
 #include "server/node_process.h"
 
 namespace quorate {
@@ -19,6 +20,7 @@ struct Arguments {
   std::string node_name;
   std::string directory;
   bool is_json = false;
+  std::optional<int> wait_seconds;
   bool exits_when_current = false;
   RestoreTarget restore_target;
   std::optional<std::string> confirmation;
@@ -31,6 +33,18 @@ void require_success(bool has_succeeded) {
   if (!has_succeeded) {
     throw CLI::RuntimeError(EXIT_FAILURE);
   }
+}
+
+// Passes QUORATE_ADMIN_PASSWORD to `set_password`, or else a generated password, which it prints.
+auto make_password_command(void (*set_password)(const Configuration&, const std::string&)) {
+  return [set_password](const Configuration& configuration) {
+    const std::string given_password = read_admin_password();
+    const std::string password = given_password.empty() ? generate_password() : given_password;
+    set_password(configuration, password);
+    if (given_password.empty()) {
+      fmt::print("Password of role admin: {}\n", password);
+    }
+  };
 }
 
 class CommandLine {
@@ -83,17 +97,14 @@ class CommandLine {
                              [this](const auto& configuration) {
                                run_node_process(configuration, arguments_.node_name);
                              }));
+    const char* password_footer =
+        "The password of role admin is QUORATE_ADMIN_PASSWORD, or else generated.";
     add_command(&app_, "init", "Create the cluster, once all nodes run empty",
-                [](const auto& configuration) {
-                  const std::string given_password = read_admin_password();
-                  const std::string password =
-                      given_password.empty() ? generate_password() : given_password;
-                  initialize_cluster(configuration, password);
-                  if (given_password.empty()) {
-                    fmt::print("Password of role admin: {}\n", password);
-                  }
-                })
-        ->footer("The password of role admin is QUORATE_ADMIN_PASSWORD, or else generated.");
+                make_password_command(initialize_cluster))
+        ->footer(password_footer);
+    add_command(add_group("password", "Manage the password of role admin"), "reset",
+                "Replace a lost password", make_password_command(reset_admin_password))
+        ->footer(password_footer);
     CLI::App* certificates = add_group("certs", "Manage certificates");
     add_command(certificates, "create", "Create the certificates that do not exist yet",
                 create_credentials);
@@ -105,9 +116,22 @@ class CommandLine {
   }
 
   void define_inspection_commands() {
-    add_command(&app_, "status", "Print one row per node", [this](const auto& configuration) {
-      require_success(print_status(configuration, arguments_.is_json));
-    })->add_flag("--json", arguments_.is_json, "Print an array of the nodes' /status documents");
+    CLI::App* status =
+        add_command(&app_, "status", "Print one row per node", [this](const auto& configuration) {
+          const std::optional<int> seconds = arguments_.wait_seconds;
+          const bool has_timed_out =
+              seconds && !wait_until_all_synced(configuration, std::chrono::seconds(*seconds));
+          require_success(print_status(configuration, arguments_.is_json));
+          if (has_timed_out) {
+            throw OperationError("--wait={}: not every node is synced", *seconds);
+          }
+        });
+    status->add_flag("--json", arguments_.is_json,
+                     "Print an array of the nodes' /status documents");
+    status
+        ->add_option("--wait", arguments_.wait_seconds,
+                     "First wait this many seconds for every node to be synced, or fail")
+        ->check(CLI::Range(0, 1'000'000));
     add_command(&app_, "verify", "Compare every node's data checksum, online",
                 [](const auto& configuration) { require_success(verify_cluster(configuration)); });
   }

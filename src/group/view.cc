@@ -62,6 +62,24 @@ SequenceNumber View::find_quorum_sequence_number(
   return result;
 }
 
+int View::count_tolerated_failures(absl::FunctionRef<bool(const ViewNode&)> is_available) const {
+  std::vector<const ViewNode*> survivors;
+  for (const ViewNode& node : nodes) {
+    if (is_available(node)) {
+      survivors.push_back(&node);
+    }
+  }
+  // Losing the heaviest nodes first is the worst case for both majorities.
+  std::ranges::sort(survivors, {}, [](const ViewNode* node) { return node->descriptor.weight; });
+  int failure_count = -1;
+  while (
+      is_quorum([&](const ViewNode& node) { return std::ranges::count(survivors, &node) > 0; })) {
+    survivors.pop_back();
+    ++failure_count;
+  }
+  return failure_count;
+}
+
 bool View::is_seed() const {
   return !nodes.empty() && !sequencer;
 }

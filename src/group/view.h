@@ -71,6 +71,10 @@ struct View {
   // The highest value that a quorum has reached.
   [[nodiscard]] SequenceNumber find_quorum_sequence_number(
       absl::FunctionRef<SequenceNumber(const ViewNode&)> get_sequence_number) const;
+  // How many of the available nodes, whichever they are, can fail and leave a quorum. -1 if the
+  // available nodes are no quorum.
+  [[nodiscard]] int count_tolerated_failures(
+      absl::FunctionRef<bool(const ViewNode&)> is_available) const;
   // A seed view starts a new cluster: it has no voters, so its first epoch needs every node.
   [[nodiscard]] bool is_seed() const;
 

@@ -31,6 +31,13 @@ struct InitializeRequest {
   void serialize(auto& archive) { archive(admin_password); }
 };
 
+// The response is the entry that changed the password.
+struct ResetPasswordRequest {
+  using Response = SequenceNumber;
+  std::string admin_password;
+  void serialize(auto& archive) { archive(admin_password); }
+};
+
 // The response is an entry after every commit that was acknowledged before the request.
 struct BarrierRequest : EmptyMessage {
   using Response = SequenceNumber;
@@ -108,6 +115,6 @@ struct ReadLogRequest {
 using AdminRequest =
     std::variant<StatusRequest, InitializeRequest, StartVerifyRequest, ChecksumRequest,
                  ChangeNodeRequest, ReloadCertificatesRequest, BeginBackupRequest,
-                 ReadBackupRequest, ReadLogRequest, BarrierRequest>;
+                 ReadBackupRequest, ReadLogRequest, BarrierRequest, ResetPasswordRequest>;
 
 }  // namespace quorate

@@ -38,6 +38,17 @@ absl::StatusOr<SequenceNumber> create_catalog(TransactionManager& transaction_ma
   return transaction.commit();
 }
 
+absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_manager,
+                                              const std::string& admin_password) {
+  Transaction transaction = transaction_manager.begin({.is_linearizable = true});
+  if (!sql::reset_administrator_login(transaction, admin_password)) {
+    return absl::FailedPreconditionError("the cluster has no catalog; run `quorate init`");
+  }
+  const SequenceNumber sequence_number = transaction.commit();
+  spdlog::info("reset the administrator's password: sequence_number={}", sequence_number);
+  return sequence_number;
+}
+
 }  // namespace
 
 absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials) {
@@ -106,6 +117,12 @@ void AdminService::serve_request(const InitializeRequest& request, AdminResponde
           return create_catalog(node_.transaction_manager, request.admin_password);
         });
       });
+}
+
+void AdminService::serve_request(const ResetPasswordRequest& request, AdminResponder responder) {
+  run_blocking(std::move(responder), [this, request] {
+    return reset_password(node_.transaction_manager, request.admin_password);
+  });
 }
 
 void AdminService::serve_request(const BarrierRequest& /*request*/,

@@ -61,6 +61,11 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
                     std::ranges::count_if(status.view.nodes, [](const ViewNode& node) {
                       return static_cast<bool>(node.member_boot);
                     }));
+  metrics.add_value("quorate_tolerated_failures",
+                    "Members of the latest view that can fail, whichever they are, without "
+                    "stopping writes",
+                    status.view.count_tolerated_failures(
+                        [](const ViewNode& node) { return static_cast<bool>(node.member_boot); }));
   metrics.add_value("quorate_durable_sequence_number", "Last entry synced to this node's log",
                     status.durable_sequence_number.value);
   metrics.add_value("quorate_stable_sequence_number", "Last entry known durable on a quorum",

@@ -6,21 +6,24 @@ import sys
 
 import psycopg
 import pytest
-from cluster import ADMIN_PASSWORD, DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, run_program, wait_until
+from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, run_program, wait_until
 
 EXAMPLES_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
+SCANNER_PASSWORD = "scanner-password"
 
 
 def make_python_command(nodes):
     hosts = ",".join(node.host for node in nodes)
     ports = ",".join(str(node.sql_port) for node in nodes)
-    connection_string = nodes[0].get_connection_string(host=hosts, port=ports)
+    connection_string = nodes[0].get_connection_string(
+        host=hosts, port=ports, user="scanner", password=SCANNER_PASSWORD
+    )
     return [sys.executable, EXAMPLES_DIRECTORY / "scanner.py", connection_string]
 
 
 def make_java_command(nodes):
     hosts = ",".join(f"{node.host}:{node.sql_port}" for node in nodes)
-    url = f"jdbc:postgresql://{hosts}/quorate?user=admin&password={ADMIN_PASSWORD}"
+    url = f"jdbc:postgresql://{hosts}/quorate?user=scanner&password={SCANNER_PASSWORD}"
     return [
         "java",
         "-cp",
@@ -33,6 +36,9 @@ def make_java_command(nodes):
 @pytest.mark.parametrize("make_command", [make_python_command, make_java_command])
 def test_scanner_records_each_scan_once_across_failures(cluster, make_command):
     cluster.nodes[0].execute_sql((EXAMPLES_DIRECTORY / "scanner_schema.sql").read_text())
+    manual = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
+    role_statements = re.search(r"```sql\n(.*?)```", manual, re.DOTALL)[1]
+    cluster.nodes[0].execute_sql(role_statements.replace("replace this", SCANNER_PASSWORD))
     cluster.verify_data()
     scan_count = 600
     # The last 20 lines are resends.

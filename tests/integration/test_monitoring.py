@@ -70,8 +70,48 @@ def test_metrics_count_commits(shared_cluster):
 
 def test_alert_rules_use_exported_metrics(shared_cluster):
     subprocess.run(["promtool", "check", "rules", ALERTS_PATH], check=True)
+    rule_tests = REPOSITORY_DIRECTORY / "tests/integration/data/alerts_test.yml"
+    subprocess.run(["promtool", "test", "rules", rule_tests], check=True)
     exported_names = {name.split("{")[0] for name in shared_cluster.nodes[0].get_metrics()}
     assert set(re.findall(r"\b(?:quorate|process)_\w+", ALERTS_PATH.read_text())) <= exported_names
+
+
+def test_tolerated_failures_follow_the_membership(cluster):
+    def wait_for_tolerated_count(expected_count):
+        wait_until(
+            lambda: cluster.nodes[0].get_metrics()["quorate_tolerated_failures"] == expected_count,
+            f"quorate_tolerated_failures is {expected_count}",
+        )
+
+    wait_for_tolerated_count(1)
+    cluster.nodes[2].kill_process()
+    wait_for_tolerated_count(0)
+    result = cluster.run_command("status", "--wait", 0, check=False)
+    assert result.returncode == 1 and "not every node is synced" in result.stderr
+    cluster.nodes[2].start_process()
+    assert "unreachable" not in cluster.run_command("status", "--wait", 120).stdout
+    wait_for_tolerated_count(1)
+
+
+@pytest.mark.sanitizer
+def test_slow_queries_are_logged_without_secrets(create_cluster):
+    cluster = create_cluster(node_count=1, settings={"slow_query_threshold": "1h"})
+    [node] = cluster.initialize_cluster().nodes
+    node.execute_sql("SELECT 1 AS below_threshold")
+    node.stop_process()
+    cluster.settings["slow_query_threshold"] = "0s"
+    cluster.write_configuration()
+    cluster.start_nodes()
+    with node.open_connection() as connection:
+        connection.execute("CREATE ROLE clerk LOGIN PASSWORD 'secret-password'")
+        connection.execute("SELECT %s::text AS with_parameter", ["secret-parameter"])
+        connection.execute("SELECT 1 AS first_line,\n2 AS second_line")
+    wait_until(lambda: "second_line" in node.read_log(), "the last statement is logged")
+    lines = [line for line in node.read_log().splitlines() if "slow query: duration_ms=" in line]
+    assert len(lines) == 3 and all('user="admin"' in line for line in lines)
+    assert "$1::text AS with_parameter" in lines[1] and "second_line" in lines[2]
+    assert "secret" not in node.read_log() and "below_threshold" not in node.read_log()
+    assert node.get_metrics()["quorate_slow_statements_total"] == 3
 
 
 def test_status_page_shows_both_sides_of_a_partition(create_cluster, tmp_path):

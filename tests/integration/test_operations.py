@@ -67,6 +67,34 @@ def test_add_and_remove_nodes(cluster):
     cluster.find_sequencer().execute_sql("INSERT INTO markers VALUES (1)")
 
 
+@pytest.mark.sanitizer
+def test_removed_node_is_refused_until_it_is_added_again(cluster):
+    removed = cluster.find_follower()
+    others = [node for node in cluster.nodes if node is not removed]
+    others[0].execute_sql("CREATE TABLE t (k int)")
+    cluster.run_command("node", "remove", "--node", removed.name)
+    others[0].execute_sql("INSERT INTO t VALUES (7)")
+
+    def is_refused():
+        links = removed.get_status()["links"]
+        return all("is not in the configuration" in link["last_error"] for link in links)
+
+    wait_until(is_refused, "the other nodes refuse the removed node's certificate")
+    removed.wait_for_state("non_primary")
+    # A link that stayed in the metrics would raise an alert for ever.
+    wait_until(
+        lambda: all(removed.name not in node.fetch_http("/metrics")[1] for node in others),
+        "the other nodes have no link to the removed node",
+    )
+    removed.stop_process()
+    cluster.start_nodes(state="non_primary")
+    wait_until(is_refused, "the other nodes refuse the restarted node")
+    cluster.run_command("node", "add", "--node", removed.name)
+    removed.wait_for_state("synced")
+    assert removed.execute_sql("SELECT k FROM t") == [(7,)]
+    cluster.verify_data()
+
+
 def test_weight_changes_only_by_command(cluster):
     benchmark = cluster.start_benchmark(duration=6)
     heavy = cluster.nodes[2]

@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from cluster import BINARY_DIRECTORY, reserve_loopback_address
+from cluster import BINARY_DIRECTORY, REPOSITORY_DIRECTORY, reserve_loopback_address
 
 
 def install_with_cmake(root):
@@ -64,3 +64,12 @@ def test_installed_programs_run_the_benchmark_without_root(root, install):
     finally:
         run_installed("quorate dev down")
         reservation.close()
+
+
+def test_systemd_accepts_the_unit(tmp_path):
+    text = (REPOSITORY_DIRECTORY / "packaging/quorate@.service").read_text()
+    unit = tmp_path / "quorate@east-1.service"
+    unit.write_text(text.replace("ExecStart=", f"ExecStart={BINARY_DIRECTORY}/"))
+    command = ["systemd-analyze", "verify", "--man=no", "--recursive-errors=no", unit]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0 and "quorate" not in result.stderr, result.stderr

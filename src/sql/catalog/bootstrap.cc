@@ -26,4 +26,21 @@ bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password
   return true;
 }
 
+bool reset_administrator_login(Transaction& transaction, std::string_view admin_password) {
+  std::optional<CatalogHeader> header = read_catalog_header(transaction);
+  if (!header) {
+    return false;
+  }
+  Catalog catalog;
+  load_descriptors(transaction, catalog);
+  Role role = *catalog.find_role(administrator_role_oid);
+  role.can_login = true;
+  role.scram_verifier = make_scram_verifier(admin_password);
+  role.password_expiry.reset();
+  header->version = generate_random_id();
+  write_catalog_header(transaction, *header);
+  write_descriptor(transaction, role);
+  return true;
+}
+
 }  // namespace quorate::sql
