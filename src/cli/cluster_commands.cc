@@ -17,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 using Table = std::vector<std::vector<std::string>>;
 
+constexpr std::chrono::seconds initialization_timeout = 30s;
+
 void print_table(const Table& rows) {
   std::vector<std::size_t> widths(rows.front().size());
   for (const auto& row : rows) {
@@ -184,11 +186,16 @@ void initialize_cluster(const Configuration& configuration, const std::string& a
   ClusterClient client(configuration);
   const std::string& first_name = configuration.nodes.front().name;
   absl::StatusOr<SequenceNumber> result;
-  // Nodes that have just started need a moment to find each other.
-  wait_until(10s, [&] {
+  const auto try_initialization = [&] {
     result = client.call_node(first_name, InitializeRequest{admin_password});
-    return !absl::IsUnavailable(result.status());
-  });
+    return !absl::IsUnavailable(result.status()) && !absl::IsDeadlineExceeded(result.status());
+  };
+  // Nodes that have just started need a moment to find each other.
+  if (!wait_until(2s, try_initialization)) {
+    fmt::print(stderr, "quorate: retrying for {} s: {}\n", initialization_timeout.count(),
+               get_message(result.status()));
+    wait_until(initialization_timeout, try_initialization);
+  }
   require_ok(result.status());
   for (const NodeConfiguration& node : configuration.nodes) {
     wait_for_password(client, node.name, *result);

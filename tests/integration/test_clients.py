@@ -112,7 +112,9 @@ def test_jdbc(node: Node) -> None:
 @pytest.mark.skipif(not shutil.which("npm"), reason="npm is not installed")
 def test_node_postgres(node: Node, tmp_path: Path) -> None:
     directory = shutil.copytree(CLIENT_DIRECTORY, tmp_path / "clients")
-    run_client(node, "npm", "ci", "--ignore-scripts", "--no-audit", cwd=directory)
+    run_client(
+        node, "npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit", cwd=directory
+    )
     assert "passed" in run_client(node, "node", "node_postgres_check.js", cwd=directory)
 
 
