@@ -212,7 +212,7 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
 void DiskStorage::begin_active_table(std::size_t apply_size) {
   active_ = {.rows = apply_size == 0 ? retired_.take_spare() : nullptr, .state = active_.state};
   if (active_.rows == nullptr) {
-    active_.rows = std::make_shared<RecentTable>(get_reserved_size(apply_size));
+    active_.rows = std::make_shared<RecentTable>(get_reserved_size(apply_size), table_size_);
   }
   flush_threshold_ = std::uniform_int_distribution(table_size_ / 4 * 3, table_size_)(random_);
   has_active_changes_ = false;

@@ -13,11 +13,12 @@ class KeyHash {
   KeyHash() = default;
   explicit KeyHash(std::string_view key);
 
-  // Uniform below `size`, and independent of the low 32 bits.
+  // Uniform below `size`.
   [[nodiscard]] std::size_t get_index(std::size_t size) const {
     return static_cast<std::size_t>((static_cast<unsigned __int128>(bits_) * size) >> 64U);
   }
-  [[nodiscard]] std::uint32_t get_low_bits() const { return static_cast<std::uint32_t>(bits_); }
+  // Independent of the filter mask, and of an index below 2^26.
+  [[nodiscard]] std::uint8_t get_tag() const { return static_cast<std::uint8_t>(bits_ >> 30U); }
   // The bits that the key sets in its word of a filter.
   [[nodiscard]] std::uint64_t get_filter_mask() const {
     std::uint64_t mask = 0;

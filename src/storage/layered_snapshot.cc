@@ -50,8 +50,13 @@ bool LayeredSnapshot::is_visible(const StoredRow& row) const {
 }
 
 absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::string* value) const {
+  const KeyHash hash(key);
+  RowCache* cache = layers_->cache.get();
+  if (cache != nullptr) {
+    cache->prefetch_bucket(hash);
+  }
   for (auto table = layers_->tables.rbegin(); table != layers_->tables.rend(); ++table) {
-    if (const std::optional<StoredRow> row = (*table)->find(key, interval_)) {
+    if (const std::optional<StoredRow> row = (*table)->find(key, hash, interval_)) {
       if (!is_visible(*row)) {
         return RowVersion{};
       }
@@ -61,9 +66,8 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::strin
       return row->version;
     }
   }
-  RowCache* cache = layers_->cache.get();
   const std::optional<RowVersion> cached =
-      cache != nullptr ? cache->find(key, interval_.through, value) : std::nullopt;
+      cache != nullptr ? cache->find(key, hash, interval_.through, value) : std::nullopt;
   absl::StatusOr<RowVersion> version = cached ? *cached : layers_->base->get(key, value);
   if (version.ok() && !is_visible({.key = key, .version = *version})) {
     return RowVersion{};

@@ -43,6 +43,13 @@ void MemoryRegion::populate(std::size_t size) {
   }
 }
 
+void MemoryRegion::collapse_to_huge_pages() {
+  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 does not define.
+  constexpr int collapse_advice = 25;
+  madvise(data_, size_, MADV_HUGEPAGE);
+  madvise(data_, size_, collapse_advice);
+}
+
 absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
                                          std::size_t used_size) {
   const auto make_error = [&] {

@@ -21,6 +21,9 @@ class MemoryRegion {
 
   // Takes the page faults of the first `size` bytes now. Precondition: no other thread uses them.
   void populate(std::size_t size);
+  // Backs the region with huge pages from now on, pages already touched included, where the kernel
+  // can. Concurrent users are unaffected.
+  void collapse_to_huge_pages();
   // Moves the first `used_size` bytes to an unnamed file in `directory`, mapped read-only at the
   // same address, so that the kernel can evict them. Concurrent readers are unaffected.
   absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size);

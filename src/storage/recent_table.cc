@@ -10,18 +10,20 @@
 #include <thread>
 
 #include "common/assert.h"
+#include "common/prefetch.h"
 #include "storage/nonblocking_scope.h"
 
 namespace quorate {
 namespace {
 
 constexpr std::size_t offset_unit = 8;
-constexpr std::size_t cache_line_size = 64;
 constexpr std::uint32_t node_capacity = 24;
 constexpr std::uint32_t nodes_per_chunk = 64;
 // The cache misses of this many insertions overlap.
 constexpr std::size_t insert_group_size = 16;
 constexpr std::size_t inline_key_size = 15;
+// Six keys per word for rows of 170 bytes, which lets 1 in 40 absent keys pass.
+constexpr std::size_t table_bytes_per_filter_word = 1024;
 
 // An acquiring load and a releasing store, which also order a node's fields against its version.
 template <typename T>
@@ -33,12 +35,6 @@ class Shared {
  private:
   std::atomic<T> value_;
 };
-
-void prefetch_bytes(const void* address, std::size_t size) {
-  for (std::size_t offset = 0; offset < size; offset += cache_line_size) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-  }
-}
 
 }  // namespace
 
@@ -224,15 +220,18 @@ std::size_t RecentTable::get_max_growth(std::size_t mutation_byte_count) {
          3 * nodes_per_chunk * sizeof(InnerNode);
 }
 
-RecentTable::RecentTable(std::size_t reserved_size)
-    : region_(reserved_size + get_max_growth(0), /*uses_huge_pages=*/true) {
+RecentTable::RecentTable(std::size_t reserved_size, std::size_t expected_size)
+    : filter_word_count_(expected_size / table_bytes_per_filter_word + 1),
+      region_(filter_word_count_ * sizeof(std::uint64_t) + reserved_size + get_max_growth(0),
+              /*uses_huge_pages=*/true) {
   QUORATE_ASSERT(region_.get_size() / offset_unit <= std::numeric_limits<Offset>::max(),
                  "reserved_size={} exceeds the range of offsets", reserved_size);
   clear();
 }
 
 void RecentTable::clear() {
-  used_size_ = cache_line_size;
+  used_size_ = filter_word_count_ * sizeof(std::uint64_t);
+  std::fill_n(region_.get_data(), used_size_, 0);
   published_used_size_ = 0;
   leaf_chunk_ = inner_chunk_ = {};
   root_.store(allocate_node(0));
@@ -240,6 +239,10 @@ void RecentTable::clear() {
 
 bool RecentTable::has_room_for(std::size_t mutation_byte_count) const {
   return used_size_ + get_max_growth(mutation_byte_count) <= region_.get_size();
+}
+
+std::uint64_t& RecentTable::get_filter_word(KeyHash hash) const {
+  return resolve<std::uint64_t>(static_cast<Offset>(hash.get_index(filter_word_count_)));
 }
 
 RecentTable::Offset RecentTable::allocate(std::size_t size, std::size_t alignment) {
@@ -347,7 +350,11 @@ const RecentTable::Entry* RecentTable::find_version(Offset newest, Interval inte
   return nullptr;
 }
 
-std::optional<StoredRow> RecentTable::find(std::string_view key, Interval interval) const {
+std::optional<StoredRow> RecentTable::find(std::string_view key, KeyHash hash,
+                                           Interval interval) const {
+  if (!hash.passes_filter(std::atomic_ref(get_filter_word(hash)).load(std::memory_order_relaxed))) {
+    return std::nullopt;
+  }
   const SearchKey search_key(key);
   while (true) {
     const auto [leaf, version, index] = find_leaf(search_key, true);
@@ -355,6 +362,7 @@ std::optional<StoredRow> RecentTable::find(std::string_view key, Interval interv
                               ? leaf->entries[index - 1].load()
                               : 0;
     if (leaf->version.load() == version) {
+      prefetch_bytes(&resolve<Entry>(newest), 4 * cache_line_size);
       const Entry* entry = find_version(newest, interval);
       return entry != nullptr ? std::optional(entry->get_row()) : std::nullopt;
     }
@@ -419,10 +427,13 @@ InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits) {
 // Descends with all keys one height at a time, only to prefetch their paths.
 void RecentTable::insert_group(std::span<const Offset> entries) {
   std::array<SearchKey, insert_group_size> keys;
+  std::array<KeyHash, insert_group_size> hashes;
   std::array<const Node*, insert_group_size> nodes{};
   const Node& root = resolve<Node>(root_.load(std::memory_order_relaxed));
   for (std::size_t index = 0; index < entries.size(); ++index) {
     keys[index] = SearchKey(resolve<Entry>(entries[index]).get_key());
+    hashes[index] = KeyHash(keys[index].key);
+    __builtin_prefetch(&get_filter_word(hashes[index]), 1);
     nodes[index] = &root;
   }
   for (std::uint32_t height = root.height; height > 0; --height) {
@@ -434,6 +445,9 @@ void RecentTable::insert_group(std::span<const Offset> entries) {
     }
   }
   for (std::size_t index = 0; index < entries.size(); ++index) {
+    const std::atomic_ref word(get_filter_word(hashes[index]));
+    word.store(word.load(std::memory_order_relaxed) | hashes[index].get_filter_mask(),
+               std::memory_order_relaxed);
     link_entry(keys[index], entries[index]);
   }
 }

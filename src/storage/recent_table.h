@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/key_hash.h"
 #include "storage/memory_region.h"
 #include "storage/storage.h"
 
@@ -36,7 +37,8 @@ class RecentTable {
   static std::size_t get_max_growth(std::size_t mutation_byte_count);
 
   // Reserves address space only. Precondition: reserved_size is at most 32 GiB.
-  explicit RecentTable(std::size_t reserved_size);
+  // `expected_size` sizes the filter that spares find() most searches for absent keys.
+  explicit RecentTable(std::size_t reserved_size, std::size_t expected_size = 0);
 
   // Removes every version and keeps the memory. Precondition: no readers, and not spilled.
   void clear();
@@ -59,7 +61,8 @@ class RecentTable {
   };
   // Both return a key's last version in `interval`. The views live as long as the table.
   // Precondition: the insertion of the commits in `interval` happened before the call.
-  [[nodiscard]] std::optional<StoredRow> find(std::string_view key, Interval interval) const;
+  [[nodiscard]] std::optional<StoredRow> find(std::string_view key, KeyHash hash,
+                                              Interval interval) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   Interval interval) const;
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const;
@@ -80,6 +83,7 @@ class RecentTable {
 
   template <typename T>
   [[nodiscard]] T& resolve(Offset offset) const;
+  [[nodiscard]] std::uint64_t& get_filter_word(KeyHash hash) const;
   Offset allocate(std::size_t size, std::size_t alignment);
   Offset allocate_node(std::uint32_t height);
   Offset append_entry(const Mutation& mutation, SequenceNumber sequence_number);
@@ -96,9 +100,11 @@ class RecentTable {
   void split_child(InnerNode& parent, std::uint32_t child_index);
   void grow_root();
 
+  // The filter is at the start of region_.
+  std::size_t filter_word_count_;
   MemoryRegion region_;
   std::atomic<Offset> root_;
-  // On its own cache line, because readers load the two members above.
+  // On its own cache line, because readers load the three members above.
   alignas(64) std::size_t used_size_ = 0;
   std::atomic<std::size_t> published_used_size_ = 0;
   NodeChunk leaf_chunk_;

@@ -13,7 +13,7 @@ void RetiredTables::prepare_spare(std::size_t reserved_size) {
   std::unique_lock lock(spare_mutex_);
   if (spare_ == nullptr) {
     lock.unlock();
-    auto table = std::make_shared<RecentTable>(reserved_size);
+    auto table = std::make_shared<RecentTable>(reserved_size, memory_limit_);
     table->populate(memory_limit_);
     lock.lock();
     spare_ = std::move(table);

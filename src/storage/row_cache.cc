@@ -6,9 +6,7 @@
 #include <thread>
 #include <utility>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
+#include "common/prefetch.h"
 #include "storage/layered_snapshot.h"
 
 namespace quorate {
@@ -16,8 +14,11 @@ namespace {
 
 constexpr std::size_t slots_per_bucket = 6;
 constexpr std::size_t no_slot = slots_per_bucket;
-constexpr std::size_t capacity_per_bucket = 768;
+constexpr std::size_t capacity_per_bucket = 512;
+// Part of a slot's tag: its row has a deadline.
+constexpr std::uint8_t expiry_flag = 0x80;
 constexpr std::size_t max_row_size = 4096;
+constexpr std::size_t max_prefetched_size = 256;
 // The cache misses of this many writes overlap.
 constexpr std::size_t write_group_size = 32;
 
@@ -72,11 +73,11 @@ struct RowCache::Entry {
 // One cache line, valid when zeroed. It is its own spin lock.
 struct alignas(64) RowCache::Bucket {
   bool is_locked;
-  // A live row that belongs here is not here.
-  bool is_incomplete;
   // One bit per slot: read since the last eviction passed over it.
   std::uint8_t referenced_slots;
-  std::array<std::uint16_t, slots_per_bucket> tags;
+  std::array<std::uint8_t, slots_per_bucket> tags;
+  // Passes every key whose live row belongs here and is not here.
+  std::uint64_t missing_key_filter;
   std::array<Entry*, slots_per_bucket> entries;
 
   void lock() {
@@ -99,12 +100,20 @@ struct alignas(64) RowCache::Bucket {
 
 struct RowCache::Location {
   Bucket* bucket = nullptr;
-  // Not zero, which marks a free slot.
-  std::uint16_t tag = 0;
+  KeyHash hash;
 
+  // Not zero, which marks a free slot.
+  [[nodiscard]] std::uint8_t get_tag() const { return std::max(hash.get_tag() & ~expiry_flag, 1); }
+  [[nodiscard]] bool matches_tag(std::size_t slot) const {
+    return (bucket->tags[slot] & ~expiry_flag) == get_tag();
+  }
   [[nodiscard]] std::size_t find_key(std::string_view key) const {
     return bucket->find_slot([&](std::size_t slot) {
-      return bucket->tags[slot] == tag && bucket->entries[slot]->get_row().key == key;
+      if (!matches_tag(slot)) {
+        return false;
+      }
+      prefetch_bytes(bucket->entries[slot], max_prefetched_size);
+      return bucket->entries[slot]->get_row().key == key;
     });
   }
 };
@@ -129,17 +138,22 @@ void RowCache::set_capacity(std::size_t capacity) {
   while (row_memory_usage_ > row_capacity_) {
     Bucket& bucket = buckets_[eviction_bucket_index_++ % buckets_.size()];
     const std::scoped_lock lock(bucket);
-    bucket.is_incomplete = true;
     for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
-      free_entry(bucket, slot);
+      evict_entry(bucket, slot);
     }
+  }
+  // By now every page of buckets has been touched, so huge pages cost no more memory.
+  if (row_memory_usage_ > region_.get_size() / 8 && !std::exchange(has_huge_pages_, true)) {
+    region_.collapse_to_huge_pages();
   }
 }
 
-RowCache::Location RowCache::locate_key(std::string_view key) const {
-  const std::uint64_t hash = XXH3_64bits(key.data(), key.size());
-  return {&buckets_[(static_cast<unsigned __int128>(hash) * buckets_.size()) >> 64U],
-          static_cast<std::uint16_t>(hash | 1U)};
+RowCache::Location RowCache::locate_hash(KeyHash hash) const {
+  return {&buckets_[hash.get_index(buckets_.size())], hash};
+}
+
+void RowCache::prefetch_bucket(KeyHash hash) const {
+  __builtin_prefetch(locate_hash(hash).bucket, 1);
 }
 
 bool RowCache::has_room_for(const StoredRow& row) const {
@@ -157,6 +171,13 @@ void RowCache::free_entry(Bucket& bucket, std::size_t slot) {
   }
 }
 
+void RowCache::evict_entry(Bucket& bucket, std::size_t slot) {
+  if (Entry* entry = bucket.entries[slot]; entry != nullptr) {
+    bucket.missing_key_filter |= KeyHash(entry->get_row().key).get_filter_mask();
+    free_entry(bucket, slot);
+  }
+}
+
 // Precondition: the slot is free, or holds a row of the same size.
 void RowCache::store_entry(const Location& location, std::size_t slot, const StoredRow& row) {
   Entry*& entry = location.bucket->entries[slot];
@@ -167,12 +188,13 @@ void RowCache::store_entry(const Location& location, std::size_t slot, const Sto
   *entry = {row.version, static_cast<std::uint16_t>(row.key.size()),
             static_cast<std::uint16_t>(row.value.size())};
   std::ranges::copy(row.value, std::ranges::copy(row.key, entry->get_bytes()).out);
-  location.bucket->tags[slot] = location.tag;
+  location.bucket->tags[slot] =
+      location.get_tag() | (row.version.expiry != no_expiry ? expiry_flag : 0);
 }
 
-std::optional<RowVersion> RowCache::find(std::string_view key, SequenceNumber snapshot,
-                                         std::string* value) {
-  const Location location = locate_key(key);
+std::optional<RowVersion> RowCache::find(std::string_view key, KeyHash hash,
+                                         SequenceNumber snapshot, std::string* value) {
+  const Location location = locate_hash(hash);
   Bucket& bucket = *location.bucket;
   const std::scoped_lock lock(bucket);
   if (sequence_number_.load() > snapshot) {
@@ -180,7 +202,9 @@ std::optional<RowVersion> RowCache::find(std::string_view key, SequenceNumber sn
   }
   const std::size_t slot = location.find_key(key);
   if (slot == no_slot) {
-    return is_loaded_ && !bucket.is_incomplete ? std::optional(RowVersion{}) : std::nullopt;
+    return is_loaded_ && !hash.passes_filter(bucket.missing_key_filter)
+               ? std::optional(RowVersion{})
+               : std::nullopt;
   }
   bucket.referenced_slots |= 1U << slot;
   const StoredRow row = bucket.entries[slot]->get_row();
@@ -191,7 +215,7 @@ std::optional<RowVersion> RowCache::find(std::string_view key, SequenceNumber sn
 }
 
 void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
-  const Location location = locate_key(row.key);
+  const Location location = locate_hash(KeyHash(row.key));
   Bucket& bucket = *location.bucket;
   const std::scoped_lock lock(bucket);
   if (get_row_size(row) > max_row_size || sequence_number_.load() > snapshot ||
@@ -206,8 +230,7 @@ void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
       bucket.referenced_slots = 0;
       return;
     }
-    bucket.is_incomplete = true;
-    free_entry(bucket, victim);
+    evict_entry(bucket, victim);
   }
   const std::size_t slot = bucket.find_free_slot();
   store_entry(location, slot, row);
@@ -237,15 +260,19 @@ void RowCache::write_rows(std::span<const StoredRow> rows) {
   while (!rows.empty()) {
     const std::size_t count = std::min(rows.size(), write_group_size);
     for (std::size_t index = 0; index < count; ++index) {
-      locations[index] = locate_key(rows[index].key);
+      locations[index] = locate_hash(KeyHash(rows[index].key));
       __builtin_prefetch(locations[index].bucket, 1);
     }
-    for (const Location& location : std::span(locations).first(count)) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const Location& location = locations[index];
       Bucket& bucket = *location.bucket;
       const std::scoped_lock lock(bucket);
-      const bool is_full = bucket.find_free_slot() == no_slot;
+      const bool may_replace = rows[index].version.expiry != no_expiry;
       for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
-        if (is_full || bucket.tags[slot] == location.tag) {
+        if (location.matches_tag(slot)) {
+          prefetch_bytes(bucket.entries[slot],
+                         sizeof(Entry) + std::min(get_row_size(rows[index]), max_prefetched_size));
+        } else if (may_replace && (bucket.tags[slot] & expiry_flag) != 0) {
           __builtin_prefetch(bucket.entries[slot]);
         }
       }
@@ -273,9 +300,11 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   if (!is_live) {
     return;
   }
-  if (bucket.find_free_slot() == no_slot) {
+  // Rows that expire are removed at the rate at which others arrive.
+  if (row.version.expiry != no_expiry || bucket.find_free_slot() == no_slot) {
     for (slot = 0; slot < slots_per_bucket; ++slot) {
-      if (!bucket.entries[slot]->version.is_live_at(timestamp_)) {
+      if ((bucket.tags[slot] & expiry_flag) != 0 &&
+          !bucket.entries[slot]->version.is_live_at(timestamp_)) {
         free_entry(bucket, slot);
       }
     }
@@ -284,7 +313,7 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   if (slot != no_slot && get_row_size(row) <= max_row_size && has_room_for(row)) {
     store_entry(location, slot, row);
   } else {
-    bucket.is_incomplete = true;
+    bucket.missing_key_filter |= location.hash.get_filter_mask();
   }
 }
 

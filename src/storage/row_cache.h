@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/key_hash.h"
 #include "storage/memory_region.h"
 #include "storage/recent_table.h"
 #include "storage/snapshot.h"
@@ -15,8 +16,8 @@
 namespace quorate {
 
 // The latest flushed version of some rows of one database. Flushes write through it, so unlike
-// RocksDB's caches it survives compactions. While it has had room for every row of a hash bucket,
-// it also knows which keys of that bucket are absent. Thread-safe.
+// RocksDB's caches it survives compactions. Each hash bucket has a small Bloom filter of the rows
+// that it had no room for, so the cache also knows most absent keys. Thread-safe.
 //
 // A reader passes its snapshot's sequence number, and must have found no version of the key in
 // its recent tables. The cache answers only if it holds no change after that snapshot.
@@ -25,9 +26,10 @@ class RowCache {
   explicit RowCache(std::size_t capacity);
   ~RowCache();
 
+  void prefetch_bucket(KeyHash hash) const;
   // Nullopt if unknown. The row may have expired.
-  [[nodiscard]] std::optional<RowVersion> find(std::string_view key, SequenceNumber snapshot,
-                                               std::string* value);
+  [[nodiscard]] std::optional<RowVersion> find(std::string_view key, KeyHash hash,
+                                               SequenceNumber snapshot, std::string* value);
   // Adds a row that the reader got from the database, evicting others if necessary.
   void fill(const StoredRow& row, SequenceNumber snapshot);
 
@@ -53,10 +55,11 @@ class RowCache {
   struct Bucket;
   struct Location;
 
-  [[nodiscard]] Location locate_key(std::string_view key) const;
+  [[nodiscard]] Location locate_hash(KeyHash hash) const;
   void write_row(const Location& location, const StoredRow& row);
   void store_entry(const Location& location, std::size_t slot, const StoredRow& row);
   void free_entry(Bucket& bucket, std::size_t slot);
+  void evict_entry(Bucket& bucket, std::size_t slot);
   [[nodiscard]] bool has_room_for(const StoredRow& row) const;
 
   MemoryRegion region_;
@@ -65,6 +68,7 @@ class RowCache {
   std::atomic<SequenceNumber> sequence_number_{};
   std::atomic<bool> is_loaded_ = false;
   alignas(64) WallTime timestamp_ = WallTime::min();
+  bool has_huge_pages_ = false;
   std::size_t eviction_bucket_index_ = 0;
   std::atomic<std::size_t> row_memory_usage_ = 0;
 };

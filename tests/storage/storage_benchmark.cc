@@ -1,5 +1,6 @@
 // Measures certification, apply, background work and reads on the rows of evening-sort's scan.
-// Usage: storage_benchmark NEW_DIRECTORY [WRITE_SET_COUNT [WRITE_SETS_PER_SECOND [MEMORY_MIB]]]
+// Usage: storage_benchmark NEW_DIRECTORY [WRITE_SET_COUNT [WRITE_SETS_PER_SECOND [MEMORY_MIB
+//        [PARCEL_COUNT]]]]
 
 #include <atomic>
 #include <cmath>
@@ -19,7 +20,7 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 using Seconds = std::chrono::duration<double>;
 
-constexpr std::uint64_t parcel_count = 10'000'000;
+std::uint64_t parcel_count = 10'000'000;
 constexpr std::size_t batch_size = 64;
 // The log's clock advances as it would at 150,000 write-sets per second.
 constexpr Duration batch_interval{batch_size * 1'000'000 / 150'000};
@@ -60,7 +61,8 @@ class Workload {
 
   // Zipf 0.6, by inverting its continuous approximation, with the ranks scattered.
   std::uint64_t choose_parcel() {
-    const double rank = std::pow(std::uniform_real_distribution()(random_), 2.5) * parcel_count;
+    const double rank = std::pow(std::uniform_real_distribution()(random_), 2.5) *
+                        static_cast<double>(parcel_count);
     return static_cast<std::uint64_t>(rank) * 2654435761U % parcel_count;
   }
   static std::string make_key(char table, std::uint64_t parcel) {
@@ -263,12 +265,13 @@ int main(int argument_count, char** arguments) {
   if (argument_count < 2 || std::filesystem::exists(arguments[1])) {
     fmt::print(stderr,
                "usage: storage_benchmark NEW_DIRECTORY [WRITE_SET_COUNT [WRITE_SETS_PER_SECOND "
-               "[MEMORY_MIB]]]\n");
+               "[MEMORY_MIB [PARCEL_COUNT]]]]\n");
     return 2;
   }
   const auto get_argument = [&](int index, double default_value) {
     return index < argument_count ? std::stod(arguments[index]) : default_value;
   };
+  quorate::parcel_count = static_cast<std::uint64_t>(get_argument(5, 10e6));
   quorate::measure_certification();
   quorate::measure_storage({.directory = arguments[1],
                             .memory_budget = static_cast<std::size_t>(get_argument(4, 4096)) << 20U,
