@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "server/allocator.h"
 #include "server/node.h"
 
 namespace quorate {
@@ -49,6 +50,9 @@ void run_node_process(const Configuration& configuration, std::string_view node_
   configure_logging(node_configuration.settings.log_level);
   raise_open_file_limit();
   const sigset_t signals = block_control_signals();
+  configure_allocator(compute_resources(node_configuration.settings,
+                                        configuration.count_nodes_on_host(node_configuration))
+                          .memory_budget);
   int signal_number = restart_signal;
   while (signal_number == restart_signal) {
     std::optional<WorkerThread> watchdog;

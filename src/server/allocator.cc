@@ -1,0 +1,50 @@
+#include "server/allocator.h"
+
+#include <cstddef>
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/types.h>
+
+// Null in tests and under sanitizers, which do not link jemalloc.
+extern "C" __attribute__((weak)) int mallctl(const char* name, void* old_value,
+                                             std::size_t* old_size, void* new_value,
+                                             std::size_t new_size);
+
+// jemalloc reads this before main(), and cannot enable huge pages later. Most of a transaction's
+// time is cache and TLB misses. An arena for each thread would cost 25 MiB.
+extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,narenas:16";
+
+namespace quorate {
+namespace {
+
+// Below this, a partly used huge page for each thread is a large share of the budget.
+constexpr std::uint64_t min_huge_page_budget = std::uint64_t{2} << 30U;
+
+template <typename T>
+void set_option(const char* name, T value) {
+  if (const int error = mallctl(name, nullptr, nullptr, &value, sizeof(value)); error != 0) {
+    spdlog::warn("cannot configure the allocator: option={} errno={}", name, error);
+  }
+}
+
+}  // namespace
+
+void configure_allocator(std::uint64_t memory_budget) {
+  if (mallctl == nullptr) {
+    return;
+  }
+  const bool is_large = memory_budget >= min_huge_page_budget;
+  if (!is_large) {
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  }
+  // Freed pages are kept this long, because faulting them in again is slow in a virtual machine.
+  const ssize_t retention_milliseconds = is_large ? 60'000 : 1000;
+  set_option("arenas.dirty_decay_ms", retention_milliseconds);
+  set_option("arena.0.dirty_decay_ms", retention_milliseconds);
+  // Otherwise whichever thread allocates next returns them, and an idle thread never does.
+  set_option("max_background_threads", std::size_t{1});
+  set_option("background_thread", true);
+}
+
+}  // namespace quorate
