@@ -1,7 +1,6 @@
 #include "cli/cluster_commands.h"
 
 #include <future>
-#include <random>
 #include <set>
 
 #include <absl/strings/escaping.h>
@@ -9,6 +8,7 @@
 #include <openssl/rand.h>
 
 #include "cli/cluster_client.h"
+#include "common/random.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -270,8 +270,7 @@ bool verify_cluster(const Configuration& configuration) {
     });
   });
   const NodeStatus origin = client.find_synced_node();
-  std::random_device entropy;
-  const auto comparison_id = std::uniform_int_distribution<std::uint64_t>()(entropy);
+  const std::uint64_t comparison_id = generate_random_id();
   require_ok(client.call_node(origin["name"], StartVerifyRequest{comparison_id}).status());
 
   // All nodes are polled at once, because a diverged one soon restarts and forgets its result.

@@ -1,7 +1,6 @@
 #include "cli/recovery_commands.h"
 
 #include <iostream>
-#include <random>
 
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
@@ -9,6 +8,7 @@
 #include "cli/backup_commands.h"
 #include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
+#include "common/random.h"
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
@@ -87,8 +87,7 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
                        DataDirectory& data_directory) {
   Storage& storage = data_directory.get_storage();
   const StorageState state = storage.get_applied_state();
-  std::random_device entropy;
-  const ClusterId cluster_id{std::uniform_int_distribution<std::uint64_t>(1)(entropy)};
+  const ClusterId cluster_id{generate_random_id()};
   require_ok(
       seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(), storage));
   require_ok(storage.flush());

@@ -11,6 +11,10 @@ using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duratio
 // Microseconds since 1970-01-01 UTC.
 using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
 
+[[nodiscard]] constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 // The timeout of work on `byte_count` bytes: one more `timeout` for every `bytes_per_timeout`.
 [[nodiscard]] constexpr Duration scale_timeout(Duration timeout, std::uint64_t byte_count,
                                                std::uint64_t bytes_per_timeout) {

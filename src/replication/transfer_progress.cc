@@ -16,7 +16,7 @@ void TransferProgress::set_synced(bool is_synced) {
     spdlog::info(
         "transfer complete: kind={} donor={} write_set_count={} byte_count={} seconds={:.3f}",
         get_transfer_kind_name(status_->kind), status_->donor, status_->write_set_count,
-        status_->byte_count, std::chrono::duration<double>(status_->duration).count());
+        status_->byte_count, to_seconds(status_->duration));
   }
 }
 

@@ -11,7 +11,7 @@ namespace quorate {
 namespace {
 
 double to_double(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
+  return to_seconds(duration);
 }
 double to_double(auto number) {
   return static_cast<double>(number);

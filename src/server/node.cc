@@ -1,10 +1,10 @@
 #include "server/node.h"
 
 #include <future>
-#include <random>
 
 #include <spdlog/spdlog.h>
 
+#include "common/random.h"
 #include "server/errors.h"
 #include "server/nodes_view.h"
 
@@ -64,10 +64,9 @@ void Node::open_data_directory() {
 }
 
 ReplicaOptions Node::make_replica_options() const {
-  std::random_device entropy;
   ReplicaOptions options{.node_name = node_.name,
                          .nodes = configuration_.get_descriptors(),
-                         .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
+                         .random_seed = generate_random_id(),
                          .log_retention_byte_count = node_.settings.log_retention_size,
                          .transfer_bytes_per_second = node_.settings.transfer_rate_limit};
   for (std::size_t* byte_count :

@@ -7,10 +7,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 Json describe_transfer(const std::optional<TransferStatus>& transfer) {
   if (!transfer) {
     return nullptr;

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <cerrno>
 #include <fstream>
-#include <random>
 #include <sstream>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
+
+#include "common/random.h"
 
 namespace quorate {
 namespace {
@@ -66,8 +67,7 @@ class DirectoryCheckpoint final : public Checkpoint {
  public:
   DirectoryCheckpoint(fs::path directory, StorageState state)
       : directory_(std::move(directory)), manifest_{.state = std::move(state)} {
-    std::random_device random;
-    manifest_.checkpoint_id = std::uniform_int_distribution<std::uint64_t>()(random);
+    manifest_.checkpoint_id = generate_random_id();
   }
   ~DirectoryCheckpoint() override { remove_tree(directory_).IgnoreError(); }
 

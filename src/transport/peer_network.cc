@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
-#include <random>
 
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
 #include "common/assert.h"
+#include "common/random.h"
 #include "runtime/epoll_loop.h"
 #include "transport/connection_service.h"
 #include "transport/cycle_limiter.h"
@@ -28,11 +28,6 @@ constexpr Duration log_interval = 10s;
 constexpr int max_unconfirmed_key_count = 4;
 // Draining the socket first keeps a stalled thread from mistaking its backlog for silence.
 constexpr int max_receive_call_count = 8;
-
-BootId generate_boot_id() {
-  std::random_device random_device;
-  return {std::uniform_int_distribution<std::uint64_t>(1)(random_device)};
-}
 
 MonotonicTime get_current_time() {
   return SystemClock().get_monotonic_time();
@@ -382,7 +377,7 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   // Any thread.
   const PeerAddress local_node_;
-  const BootId boot_id_ = generate_boot_id();
+  const BootId boot_id_ = BootId{generate_random_id()};
   Executor& protocol_executor_;
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
