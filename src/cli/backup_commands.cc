@@ -41,7 +41,7 @@ class LogFetcher {
           client_.call_node(configuration_.nodes[node_index_].name,
                             ReadLogRequest{cluster_id_, first_sequence_number});
       if (bytes.ok() && !bytes->empty()) {
-        return split_batches(*bytes);
+        return parse_batches(*bytes);
       }
       if (absl::IsNotFound(bytes.status()) || absl::IsFailedPrecondition(bytes.status())) {
         if (++permanent_failure_count == node_count) {

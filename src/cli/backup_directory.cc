@@ -110,17 +110,4 @@ void BackupDirectory::read_checkpoint(
   }
 }
 
-std::vector<Batch> split_batches(const SharedBytes& bytes) {
-  std::vector<Batch> batches;
-  for (std::size_t offset = 0; offset < bytes.size(); offset += batches.back().get_bytes().size()) {
-    std::optional<Batch> batch =
-        Batch::parse_prefix(bytes.share_subview(bytes.get_view().substr(offset)));
-    if (!batch) {
-      throw OperationError("the batch at offset {} is damaged", offset);
-    }
-    batches.push_back(*std::move(batch));
-  }
-  return batches;
-}
-
 }  // namespace quorate

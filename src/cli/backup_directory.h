@@ -37,7 +37,4 @@ class BackupDirectory {
   std::unique_ptr<Log> log_;
 };
 
-// Splits whole, concatenated batches.
-std::vector<Batch> split_batches(const SharedBytes& bytes);
-
 }  // namespace quorate

@@ -44,7 +44,7 @@ void read_archive(const Log& log, SequenceNumber position, SequenceNumber last,
                   absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) {
   for (bool continues = true; continues && position < last;) {
     std::vector<Batch> batches =
-        split_batches(require_value(log.read(position + 1, replay_byte_count)));
+        parse_batches(require_value(log.read(position + 1, replay_byte_count)));
     position = batches.back().get_last_position().sequence_number;
     continues = handle_batches(batches);
   }

@@ -72,4 +72,28 @@ std::optional<Batch> Batch::parse_prefix(const SharedBytes& bytes) {
   return batch;
 }
 
+std::vector<Batch> parse_batches(SharedBytes bytes, SequenceNumber last_sequence_number) {
+  std::vector<Batch> batches;
+  while (!bytes.empty()) {
+    std::optional<Batch> batch = Batch::parse_prefix(bytes);
+    if (!batch) {
+      throw DecodeError("a batch is truncated or fails its checksum");
+    }
+    if (batch->get_header().first_sequence_number > last_sequence_number) {
+      break;
+    }
+    bytes = bytes.share_subview(bytes.get_view().substr(batch->get_bytes().size()));
+    batches.push_back(*std::move(batch));
+  }
+  return batches;
+}
+
+SharedBytes truncate_batches(const SharedBytes& bytes, SequenceNumber last_sequence_number) {
+  std::size_t byte_count = 0;
+  for (const Batch& batch : parse_batches(bytes, last_sequence_number)) {
+    byte_count += batch.get_bytes().size();
+  }
+  return bytes.share_subview(bytes.get_view().substr(0, byte_count));
+}
+
 }  // namespace quorate

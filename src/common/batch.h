@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
@@ -55,5 +56,11 @@ class Batch {
   BatchHeader header_;
   SharedBytes bytes_;
 };
+
+// Both take concatenated batches, as Log::read() returns them, keep those through
+// last_sequence_number, and share the buffer. They throw DecodeError.
+std::vector<Batch> parse_batches(SharedBytes bytes,
+                                 SequenceNumber last_sequence_number = {~std::uint64_t{0}});
+SharedBytes truncate_batches(const SharedBytes& bytes, SequenceNumber last_sequence_number);
 
 }  // namespace quorate

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/codec.h"
-
 namespace quorate {
 namespace {
 
@@ -50,22 +48,6 @@ std::vector<Batch> BatchCache::read(SequenceNumber first_sequence_number,
     result.push_back(*batch);
   }
   return result;
-}
-
-std::vector<Batch> parse_batches(SharedBytes bytes, SequenceNumber last_sequence_number) {
-  std::vector<Batch> batches;
-  while (!bytes.empty()) {
-    std::optional<Batch> batch = Batch::parse_prefix(bytes);
-    if (!batch) {
-      throw DecodeError("a batch is truncated or fails its checksum");
-    }
-    if (get_first_sequence_number(*batch) > last_sequence_number) {
-      break;
-    }
-    bytes = bytes.share_subview(bytes.get_view().substr(batch->get_bytes().size()));
-    batches.push_back(*std::move(batch));
-  }
-  return batches;
 }
 
 }  // namespace quorate

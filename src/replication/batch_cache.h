@@ -26,8 +26,4 @@ class BatchCache {
   std::deque<Batch> batches_;
 };
 
-// Splits bytes from Log::read() into the batches through last_sequence_number. Throws DecodeError.
-std::vector<Batch> parse_batches(SharedBytes bytes,
-                                 SequenceNumber last_sequence_number = {~std::uint64_t{0}});
-
 }  // namespace quorate

@@ -34,14 +34,7 @@ absl::StatusOr<SharedBytes> read_log_range(const Log& log, SequenceNumber first_
                                            SequenceNumber last_sequence_number,
                                            std::size_t max_byte_count) {
   absl::StatusOr<SharedBytes> bytes = log.read(first_sequence_number, max_byte_count);
-  if (!bytes.ok()) {
-    return bytes;
-  }
-  std::size_t byte_count = 0;
-  for (const Batch& batch : parse_batches(*bytes, last_sequence_number)) {
-    byte_count += batch.get_bytes().size();
-  }
-  return bytes->share_subview(bytes->get_view().substr(0, byte_count));
+  return bytes.ok() ? truncate_batches(*bytes, last_sequence_number) : bytes;
 }
 
 }  // namespace

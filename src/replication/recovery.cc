@@ -4,7 +4,6 @@
 
 #include "common/codec.h"
 #include "log/log.h"
-#include "replication/batch_cache.h"
 #include "replication/batch_replay.h"
 
 namespace quorate {

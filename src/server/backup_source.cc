@@ -53,24 +53,15 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
   replica_.pin_log(request.first_sequence_number);
   last_log_read_time_ = clock_.get_monotonic_time();
 
-  // Applied entries are stable, so no later epoch can replace them.
-  const SequenceNumber applied = storage_.get_applied_state().position.sequence_number;
-  if (request.first_sequence_number > applied) {
+  // Applied entries are stable, so no later epoch can replace them. A log that ends before them
+  // awaits its reset after a snapshot, and may hold a deposed sequencer's entries.
+  const LogPosition applied = storage_.get_applied_state().position;
+  if (request.first_sequence_number > applied.sequence_number ||
+      log_.get_state().last_position < applied) {
     return SharedBytes();
   }
   const absl::StatusOr<SharedBytes> bytes = log_.read(request.first_sequence_number, chunk_size);
-  if (!bytes.ok()) {
-    return bytes.status();
-  }
-  std::size_t size = 0;
-  while (const auto batch =
-             Batch::parse_prefix(bytes->share_subview(bytes->get_view().substr(size)))) {
-    if (batch->get_last_position().sequence_number > applied) {
-      break;
-    }
-    size += batch->get_bytes().size();
-  }
-  return bytes->share_subview(bytes->get_view().substr(0, size));
+  return bytes.ok() ? truncate_batches(*bytes, applied.sequence_number) : bytes;
 }
 
 void BackupSource::release_abandoned_resources() {
