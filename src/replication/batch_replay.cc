@@ -17,8 +17,7 @@ Outcome make_outcome(const Entry& entry, SequenceNumber sequence_number) {
     outcome.kind = OutcomeKind::declined;
   } else if (entry.kind == EntryKind::rejection) {
     outcome.verdict = decode<Verdict>(entry.detail);
-    outcome.kind = outcome.verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
-                                                                 : OutcomeKind::snapshot_too_old;
+    outcome.kind = to_outcome_kind(outcome.verdict.kind);
   }
   return outcome;
 }

@@ -39,6 +39,12 @@ enum class OutcomeKind : std::uint8_t {
   unknown,
 };
 
+[[nodiscard]] constexpr OutcomeKind to_outcome_kind(VerdictKind kind) {
+  return kind == VerdictKind::commit     ? OutcomeKind::committed
+         : kind == VerdictKind::conflict ? OutcomeKind::conflict
+                                         : OutcomeKind::snapshot_too_old;
+}
+
 struct Outcome {
   OutcomeKind kind = OutcomeKind::unknown;
   // The entry that decided the outcome, if any.

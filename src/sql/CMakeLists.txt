@@ -9,10 +9,8 @@ pkg_check_modules(IDN REQUIRED IMPORTED_TARGET libidn)
 pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
 
 quorate_add_module(
-  quorate_common
   quorate_runtime
-  $<TARGET_NAME_IF_EXISTS:quorate_transaction>
-  quorate_runtime
+  quorate_transaction
   ${PG_QUERY_LIBRARY}
   absl::btree
   absl::flat_hash_map

@@ -55,9 +55,7 @@ class LocalSequencer final : public OrderingService {
     if (verdict.kind == VerdictKind::commit) {
       return {OutcomeKind::committed, append_entry(write_set.mutations)};
     }
-    return {verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
-                                                  : OutcomeKind::snapshot_too_old,
-            append_entry({}), verdict};
+    return {to_outcome_kind(verdict.kind), append_entry({}), verdict};
   }
   SequenceNumber advance_clock(Duration duration) {
     const std::scoped_lock lock(mutex_);

@@ -78,8 +78,7 @@ Outcome submit_write_set(Transaction::State& state, WriteSet write_set) {
                       encode(make_merge_request(std::move(write_set), state.writes)), state.client);
   if (outcome.kind == OutcomeKind::committed && !outcome.result.empty()) {
     outcome.verdict = decode<Verdict>(std::string_view(outcome.result));
-    outcome.kind = outcome.verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
-                                                                 : OutcomeKind::snapshot_too_old;
+    outcome.kind = to_outcome_kind(outcome.verdict.kind);
   }
   return outcome;
 }

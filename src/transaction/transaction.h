@@ -131,8 +131,8 @@ class Transaction {
   // Call when a write statement or FOR UPDATE starts: commit() then certifies the reads even if
   // nothing was written. Throws NotPrimaryError outside the primary component.
   void require_certification();
-  // Waits. Call before reporting a constraint violation, outside any catch block. Throws
-  // ConflictError if a certified read is stale, which makes the violation doubtful.
+  // Waits. Call before reporting a constraint violation. Throws ConflictError if a certified read
+  // is stale, which makes the violation doubtful.
   void confirm_reads();
   // Waits until the commit is stable and visible on this node, and returns its sequence number.
   // Returns zero at once if there is nothing to certify. The transaction is finished either way.

@@ -36,7 +36,6 @@ class Execution {
   [[nodiscard]] std::span<const Value> get_row() const;
   // Rows modified by a top-level INSERT, UPDATE or DELETE; otherwise rows returned so far.
   [[nodiscard]] std::uint64_t get_row_count() const;
-  [[nodiscard]] const Plan& get_plan() const { return *plan_; }
 
  private:
   std::shared_ptr<const Plan> plan_;
