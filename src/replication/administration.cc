@@ -1,8 +1,7 @@
-// Initialization, configuration changes and leaving: calls that wait for the cluster.
+#include "replication/administration.h"
 
 #include <algorithm>
-
-#include "replication/replica_implementation.h"
+#include <utility>
 
 namespace quorate {
 namespace {
@@ -16,55 +15,62 @@ bool has_configuration(const View& view, const std::vector<NodeDescriptor>& node
 
 }  // namespace
 
-void Replica::Implementation::initialize_cluster(StatusCallback callback) {
-  const absl::Status status = context_.group.initialize_cluster(
-      make_seed_view(generate_identifier<ClusterId>(random_), context_.options.nodes));
+MonotonicTime Administration::compute_operation_deadline() const {
+  return context_.current_time +
+         operation_timeout_factor * context_.options.group.quorum_loss_timeout;
+}
+
+void Administration::initialize_cluster(ClusterId cluster_id, StatusCallback callback) {
+  const absl::Status status =
+      context_.group.initialize_cluster(make_seed_view(cluster_id, context_.options.nodes));
   if (!status.ok()) {
     callback(status);
     return;
   }
   operations_.push_back(
       {[this] {
-         return state_ == NodeState::synced ? std::optional(absl::OkStatus()) : std::nullopt;
+         return node_state_.get_state() == NodeState::synced ? std::optional(absl::OkStatus())
+                                                             : std::nullopt;
        },
-       context_.current_time +
-           operation_timeout_factor * context_.options.group.quorum_loss_timeout,
+       compute_operation_deadline(),
        absl::DeadlineExceededError("not every node has confirmed the new cluster"),
        std::move(callback)});
 }
 
-void Replica::Implementation::change_configuration(std::vector<NodeDescriptor> nodes,
-                                                   StatusCallback callback) {
+void Administration::change_configuration(std::vector<NodeDescriptor> nodes,
+                                          StatusCallback callback) {
   GroupMember& group = context_.group;
   const SequenceNumber last_sequence_number = group.get_log().get_last_position().sequence_number;
   if (absl::Status status = group.propose_configuration(nodes); !status.ok()) {
     callback(std::move(status));
     return;
   }
-  operations_.push_back(
-      {[this, last_sequence_number, nodes = std::move(nodes),
-        epoch = group.get_promised_epoch()]() -> std::optional<absl::Status> {
-         const View& view = applier_.get_view();
-         if (view.configuration_sequence_number > last_sequence_number &&
-             has_configuration(view, nodes)) {
-           return absl::OkStatus();
-         }
-         if (applier_.get_state().position.epoch > epoch) {
-           return absl::UnavailableError("the sequencer changed before the configuration did");
-         }
-         return std::nullopt;
-       },
-       context_.current_time + operation_timeout_factor* context_.options.group.quorum_loss_timeout,
-       absl::DeadlineExceededError(
-           "the configuration change is not stable, and may still become so"),
-       std::move(callback)});
+  operations_.push_back({[this, last_sequence_number, nodes = std::move(nodes),
+                          epoch = group.get_promised_epoch()]() -> std::optional<absl::Status> {
+                           const View& view = applier_.get_view();
+                           if (view.configuration_sequence_number > last_sequence_number &&
+                               has_configuration(view, nodes)) {
+                             return absl::OkStatus();
+                           }
+                           if (applier_.get_state().position.epoch > epoch) {
+                             return absl::UnavailableError(
+                                 "the sequencer changed before the configuration did");
+                           }
+                           return std::nullopt;
+                         },
+                         compute_operation_deadline(),
+                         absl::DeadlineExceededError(
+                             "the configuration change is not stable, and may still become so"),
+                         std::move(callback)});
 }
 
-void Replica::Implementation::leave(StatusCallback callback) {
-  is_draining_ = true;
+void Administration::leave(StatusCallback callback) {
+  node_state_.start_draining();
   operations_.push_back(
       {[this]() -> std::optional<absl::Status> {
-         is_leaving_ |= origin_.is_idle();
+         if (origin_.is_idle()) {
+           node_state_.start_leaving();
+         }
          const GroupMember& group = context_.group;
          const GroupIdentity& identity = group.get_identity();
          const bool has_left =
@@ -72,22 +78,29 @@ void Replica::Implementation::leave(StatusCallback callback) {
                  ? group.can_order() && !group.find_successor()
                  : !group.is_primary() ||
                        !group.get_log().get_stable_view().has_member(identity.node, identity.boot);
-         return is_leaving_ && has_left ? std::optional(absl::OkStatus()) : std::nullopt;
+         return node_state_.is_leaving() && has_left ? std::optional(absl::OkStatus())
+                                                     : std::nullopt;
        },
        context_.current_time + context_.options.group.quorum_loss_timeout, absl::OkStatus(),
        std::move(callback)});
 }
 
-void Replica::Implementation::poll_operations() {
+void Administration::poll_operations() {
   for (PendingOperation& operation : std::exchange(operations_, {})) {
     if (std::optional<absl::Status> result = operation.poll()) {
-      publish_status();
+      status_publisher_.publish_status(node_state_.get_state());
       operation.callback(*std::move(result));
     } else if (context_.current_time >= operation.deadline) {
       operation.callback(operation.timeout_status);
     } else {
       operations_.push_back(std::move(operation));
     }
+  }
+}
+
+void Administration::abandon_operations() {
+  for (PendingOperation& operation : std::exchange(operations_, {})) {
+    operation.callback(operation.timeout_status);
   }
 }
 

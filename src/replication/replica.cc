@@ -49,10 +49,11 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
       log_writer_(context_),
       donor_(context_),
       transfer_progress_(context_),
-      joiner_(context_, applier_, transfer_progress_) {
-  state_ = compute_state();
-  publish_status();
-}
+      joiner_(context_, applier_, transfer_progress_),
+      status_publisher_(context_, applier_, transfer_progress_),
+      node_state_({context_, applier_, joiner_, origin_, transfer_progress_, status_publisher_},
+                  std::move(hooks_.handle_state_change)),
+      administration_(context_, applier_, origin_, node_state_, status_publisher_) {}
 
 void Replica::Implementation::start() {
   update_peers();
@@ -157,7 +158,7 @@ void Replica::Implementation::run_step() {
   applier_.apply_stable_batches();
   update_peers();
   update_sequencer();
-  update_state();
+  node_state_.update_state();
   if (has_inbox_submissions_) {
     // The sequencer paces its own batches.
     const MonotonicTime drain_time =
@@ -176,7 +177,7 @@ void Replica::Implementation::run_step() {
   }
   joiner_.advance();
   perform_group_effects();
-  poll_operations();
+  administration_.poll_operations();
 }
 
 void Replica::Implementation::schedule_step_at(MonotonicTime time) {
@@ -201,48 +202,8 @@ void Replica::Implementation::update_sequencer() {
   }
 }
 
-// The configuration file supplies addresses at start, so that a node that was away finds peers that
-// moved. After that, an address changes when a view entry changes it.
 void Replica::Implementation::update_peers() {
-  const View& view = context_.group.get_log().get_latest_view();
-  const View& applied_view = applier_.get_view();
-  const bool is_first_call = peer_addresses_.empty();
-  const bool is_current = state_ == NodeState::synced;
-  const auto enforced_configuration =
-      is_current ? std::optional(applied_view.configuration_sequence_number) : std::nullopt;
-  if (!is_first_call && enforced_configuration == enforced_configuration_ &&
-      view.configuration_sequence_number == addressed_view_.configuration_sequence_number &&
-      view.nodes.size() == addressed_view_.nodes.size()) {
-    return;
-  }
-  const auto set_address = [&](const NodeDescriptor& descriptor) {
-    const NodeId id = make_node_id(descriptor.name);
-    peer_addresses_[id] = {id, descriptor.name, descriptor.site, descriptor.peer_address};
-    context_.group.add_peer(descriptor.name);
-  };
-  // A node that replays old views must not go back to the addresses in them.
-  for (const ViewNode& node : view.nodes) {
-    const ViewNode* previous_node = addressed_view_.find_node(node.id);
-    if (!peer_addresses_.contains(node.id) ||
-        (previous_node != nullptr && previous_node->descriptor != node.descriptor) ||
-        (previous_node == nullptr && is_current)) {
-      set_address(node.descriptor);
-    }
-  }
-  if (is_first_call) {
-    std::ranges::for_each(context_.options.nodes, set_address);
-  }
-  addressed_view_ = view;
-  enforced_configuration_ = enforced_configuration;
-  std::vector<PeerAddress> addresses;
-  addresses.reserve(peer_addresses_.size());
-  for (const auto& [id, address] : peer_addresses_) {
-    // Only a synced node refuses removed nodes: an outdated view may lack one that a quorum needs.
-    if (!is_current || view.find_node(id) != nullptr || applied_view.find_node(id) != nullptr) {
-      addresses.push_back(address);
-    }
-  }
-  context_.environment.network.set_peers(std::move(addresses));
+  peer_directory_.update_peers(applier_.get_view(), node_state_.get_state() == NodeState::synced);
 }
 
 void Replica::Implementation::submit(Submission submission, OutcomeCallback callback) {
@@ -257,7 +218,7 @@ void Replica::Implementation::drain_inbox() {
   std::vector<LocalSubmission> submissions = inbox_.take_all();
   has_inbox_submissions_ = false;
   last_drain_time_ = context_.current_time;
-  const NodeState state = state_;
+  const NodeState state = node_state_.get_state();
   if (state == NodeState::synced) {
     origin_.add_submissions(std::move(submissions));
     return;
@@ -298,13 +259,10 @@ void Replica::Implementation::fail(absl::Status status) {
     return;
   }
   sequencer_.reset();
-  set_state(NodeState::non_primary);
-  can_serve_stale_reads_ = false;
+  node_state_.stop_serving();
   origin_.abandon_submissions(OutcomeKind::not_primary);
   drain_inbox();
-  for (PendingOperation& operation : std::exchange(operations_, {})) {
-    operation.callback(operation.timeout_status);
-  }
+  administration_.abandon_operations();
   hooks_.handle_fatal_error(std::move(status));
 }
 
@@ -335,16 +293,15 @@ void Replica::start() {
 }
 
 NodeState Replica::get_state() const {
-  return implementation_->state_;
+  return implementation_->node_state_.get_state();
 }
 
 bool Replica::can_serve_stale_reads() const {
-  return implementation_->can_serve_stale_reads_;
+  return implementation_->node_state_.can_serve_stale_reads();
 }
 
 ReplicaStatus Replica::get_status() const {
-  const std::scoped_lock lock(implementation_->status_mutex_);
-  return implementation_->status_;
+  return implementation_->status_publisher_.get_status();
 }
 
 void Replica::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
@@ -371,20 +328,21 @@ void Replica::submit_barrier(OutcomeCallback callback) {
 
 void Replica::initialize_cluster(StatusCallback callback) {
   implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
-    implementation_->initialize_cluster(std::move(callback));
+    implementation_->administration_.initialize_cluster(
+        generate_identifier<ClusterId>(implementation_->random_), std::move(callback));
   });
 }
 
 void Replica::change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback) {
-  implementation_->context_.post_event(
-      [this, nodes = std::move(nodes), callback = std::move(callback)]() mutable {
-        implementation_->change_configuration(std::move(nodes), std::move(callback));
-      });
+  implementation_->context_.post_event([this, nodes = std::move(nodes),
+                                        callback = std::move(callback)]() mutable {
+    implementation_->administration_.change_configuration(std::move(nodes), std::move(callback));
+  });
 }
 
 void Replica::leave(StatusCallback callback) {
   implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
-    implementation_->leave(std::move(callback));
+    implementation_->administration_.leave(std::move(callback));
   });
 }
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/node_state_tracker.h"
+
+namespace quorate {
+
+// The calls of Replica that wait for the cluster: initialization, configuration changes and
+// leaving.
+class Administration {
+ public:
+  using StatusCallback = Replica::StatusCallback;
+
+  Administration(ReplicaContext& context, const Applier& applier, const Origin& origin,
+                 NodeStateTracker& node_state, StatusPublisher& status_publisher)
+      : context_(context),
+        applier_(applier),
+        origin_(origin),
+        node_state_(node_state),
+        status_publisher_(status_publisher) {}
+
+  void initialize_cluster(ClusterId cluster_id, StatusCallback callback);
+  void change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback);
+  void leave(StatusCallback callback);
+
+  // Ends the operations that have a result or have timed out.
+  void poll_operations();
+  // Ends every operation as if it had timed out.
+  void abandon_operations();
+
+ private:
+  struct PendingOperation {
+    // Returns the result once there is one.
+    absl::AnyInvocable<std::optional<absl::Status>()> poll;
+    MonotonicTime deadline;
+    absl::Status timeout_status;
+    StatusCallback callback;
+  };
+
+  [[nodiscard]] MonotonicTime compute_operation_deadline() const;
+
+  ReplicaContext& context_;
+  const Applier& applier_;
+  const Origin& origin_;
+  NodeStateTracker& node_state_;
+  StatusPublisher& status_publisher_;
+  std::vector<PendingOperation> operations_;
+};
+
+}  // namespace quorate

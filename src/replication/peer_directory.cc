@@ -1,0 +1,48 @@
+#include "replication/peer_directory.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace quorate {
+
+void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
+  const View& view = context_.group.get_log().get_latest_view();
+  const bool is_first_call = peer_addresses_.empty();
+  const auto enforced_configuration =
+      is_current ? std::optional(applied_view.configuration_sequence_number) : std::nullopt;
+  if (!is_first_call && enforced_configuration == enforced_configuration_ &&
+      view.configuration_sequence_number == addressed_view_.configuration_sequence_number &&
+      view.nodes.size() == addressed_view_.nodes.size()) {
+    return;
+  }
+  const auto set_address = [&](const NodeDescriptor& descriptor) {
+    const NodeId id = make_node_id(descriptor.name);
+    peer_addresses_[id] = {id, descriptor.name, descriptor.site, descriptor.peer_address};
+    context_.group.add_peer(descriptor.name);
+  };
+  // A node that replays old views must not go back to the addresses in them.
+  for (const ViewNode& node : view.nodes) {
+    const ViewNode* previous_node = addressed_view_.find_node(node.id);
+    if (!peer_addresses_.contains(node.id) ||
+        (previous_node != nullptr && previous_node->descriptor != node.descriptor) ||
+        (previous_node == nullptr && is_current)) {
+      set_address(node.descriptor);
+    }
+  }
+  if (is_first_call) {
+    std::ranges::for_each(context_.options.nodes, set_address);
+  }
+  addressed_view_ = view;
+  enforced_configuration_ = enforced_configuration;
+  std::vector<PeerAddress> addresses;
+  addresses.reserve(peer_addresses_.size());
+  for (const auto& [id, address] : peer_addresses_) {
+    // Only a synced node refuses removed nodes: an outdated view may lack one that a quorum needs.
+    if (!is_current || view.find_node(id) != nullptr || applied_view.find_node(id) != nullptr) {
+      addresses.push_back(address);
+    }
+  }
+  context_.environment.network.set_peers(std::move(addresses));
+}
+
+}  // namespace quorate

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/replica_context.h"
+#include "transport/network.h"
+
+namespace quorate {
+
+// Keeps the peers of the group and of the network in line with the configuration. The configuration
+// file supplies addresses at start, so that a node that was away finds peers that moved. After
+// that, an address changes when a view entry changes it.
+class PeerDirectory {
+ public:
+  explicit PeerDirectory(ReplicaContext& context) : context_(context) {}
+
+  // `is_current` says whether the node is synced.
+  void update_peers(const View& applied_view, bool is_current);
+
+ private:
+  ReplicaContext& context_;
+  std::map<NodeId, PeerAddress> peer_addresses_;
+  // The view whose addresses peer_addresses_ reflects.
+  View addressed_view_;
+  // The applied configuration to which the network's peers are restricted, if they are.
+  std::optional<SequenceNumber> enforced_configuration_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,54 @@
+#include "replication/status_publisher.h"
+
+#include "log/log.h"
+
+namespace quorate {
+namespace {
+
+constexpr int ticks_per_status = 4;
+
+}  // namespace
+
+void StatusPublisher::publish_status(NodeState state) {
+  next_status_time_ = context_.current_time + ticks_per_status * context_.options.tick_interval;
+  const GroupMember& group = context_.group;
+  const LogIndex& log = group.get_log();
+  ReplicaStatus status{
+      .state = state,
+      .boot = group.get_identity().boot,
+      .incarnation = group.get_incarnation(),
+      .is_sequencer = group.get_role() == Role::sequencer,
+      .promised_epoch = group.get_promised_epoch(),
+      .view = log.get_latest_view(),
+      .first_retained_sequence_number = log.get_base_position().sequence_number + 1,
+      .last_position = log.get_last_position(),
+      .durable_sequence_number = group.get_durable_sequence_number(),
+      .stable_sequence_number = group.get_stable_sequence_number(),
+      .applied_sequence_number = applier_.get_sequence_number(),
+      .log_byte_count = context_.environment.log.get_size(),
+      .is_disk_stalled = group.is_disk_stalled(),
+      .last_transfer = transfer_progress_.get_status(),
+      .counters = context_.counters};
+  for (const auto& [node, peer] : group.get_peers()) {
+    const MemberStatus& peer_status = peer.get_status();
+    status.peers.push_back(
+        {.name = group.get_node_name(node),
+         .is_reachable = peer.is_reachable(),
+         .state = peer_status.service.is_synced ? NodeState::synced
+                  : peer_status.has_sequencer   ? NodeState::catching_up
+                  : peer_status.cluster_id      ? NodeState::non_primary
+                                                : NodeState::uninitialized,
+         .round_trip_time = peer.get_round_trip_time(),
+         .durable_sequence_number = peer_status.durable_sequence_number,
+         .applied_sequence_number = peer_status.service.applied_sequence_number});
+  }
+  const std::scoped_lock lock(mutex_);
+  std::swap(status_, status);
+}
+
+ReplicaStatus StatusPublisher::get_status() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
+}
+
+}  // namespace quorate

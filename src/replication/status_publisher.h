@@ -1,0 +1,32 @@
+#pragma once
+
+#include <mutex>
+
+#include "replication/applier.h"
+#include "replication/transfer_progress.h"
+
+namespace quorate {
+
+// Copies the protocol thread's state into a ReplicaStatus that any thread can read.
+class StatusPublisher {
+ public:
+  StatusPublisher(const ReplicaContext& context, const Applier& applier,
+                  const TransferProgress& transfer_progress)
+      : context_(context), applier_(applier), transfer_progress_(transfer_progress) {}
+
+  void publish_status(NodeState state);
+  // True once the published status is a few ticks old.
+  [[nodiscard]] bool is_outdated() const { return context_.current_time >= next_status_time_; }
+  // Thread-safe.
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+ private:
+  const ReplicaContext& context_;
+  const Applier& applier_;
+  const TransferProgress& transfer_progress_;
+  MonotonicTime next_status_time_;
+  mutable std::mutex mutex_;
+  ReplicaStatus status_;
+};
+
+}  // namespace quorate
