@@ -18,11 +18,13 @@ from cluster import Cluster
 from expressions import ExpressionChecker
 from literals import ENUM_LABELS, TIME_ZONES
 from oracle import Oracle, Statement
+from patterns import generate_pattern_statement
 from postgres_server import run_postgres
 from tables import DivergenceError, TableChecker
 
 EXPRESSIONS_PER_SEED = 1200
 TABLE_STEPS_PER_SEED = 500
+PATTERNS_PER_SEED = 200
 
 
 @dataclass
@@ -64,6 +66,8 @@ def check_seed(postgres_address: str, quorate_address: str, seed: int) -> Report
         for _ in range(TABLE_STEPS_PER_SEED):
             tables.check_random_statement()
         tables.check_contents()
+    for _ in range(PATTERNS_PER_SEED):
+        oracle.compare_statement(generate_pattern_statement(random))
     for sql in ["DROP TABLE IF EXISTS t0, t1, t2", "DROP TYPE priority"]:
         oracle.compare_statement(Statement(sql, "drop"))
     oracle.close_connections()

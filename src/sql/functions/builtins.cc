@@ -52,19 +52,21 @@ bool is_unimplemented_function(std::string_view name) {
                                                   "tstzrange",
                                                   "plainto_tsquery",
                                                   "websearch_to_tsquery"};
-  static constexpr std::string_view names[] = {"mode",          "normalize",
-                                               "is_normalized", "to_ascii",
-                                               "convert",       "unistr",
-                                               "timetz",        "setweight",
-                                               "to_number",     "timeofday",
-                                               "parse_ident",   "bit_count",
-                                               "hashtext",      "hashtextextended",
-                                               "sind",          "cosd",
-                                               "tand",          "cotd",
-                                               "asind",         "acosd",
-                                               "atand",         "atan2d"};
+  static constexpr std::string_view names =
+      " abbrev acosd area array_to_tsvector asind atan2d atand bit_count bound_box broadcast "
+      "cash_words center convert cosd cotd current_query datemultirange diagonal diameter "
+      "family getdatabaseencoding has_column_privilege has_database_privilege "
+      "has_foreign_data_wrapper_privilege has_function_privilege has_language_privilege "
+      "has_parameter_privilege has_server_privilege has_tablespace_privilege has_type_privilege "
+      "hashtext hashtextextended height host hostmask int4multirange int8multirange "
+      "is_normalized isclosed isempty isopen line lower_inc lower_inf lseg makeaclitem masklen "
+      "multirange netmask network normalize npoints nummultirange numnode oidvectortypes "
+      "parse_ident pclose phraseto_tsquery point popen query_to_xml querytree radius "
+      "row_security_active set_masklen setweight sind slope strip table_to_xml tand timeofday "
+      "timetz to_ascii to_number tsmultirange tstzmultirange unistr upper_inc upper_inf width ";
   return std::ranges::any_of(prefixes, [name](auto prefix) { return name.starts_with(prefix); }) ||
-         std::ranges::find(names, name) != std::end(names);
+         (name.find(' ') == std::string_view::npos &&
+          names.find(" " + std::string(name) + " ") != std::string_view::npos);
 }
 
 std::unique_ptr<RowGenerator> make_list_generator(std::vector<Value> values) {
@@ -78,14 +80,6 @@ std::string format_argument(const FunctionCall& call, std::size_t index) {
 Value cast_argument_to_text(const FunctionCall& call, std::size_t index) {
   return resolve_cast(call.function.argument_types[index], types::text, CastContext::explicit_cast)
       .apply(call[index], call.context);
-}
-
-std::size_t find_substring(std::string_view text, std::string_view substring,
-                           std::size_t start_offset) {
-  const void* match = memmem(text.data() + start_offset, text.size() - start_offset,
-                             substring.data(), substring.size());
-  return match == nullptr ? std::string_view::npos
-                          : static_cast<std::size_t>(static_cast<const char*>(match) - text.data());
 }
 
 const TimeZone& get_zone_for_type(const FunctionCall& call, Type type) {

@@ -64,10 +64,6 @@ template <typename ConcreteAccumulator>
 // Argument `index` as CAST(... AS text) would give it.
 [[nodiscard]] Value cast_argument_to_text(const FunctionCall& call, std::size_t index);
 
-// Like string_view::find(), but in linear time.
-[[nodiscard]] std::size_t find_substring(std::string_view text, std::string_view substring,
-                                         std::size_t start_offset = 0);
-
 // The session's zone for timestamptz, and UTC for any other `type`.
 [[nodiscard]] const TimeZone& get_zone_for_type(const FunctionCall& call, Type type);
 // The zone that argument `index` names. Throws 22023.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <re2/re2.h>
-
 #include "sql/functions/builtins.h"
 #include "sql/functions/regular_expression.h"
 #include "sql/types/text.h"
@@ -95,7 +93,8 @@ Value convert_like_escape(const FunctionCall& call) {
 template <bool ignores_case, bool is_negated>
 Value test_regular_expression(const FunctionCall& call) {
   const auto expression = compile_regular_expression(call.get_string(1), ignores_case ? "i" : "");
-  return Value::from_bool(re2::RE2::PartialMatch(call.get_string(0), *expression) != is_negated);
+  return Value::from_bool(
+      expression->has_match(call.get_string(0), [&] { check_interrupts(call); }) != is_negated);
 }
 
 // Iterates over the matches in the first argument.
@@ -105,7 +104,10 @@ class MatchIterator {
       : call_(call),
         text_(call.get_string(0)),
         expression_(compile_regular_expression(pattern, flags)),
-        groups_(static_cast<std::size_t>(expression_->NumberOfCapturingGroups()) + 1) {}
+        groups_(expression_->get_capture_count() + 1) {}
+
+  // Saves the work of finding capture groups, for a caller that reads only whole matches.
+  void ignore_captures() { groups_.resize(1); }
 
   // Skips the characters before the one-based `position`.
   void start_at(std::int64_t position) {
@@ -118,9 +120,8 @@ class MatchIterator {
     if (++match_count_ % 64 == 0) {
       check_interrupts(call_);
     }
-    if (search_offset_ > text_.size() ||
-        !expression_->Match(text_, search_offset_, text_.size(), re2::RE2::UNANCHORED,
-                            groups_.data(), static_cast<int>(groups_.size()))) {
+    if (!expression_->find_match(text_, search_offset_, groups_,
+                                 [&] { check_interrupts(call_); })) {
       return false;
     }
     search_offset_ = get_end_offset();
@@ -144,7 +145,7 @@ class MatchIterator {
     return index < groups_.size() && groups_[index].data() != nullptr;
   }
   [[nodiscard]] std::string_view get_group_text(std::size_t index) const {
-    return has_group(index) ? std::string_view(groups_[index].data(), groups_[index].size()) : "";
+    return has_group(index) ? groups_[index] : "";
   }
   [[nodiscard]] Value get_group(std::size_t index) const {
     return has_group(index) ? Value::from_string(get_group_text(index)) : Value();
@@ -168,8 +169,8 @@ class MatchIterator {
  private:
   const FunctionCall& call_;
   std::string_view text_;
-  std::shared_ptr<const re2::RE2> expression_;
-  std::vector<re2::StringPiece> groups_;
+  std::shared_ptr<const RegularExpression> expression_;
+  std::vector<std::string_view> groups_;
   std::size_t search_offset_ = 0;
   std::size_t match_count_ = 0;
 };
@@ -209,10 +210,6 @@ Value extract_match(const FunctionCall& call) {
       call.get_argument_count() > 2
           ? convert_similar_pattern(call.get_string(1), get_escape_argument(call, 2))
           : std::string(call.get_string(1));
-  if (call.get_argument_count() > 2 &&
-      pattern.substr(0, pattern.find("){1,1}?(")).find(".*") != std::string::npos) {
-    throw_unsupported("% before the first separator of SUBSTRING ... SIMILAR");
-  }
   MatchIterator matches(call, pattern, "");
   return matches.find_next_match() ? matches.get_group(matches.get_first_group_index()) : Value();
 }
@@ -249,6 +246,9 @@ Value replace_matches(const FunctionCall& call) {
   const std::string_view text = call.get_string(0);
   MatchIterator matches(call, call.get_string(1), flags);
   matches.start_at(start);
+  if (call.get_string(2).find('\\') == std::string_view::npos) {
+    matches.ignore_captures();
+  }
   std::string output;
   std::size_t copied_size = 0;
   while (matches.find_match(std::max<std::int64_t>(match_number, 1))) {
@@ -266,7 +266,8 @@ std::vector<Value> split_at_matches(const FunctionCall& call) {
   const std::string_view text = call.get_string(0);
   std::vector<Value> parts;
   std::size_t part_offset = 0;
-  for (MatchIterator matches = make_match_iterator(call, 2); matches.find_next_match();) {
+  MatchIterator matches = make_match_iterator(call, 2);
+  for (matches.ignore_captures(); matches.find_next_match();) {
     // An empty match at either end, or just after the previous match, does not split.
     if (matches.get_start_offset() < text.size() && matches.get_end_offset() > part_offset) {
       check_value_size(parts.size() * sizeof(Value));
@@ -294,6 +295,7 @@ std::unique_ptr<RowGenerator> generate_matches(const FunctionCall& call) {
 Value count_matches(const FunctionCall& call) {
   const std::int64_t start = get_bounded_argument(call, 2, "start", 1);
   MatchIterator matches = make_match_iterator(call, 3);
+  matches.ignore_captures();
   std::int64_t match_count = 0;
   for (matches.start_at(start); matches.find_next_match();) {
     ++match_count;
@@ -332,7 +334,9 @@ void register_regular_expression_functions(FunctionRegistry& registry) {
   registry.add_function(
       "regexp_like", {text, text, text}, boolean,
       [](const FunctionCall& call) {
-        return Value::from_bool(make_match_iterator(call, 2).find_next_match());
+        MatchIterator matches = make_match_iterator(call, 2);
+        matches.ignore_captures();
+        return Value::from_bool(matches.find_next_match());
       },
       one_optional_parameter);
   registry.add_function(

@@ -254,7 +254,9 @@ class DatetimeParser {
   }
 
   bool try_parse_keyword(std::string_view word) {
-    if (word == "t" && type_.is(types::time) && year_) {
+    // In a time, PostgreSQL accepts the ISO separator after a date only before a zone name.
+    if (word == "t" && type_.is(types::time) && year_ &&
+        input_.find('/') == std::string_view::npos) {
       throw_invalid_syntax();
     }
     if (word == "t" || word == "at" || word == "on" || word == "ad") {
@@ -299,6 +301,9 @@ class DatetimeParser {
   void parse_word() {
     const std::string_view start = input_;
     const std::string_view word = consume_while(input_, is_letter);
+    if ((word == "j" || word == "J") && !input_.empty() && std::ranges::all_of(input_, is_digit)) {
+      throw_unsupported("a Julian day number as input");
+    }
     // As in PostgreSQL, "PM-08:00" after a date is one POSIX zone.
     const bool is_posix_zone = has_date() && input_.starts_with('-');
     if (!is_posix_zone && try_parse_keyword(convert_to_lower_case(word))) {

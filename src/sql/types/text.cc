@@ -19,10 +19,6 @@ using Utf8 = boost::locale::utf::utf_traits<char>;
 
 constexpr std::size_t max_name_size = 63;
 
-bool is_continuation_byte(char byte) {
-  return (static_cast<unsigned char>(byte) & 0xC0U) == 0x80;
-}
-
 [[noreturn]] void throw_invalid_utf8(std::string_view remainder) {
   std::string bytes;
   for (const char byte : remainder.substr(0, get_character_size(remainder[0]))) {
@@ -186,6 +182,14 @@ std::vector<std::string> split_identifiers(std::string_view text, char separator
     throw_invalid_name();
   }
   return identifiers;
+}
+
+std::size_t find_substring(std::string_view text, std::string_view substring,
+                           std::size_t start_offset) {
+  const void* match = memmem(text.data() + start_offset, text.size() - start_offset,
+                             substring.data(), substring.size());
+  return match == nullptr ? std::string_view::npos
+                          : static_cast<std::size_t>(static_cast<const char*>(match) - text.data());
 }
 
 }  // namespace quorate::sql

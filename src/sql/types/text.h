@@ -32,6 +32,9 @@ void append_code_point(std::string& output, char32_t code_point);
 // ASCII only, as under collation "C".
 [[nodiscard]] std::string convert_to_lower_case(std::string_view text);
 [[nodiscard]] std::string_view trim_whitespace(std::string_view text);
+[[nodiscard]] constexpr bool is_continuation_byte(char byte) {
+  return (static_cast<unsigned char>(byte) & 0xC0U) == 0x80U;
+}
 [[nodiscard]] constexpr bool is_digit(char character) {
   return character >= '0' && character <= '9';
 }
@@ -70,5 +73,9 @@ constexpr std::string_view consume_while(std::string_view& input, auto predicate
 // Splits `a."B"` into {"a", "B"}, folding unquoted parts to lower case. Throws 42602.
 [[nodiscard]] std::vector<std::string> split_identifiers(std::string_view text,
                                                          char separator = '.');
+
+// Like string_view::find(), but in linear time.
+[[nodiscard]] std::size_t find_substring(std::string_view text, std::string_view substring,
+                                         std::size_t start_offset = 0);
 
 }  // namespace quorate::sql

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "sql/types/datetime.h"
+#include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -24,14 +25,26 @@ struct Abbreviation {
 };
 
 constexpr Abbreviation abbreviations[] = {
-    {"z", 0},      {"zulu", 0},   {"ut", 0},      {"utc", 0},     {"uct", 0},    {"gmt", 0},
-    {"wet", 0},    {"bst", 60},   {"cet", 60},    {"met", 60},    {"wat", 60},   {"cest", 120},
-    {"mest", 120}, {"eet", 120},  {"sast", 120},  {"ist", 120},   {"eest", 180}, {"eat", 180},
-    {"msk", 180},  {"pkt", 300},  {"hkt", 480},   {"sgt", 480},   {"awst", 480}, {"jst", 540},
-    {"kst", 540},  {"acst", 570}, {"aest", 600},  {"acdt", 630},  {"aedt", 660}, {"nzst", 720},
-    {"nzdt", 780}, {"ndt", -150}, {"brt", -180},  {"adt", -180},  {"nst", -210}, {"ast", -240},
-    {"edt", -240}, {"est", -300}, {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420},
-    {"pdt", -420}, {"pst", -480}, {"akdt", -480}, {"akst", -540}, {"hst", -600}};
+    {"z", 0},       {"zulu", 0},    {"ut", 0},     {"utc", 0},    {"uct", 0},    {"gmt", 0},
+    {"wet", 0},     {"bst", 60},    {"cet", 60},   {"met", 60},   {"wat", 60},   {"cest", 120},
+    {"mest", 120},  {"eet", 120},   {"sast", 120}, {"ist", 120},  {"eest", 180}, {"eat", 180},
+    {"pkt", 300},   {"hkt", 480},   {"awst", 480}, {"jst", 540},  {"kst", 540},  {"acst", 570},
+    {"aest", 600},  {"acdt", 630},  {"aedt", 660}, {"nzst", 720}, {"nzdt", 780}, {"ndt", -150},
+    {"brt", -180},  {"adt", -180},  {"nst", -210}, {"ast", -240}, {"edt", -240}, {"est", -300},
+    {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420}, {"pdt", -420}, {"pst", -480},
+    {"akdt", -480}, {"akst", -540}, {"hst", -600}};
+
+// The other abbreviations that PostgreSQL knows. The offsets of many have changed over time.
+constexpr std::string_view unsupported_abbreviations =
+    " acsst act acwst aesst aft almst almt amst amt anast anat arst art awsst azost azot azst "
+    "azt bdst bdt bnt bort bot bra brst btt cadt cast cct cetdst chadt chast chut ckt clst "
+    "clt cot cxt davt ddut easst east eetdst egst egt fet fjst fjt fkst fkt fnst fnt galt "
+    "gamt gest get gft gilt gyt ict idt iot irkst irkt irt jayt kdt kgst kgt kost krast krat "
+    "lhdt lhst ligt lint lkt magst magt mart mawt mesz metdst mez mht mmt mpt msd msk must "
+    "mut mvt myt nft novst novt npt nut nzt omsst omst pet petst pett pgt pht pkst pmdt pmst "
+    "pont pwt pyst pyt ret sadt sct sgt taht tft tjt tkt tmt tot trut tvt ulast ulat uyst uyt "
+    "uzst uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst yakt "
+    "yapt yekst yekt ";
 
 // Maps lower-case zone names to their spelling in the tz database. Abseil opens any path that it is
 // given, so a client's text reaches it only through this index.
@@ -126,6 +139,11 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
       std::ranges::find(abbreviations, convert_to_lower_case(name), &Abbreviation::name);
   if (abbreviation != std::end(abbreviations)) {
     return from_offset(abbreviation->offset_minutes * 60);
+  }
+  if (name.find(' ') == std::string_view::npos &&
+      unsupported_abbreviations.find(" " + convert_to_lower_case(name) + " ") !=
+          std::string_view::npos) {
+    throw_unsupported(fmt::format("time zone abbreviation \"{}\"", name));
   }
   std::optional<TimeZone> zone = find_in_database(name);
   return zone ? zone : parse_posix_offset(name);
