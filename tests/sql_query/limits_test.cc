@@ -171,6 +171,21 @@ TEST_P(MemoryTest, SpillsToTheSameResultOrFailsWithoutDirectory) {
   EXPECT_EQ(run_with_options({.query_memory_size = memory_size}).status, "ERROR 53200");
 }
 
+// The hash index of 300,000 keys alone is larger than the statement's memory.
+TEST(HashIndexTest, SpillsBeyondTheMemoryLimit) {
+  TestDatabase database({.query_memory_size = std::size_t{2} << 20U,
+                         .temporary_directory = std::filesystem::temp_directory_path()});
+  TestClient client(database);
+  for (const std::string_view query :
+       {"SELECT count(*) FROM t a FULL JOIN t b ON a.x = b.x",
+        "SELECT count(*) FROM t a JOIN t b ON a.x / 2 * 2 + 1 = b.x",
+        "SELECT count(*) FROM (SELECT x FROM t INTERSECT ALL SELECT x FROM t) u"}) {
+    const QueryResult result =
+        client.run_query(fmt::format("WITH t AS (SELECT generate_series(0, 299999) x) {}", query));
+    EXPECT_THAT(result.rows, ElementsAre("300000")) << query << result.error_message;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Operators, MemoryTest,
     testing::Values(

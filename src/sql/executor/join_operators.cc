@@ -326,10 +326,11 @@ class OuterHashJoinOperator final : public HashingOperator {
     for (right_.open(); right_.next();) {
       insert_current_row(/*keeps_null_keys=*/true);
     }
-    is_matched_.assign(table.get_row_count(), false);
+    is_matched_.clear();
+    is_matched_.grow_to(table.get_row_count());
     left_.open();
     has_left_row_ = false;
-    is_left_exhausted_ = join_.kind == JoinKind::right && is_matched_.empty();
+    is_left_exhausted_ = join_.kind == JoinKind::right && table.get_row_count() == 0;
     next_unmatched_index_ = 0;
   }
 
@@ -350,7 +351,7 @@ class OuterHashJoinOperator final : public HashingOperator {
     }
     has_left_row_ = false;
     is_left_exhausted_ = true;
-    while (next_unmatched_index_ < is_matched_.size()) {
+    while (next_unmatched_index_ < is_matched_.get_size()) {
       instance.get_context().check_interrupts();
       if (!is_matched_[next_unmatched_index_++]) {
         assign_nulls(join_.left_slots);
@@ -363,7 +364,7 @@ class OuterHashJoinOperator final : public HashingOperator {
 
   void reset() override {
     HashingOperator::reset();
-    is_matched_ = std::vector<bool>();
+    is_matched_.clear();
   }
 
  private:
@@ -378,7 +379,7 @@ class OuterHashJoinOperator final : public HashingOperator {
   const JoinNode& join_;
   Operator& left_;
   Operator& right_;
-  std::vector<bool> is_matched_;
+  SpillableArray<bool> is_matched_{instance};
   bool has_left_row_ = false;
   bool is_left_exhausted_ = false;
   std::size_t next_unmatched_index_ = 0;

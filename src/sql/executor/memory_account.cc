@@ -12,7 +12,7 @@ constexpr std::size_t reservation_step = std::size_t{256} << 10U;
 void MemoryAccount::open(const StatementContext& context) {
   pool_ = context.memory_pool;
   limit_ = context.memory_limit;
-  // The other half is for what cannot spill: hash indexes, accumulators and I/O buffers.
+  // The other half is for hash indexes and for what cannot spill: accumulators and I/O buffers.
   spill_threshold_ = context.temporary_directory.empty() ? SIZE_MAX : limit_ / 2;
   min_spill_size_ = limit_ / 64;
   reserved_byte_count_ = std::min(reservation_step, limit_);

@@ -35,6 +35,12 @@ class MemoryAccount {
   [[nodiscard]] bool should_spill(std::size_t byte_count) const {
     return used_byte_count_ > spill_threshold_ && byte_count > min_spill_size_;
   }
+  // Whether a new array of `byte_count` bytes belongs in a temporary file. Arrays stay in memory
+  // longer than rows, because they are smaller and read more often.
+  [[nodiscard]] bool should_map(std::size_t byte_count) const {
+    return (used_byte_count_ + byte_count) / 3 > spill_threshold_ / 2 &&
+           byte_count > min_spill_size_;
+  }
 
  private:
   void extend_reservation();

@@ -7,50 +7,94 @@
 
 namespace quorate::sql {
 
-RowHashTable::RowHashTable(PlanInstance& instance, std::size_t key_width, std::size_t width)
-    : key_width_(key_width), rows_(instance, width), charge_(instance.memory) {}
+namespace {
 
-bool RowHashTable::EntryEqual::operator()(const Entry& entry, const Probe& probe) const {
-  return entry.hash == probe.hash &&
-         are_rows_equal(probe.key, probe.rows->get_row(entry.first_row));
+constexpr std::size_t min_entry_count = 8;
+
+std::size_t get_home_index(std::uint32_t hash, std::size_t entry_count) {
+  return static_cast<std::size_t>((static_cast<__uint128_t>(hash) * entry_count) >> 32U);
 }
 
-RowHashTable::Probe RowHashTable::make_probe(std::span<const Value> key) {
-  key = key.first(key_width_);
+}  // namespace
+
+RowHashTable::RowHashTable(PlanInstance& instance, std::size_t key_width, std::size_t width)
+    : instance_(instance),
+      key_width_(key_width),
+      rows_(instance, width),
+      entries_(instance),
+      next_row_numbers_(instance) {}
+
+std::uint32_t RowHashTable::hash_key(std::span<const Value> key) const {
   std::uint64_t hash = 0;
-  for (const Value& value : key) {
+  for (const Value& value : key.first(key_width_)) {
     hash = hash_value(value, hash);
   }
-  return {static_cast<std::uint32_t>(hash ^ (hash >> 32U)), key, &rows_};
+  return static_cast<std::uint32_t>(hash ^ (hash >> 32U));
+}
+
+RowHashTable::Entry& RowHashTable::find_entry(std::span<const Value> key, std::uint32_t hash) {
+  const std::size_t entry_count = entries_.get_size();
+  for (std::size_t index = get_home_index(hash, entry_count);;
+       index = (index + 1) & (entry_count - 1)) {
+    Entry& entry = entries_[index];
+    if (entry.first_row_number == 0 ||
+        (entry.hash == hash &&
+         are_rows_equal(key.first(key_width_), rows_.get_row(entry.first_row_number - 1)))) {
+      return entry;
+    }
+  }
 }
 
 std::uint32_t RowHashTable::find_row(std::span<const Value> key) {
-  const auto entry = entries_.find(make_probe(key));
-  return entry != entries_.end() ? entry->first_row : no_row;
+  return key_count_ == 0 ? no_row : find_entry(key, hash_key(key)).first_row_number - 1;
 }
 
-std::pair<const RowHashTable::Entry*, bool> RowHashTable::find_or_insert(
-    std::span<const Value> row) {
+void RowHashTable::grow_entries() {
+  if (key_count_ == 0) {
+    entries_.grow_to(min_entry_count);
+    return;
+  }
+  const std::size_t entry_count = 2 * entries_.get_size();
+  SpillableArray<Entry> grown(instance_);
+  grown.grow_to(entry_count);
+  for (std::size_t old_index = 0; old_index < entries_.get_size(); ++old_index) {
+    if (old_index % 16 == 0) {
+      instance_.get_context().check_interrupts();
+    }
+    if (const Entry& entry = entries_[old_index]; entry.first_row_number != 0) {
+      std::size_t index = get_home_index(entry.hash, entry_count);
+      while (grown[index].first_row_number != 0) {
+        index = (index + 1) & (entry_count - 1);
+      }
+      grown[index] = entry;
+    }
+  }
+  entries_.swap_elements(grown);
+}
+
+std::pair<RowHashTable::Entry*, bool> RowHashTable::find_or_insert(std::span<const Value> row) {
   if (rows_.get_row_count() >= no_row) {
     throw_sql_error(SqlState::program_limit_exceeded, "a hash table cannot hold more than {} rows",
                     no_row);
   }
-  const Probe probe = make_probe(row);
-  const auto index = static_cast<std::uint32_t>(rows_.get_row_count());
-  const std::size_t previous_capacity = entries_.capacity();
-  const Entry& entry = *entries_.lazy_emplace(
-      probe, [&](const auto& construct) { construct(Entry{probe.hash, index, index}); });
-  if (entry.first_row != index) {
+  if (3 * key_count_ >= 2 * entries_.get_size()) {
+    grow_entries();
+  }
+  const std::uint32_t hash = hash_key(row);
+  Entry& entry = find_entry(row, hash);
+  if (entry.first_row_number != 0) {
     return {&entry, false};
   }
   rows_.append_row(row);
-  charge_.add_bytes((entries_.capacity() - previous_capacity) * (sizeof(Entry) + 1));
+  const auto row_number = static_cast<std::uint32_t>(rows_.get_row_count());
+  entry = {hash, row_number, row_number};
+  ++key_count_;
   return {&entry, true};
 }
 
 std::pair<std::uint32_t, bool> RowHashTable::insert_unique_row(std::span<const Value> row) {
   const auto [entry, is_new] = find_or_insert(row);
-  return {entry->first_row, is_new};
+  return {entry->first_row_number - 1, is_new};
 }
 
 void RowHashTable::insert_row(std::span<const Value> row) {
@@ -58,21 +102,20 @@ void RowHashTable::insert_row(std::span<const Value> row) {
   if (is_new) {
     return;
   }
-  const auto index = static_cast<std::uint32_t>(rows_.get_row_count());
+  next_row_numbers_.grow_to(rows_.get_row_count());
   rows_.append_row(row);
-  charge_.add_bytes((index - std::min<std::size_t>(index, next_rows_.size())) * sizeof(index));
-  next_rows_.resize(index, no_row);
-  next_rows_[std::exchange(entry->last_row, index)] = index;
+  const auto row_number = static_cast<std::uint32_t>(rows_.get_row_count());
+  next_row_numbers_[std::exchange(entry->last_row_number, row_number) - 1] = row_number;
 }
 
 void RowHashTable::clear() {
-  if (entries_.empty()) {
+  if (entries_.get_size() == 0) {
     return;
   }
   rows_.clear();
   entries_.clear();
-  next_rows_ = decltype(next_rows_)();
-  charge_.clear();
+  key_count_ = 0;
+  next_row_numbers_.clear();
 }
 
 bool contains_null(std::span<const Value> values) {

@@ -3,16 +3,14 @@
 #include <cstdint>
 #include <span>
 #include <utility>
-#include <vector>
-
-#include <absl/container/flat_hash_set.h>
 
 #include "sql/executor/row_store.h"
+#include "sql/executor/spillable_array.h"
 
 namespace quorate::sql {
 
 // Rows in insertion order, indexed by their leading `key_width` values. NULL equals NULL. The rows
-// may spill; the index, about 25 bytes per row, may not.
+// and the index both spill.
 class RowHashTable {
  public:
   static constexpr std::uint32_t no_row = UINT32_MAX;
@@ -28,7 +26,7 @@ class RowHashTable {
   void insert_row(std::span<const Value> row);
   // The next row with the same key, or no_row.
   [[nodiscard]] std::uint32_t get_next_row(std::uint32_t index) const {
-    return index < next_rows_.size() ? next_rows_[index] : no_row;
+    return index < next_row_numbers_.get_size() ? next_row_numbers_[index] - 1 : no_row;
   }
 
   // Valid until the next call of any method.
@@ -37,40 +35,29 @@ class RowHashTable {
   void clear();
 
  private:
+  // A row number is a row's index plus one, so that zero bytes stand for no_row.
   struct Entry {
     std::uint32_t hash;
-    std::uint32_t first_row;
-    mutable std::uint32_t last_row;
-  };
-  struct Probe {
-    std::uint32_t hash;
-    std::span<const Value> key;
-    RowStore* rows;
-  };
-  struct EntryHash {
-    using is_transparent = void;
-    std::size_t operator()(const auto& entry) const {
-      return entry.hash * 0x9E3779B97F4A7C15ULL ^ entry.hash;
-    }
-  };
-  struct EntryEqual {
-    using is_transparent = void;
-    bool operator()(const Entry& left, const Entry& right) const {
-      return left.first_row == right.first_row;
-    }
-    bool operator()(const Entry& entry, const Probe& probe) const;
+    std::uint32_t first_row_number;
+    std::uint32_t last_row_number;
   };
 
-  Probe make_probe(std::span<const Value> key);
+  [[nodiscard]] std::uint32_t hash_key(std::span<const Value> key) const;
+  // The key's entry, or the free entry where it belongs. Precondition: there are entries.
+  Entry& find_entry(std::span<const Value> key, std::uint32_t hash);
+  void grow_entries();
   // Appends `row` if its key is new.
-  std::pair<const Entry*, bool> find_or_insert(std::span<const Value> row);
+  std::pair<Entry*, bool> find_or_insert(std::span<const Value> row);
 
+  PlanInstance& instance_;
   std::size_t key_width_;
   RowStore rows_;
-  MemoryCharge charge_;
-  absl::flat_hash_set<Entry, EntryHash, EntryEqual> entries_;
+  // Open addressing with linear probing, in the order of the hashes, so that growing the table
+  // reads and writes it sequentially.
+  SpillableArray<Entry> entries_;
+  std::size_t key_count_ = 0;
   // Empty until a key repeats.
-  std::vector<std::uint32_t> next_rows_;
+  SpillableArray<std::uint32_t> next_row_numbers_;
 };
 
 [[nodiscard]] bool contains_null(std::span<const Value> values);

@@ -5,6 +5,7 @@
 
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/spill_file.h"
+#include "sql/executor/spillable_array.h"
 #include "sql/types/storage_encoding.h"
 
 namespace quorate::sql {
@@ -25,10 +26,11 @@ struct RowStore::Overflow {
     std::vector<std::size_t> row_offsets;
   };
 
-  explicit Overflow(const StatementContext& context) : file(context) {}
+  explicit Overflow(PlanInstance& instance)
+      : file(instance.get_context()), block_offsets(instance) {}
 
   SpillFile file;
-  std::vector<std::uint64_t> block_offsets;
+  SpillableArray<std::uint64_t> block_offsets;
   // A window function reads at up to three positions at once.
   std::array<CachedBlock, 4> cached_blocks;
   std::uint64_t use_count = 0;
@@ -60,12 +62,11 @@ void RowStore::append_row(std::span<const Value> row) {
 
 void RowStore::spill_row(std::span<const Value> row) {
   if (overflow_ == nullptr) {
-    overflow_ = std::make_unique<Overflow>(instance_.get_context());
+    overflow_ = std::make_unique<Overflow>(instance_);
   }
   Overflow& overflow = *overflow_;
   if ((row_count_ - resident_row_count_) % block_row_count == 0) {
-    overflow.block_offsets.push_back(overflow.file.get_size());
-    charge_.add_bytes(2 * sizeof(std::uint64_t));
+    overflow.block_offsets.append_element(overflow.file.get_size());
   }
   overflow.encoded_row.clear();
   for (const Value& value : row) {
@@ -73,7 +74,7 @@ void RowStore::spill_row(std::span<const Value> row) {
   }
   overflow.file.append(overflow.encoded_row);
   for (Overflow::CachedBlock& block : overflow.cached_blocks) {
-    if (block.index == overflow.block_offsets.size() - 1) {
+    if (block.index == overflow.block_offsets.get_size() - 1) {
       block.bytes.append(overflow.encoded_row);
     }
   }
@@ -88,7 +89,7 @@ std::span<const Value> RowStore::read_spilled_row(std::size_t spilled_index) {
   if (block == overflow.cached_blocks.end()) {
     block = std::ranges::min_element(overflow.cached_blocks, {}, &Overflow::CachedBlock::last_use);
     const std::uint64_t begin = overflow.block_offsets[block_index];
-    const std::uint64_t end = block_index + 1 < overflow.block_offsets.size()
+    const std::uint64_t end = block_index + 1 < overflow.block_offsets.get_size()
                                   ? overflow.block_offsets[block_index + 1]
                                   : overflow.file.get_size();
     block->index = block_index;

@@ -77,8 +77,7 @@ class CountingSetOperator final : public SetOperator {
 
   void reset() override {
     rows_.clear();
-    counters_ = decltype(counters_)();
-    charge_.clear();
+    counters_.clear();
     std::ranges::fill(row_, Value());
   }
 
@@ -86,8 +85,7 @@ class CountingSetOperator final : public SetOperator {
   std::uint64_t& get_counter() {
     const auto [index, is_new] = rows_.insert_unique_row(row_);
     if (is_new) {
-      counters_.push_back(0);
-      charge_.add_bytes(sizeof(std::uint64_t));
+      counters_.append_element(0);
     }
     return counters_[index];
   }
@@ -107,8 +105,7 @@ class CountingSetOperator final : public SetOperator {
 
   std::vector<Value> row_ = std::vector<Value>(operation.slots.size());
   RowHashTable rows_{instance, row_.size(), row_.size()};
-  std::vector<std::uint64_t> counters_;
-  MemoryCharge charge_{instance.memory};
+  SpillableArray<std::uint64_t> counters_{instance};
 };
 
 class RecursiveUnionOperator final : public SetOperator {

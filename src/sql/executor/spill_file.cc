@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 namespace quorate::sql {
@@ -16,6 +17,13 @@ constexpr std::size_t write_buffer_size = std::size_t{64} << 10U;
   throw_sql_error(error_number == ENOSPC ? SqlState::disk_full : SqlState::io_error,
                   "could not {} a temporary file: {}", operation,
                   std::generic_category().message(error_number));
+}
+
+void check_file_size(std::uint64_t size) {
+  if (size > max_spill_file_size) {
+    throw_sql_error(SqlState::configuration_limit_exceeded,
+                    "temporary file size exceeds the limit of {} bytes", max_spill_file_size);
+  }
 }
 
 }  // namespace
@@ -41,10 +49,7 @@ void SpillFile::append(std::string_view bytes) {
 }
 
 void SpillFile::flush() {
-  if (get_size() > max_spill_file_size) {
-    throw_sql_error(SqlState::configuration_limit_exceeded,
-                    "temporary file size exceeds the limit of {} bytes", max_spill_file_size);
-  }
+  check_file_size(get_size());
   for (std::string_view remaining = write_buffer_; !remaining.empty();) {
     const ssize_t written_size = write(descriptor_, remaining.data(), remaining.size());
     if (written_size < 0 && errno != EINTR) {
@@ -54,6 +59,19 @@ void SpillFile::flush() {
   }
   flushed_size_ += write_buffer_.size();
   write_buffer_.clear();
+}
+
+void* SpillFile::map_bytes(std::size_t size) const {
+  check_file_size(size);
+  // Without allocated blocks, a full disk would be reported as SIGBUS at a later store.
+  if (const int error_number = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
+    throw_file_error("extend", error_number);
+  }
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  if (address == MAP_FAILED) {
+    throw_file_error("map", errno);
+  }
+  return address;
 }
 
 void SpillFile::read(std::uint64_t offset, std::size_t size, std::string& output) {

@@ -24,6 +24,9 @@ class SpillFile {
   // Appends the file's bytes at [offset, offset + size) to `output`.
   void read(std::uint64_t offset, std::size_t size, std::string& output);
   [[nodiscard]] std::uint64_t get_size() const { return flushed_size_ + write_buffer_.size(); }
+  // Returns a writable mapping of `size` zero bytes, which outlives the object and which the caller
+  // unmaps. Precondition: the file is empty.
+  [[nodiscard]] void* map_bytes(std::size_t size) const;
 
  private:
   void flush();

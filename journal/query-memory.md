@@ -1,0 +1,23 @@
+# Hash indexes beyond a statement's memory
+
+## Problem
+
+The rows of a hash table spilled, but its index did not. An unindexed join, `IN`, `INTERSECT` or
+`EXCEPT` failed with 53200 from a few million keys on. A test with 2 MiB of query memory and 300,000
+keys reproduces it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Partition both inputs (Grace hash join) | Not built. The look-up operator answers one probe at a time for a nested loop or a correlated subquery, and keeps the outer order, which the planner relies on. It would need a second join operator, and would not help `IN` or recursive `UNION`. |
+| Index pages through `pread` and `pwrite` | Not built. Two system calls per insert, for data that is in the page cache anyway. |
+| Give Abseil's hash set an allocator that maps a file | Not built. Its resize is not exception-safe, and cannot yield. |
+| An own open-addressing table in an array that becomes a mapped temporary file | Built. The same array holds the chains of duplicates, block offsets, match flags and counters. |
+
+Entries are placed by the high bits of the hash, so doubling the table reads and writes it in order,
+and yields to other connections on the way. The file's blocks are allocated before it is mapped, so a
+full disk is error 53100 and not SIGBUS.
+
+The cost is that probes are random accesses. They are fast while the page cache holds the index and
+the spilled rows, and a disk read each when it does not. Partitioning remains the answer for that size.
