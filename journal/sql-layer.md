@@ -75,8 +75,7 @@ hashed filter, or, for few outer rows, an `EXISTS` probe. This also covers the b
 Three structures spill, and every operator is made of them. The sorter merges runs. The row store
 moves further rows to a file in blocks of 16, so that hash tables and window partitions keep random
 access. Hash aggregation sends the rows of the groups that did not fit to the sorter. The hash index
-itself does not spill, so an unindexed join of two inputs with many millions of keys each fails with
-53200. Partitioning both inputs would fix that; it is not built.
+is a mapped file; see [query-memory.md](query-memory.md).
 
 ## The parser
 
@@ -94,6 +93,23 @@ symbols, so it was not done.
 Whether a date or time literal may be folded into a shared plan is decided by parsing it twice, with
 different time zones and clocks. That needs no list of special spellings.
 
+A named prepared statement with such a literal gets a private plan, because PostgreSQL reads the
+literal once, at preparation.
+
+## Errors in constant expressions
+
+PostgreSQL folds constants and parameters while planning, so `UPDATE ... SET small = $1` fails on an
+oversized value even if no row matches. We answered `UPDATE 0`.
+
+| Option | Outcome |
+|---|---|
+| Raise while binding | Not built. It misses parameters, and `CREATE VIEW` and `PREPARE` would fail. |
+| Walk the optimized plan | Not built. The optimizer splits conjunctions, so `$1 <> 0 AND a < 100 / $1` loses its guard. |
+| Record the outermost query's clauses while binding; evaluate their constant parts at the start of each execution | Built. The values are cached per execution anyway. |
+
+Subqueries are left out: PostgreSQL drops unused outputs first, and a false error is worse than a
+missing one.
+
 ## Checking against PostgreSQL
 
 - `tests/sql_query/cases` holds PostgreSQL's recorded answers.
@@ -104,7 +120,10 @@ different time zones and clocks. That needs no list of special spellings.
   `DISTINCT ON`, that `FOR UPDATE OF` a join was silently ignored, and that an assignment's subquery
   can run a data-modifying `WITH` query that changes the very row being updated.
 
-The oracle was wrong twice. PostgreSQL 15 applies `WHERE a = 1` to the NULL keys of `ROLLUP (a)` when
+With `SELECT a x, a y ... GROUP BY x, ROLLUP (y)`, treating each output column as its own key matched
+PostgreSQL. With the aliases exchanged, PostgreSQL set both columns to NULL. That form is now refused.
+
+The oracle was wrong twice more. PostgreSQL 15 applies `WHERE a = 1` to the NULL keys of `ROLLUP (a)` when
 it plans `DISTINCT` or `ORDER BY`, and drops or misorders rows; the generator now hides the input
 behind `OFFSET 0`. Its index scans of a `timestamp` key against a `timestamptz` miss rows in the hour
 that daylight saving skips: `at > x` and `at <= x` counted 289 of 291 rows.

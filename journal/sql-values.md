@@ -47,7 +47,10 @@ numbers. One cursor serves both types and output is a copy.
 | `jsonb_set`, which normalizes again | 300,000 | 157 ms | 295 ms |
 | 50,000 look-ups in 1,000 members | 1,000,000 | 125 ms | 1,241 ms |
 
-Large documents lose. The row encoding has free tags, so an indexed form can be added for them later.
+That last row walked every member. A normalized key has one spelling, so a look-up now searches for
+`"key": ` with `memmem`, and scans the structure before a candidate only if a nested object precedes
+it.
+The row encoding has free tags, so an indexed form can still be added.
 Boost.JSON does the parsing because its event interface passes each number's text, and `jsonb` needs
 `1e400` and `1.10` exactly.
 
@@ -56,13 +59,6 @@ Boost.JSON does the parsing because its event interface passes each number's tex
 `std::to_chars` prints `1e23` for the double nearest to it. PostgreSQL prints `9.999999999999999e+22`,
 because it never picks a decimal exactly halfway between two floats. We detect that case with integer
 arithmetic and add digits.
-
-## Regular expressions on RE2
-
-RE2 cannot be made to take exponential time, which matters on an event loop shared by thousands of
-connections. It lacks back-references and lookaround, which get 0A000. A global `regexp_replace` over
-300,000 rows took 380 ms against 1,106 ms. Failed attempt: translating `\m` and `\M` to `\b`, which
-matched both ends of a word. They are now accepted only next to a mandatory word character.
 
 ## to_char
 

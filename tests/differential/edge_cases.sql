@@ -48,11 +48,11 @@ SELECT json_object_agg(NULL::text, 1)
 SELECT * FROM jsonb_each_text('{"a": null, "b": "x", "c": [1]}')
 SELECT array_fill(7, ARRAY[3]), array_to_json(ARRAY[1, 2], true), row_to_json(ROW(1, 'a'), true)
 SELECT substring('foobar' SIMILAR 'f#"o_b#"%' ESCAPE '#'), substring('foobar' FROM '#"o_b#"%' FOR '#')
-SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#') -- refused
+SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')
 SELECT regexp_replace('a1b22', '\d+?', '#', 'g'), regexp_match('abcd', '(a|ab)(c|bcd)?')
-SELECT regexp_replace('one two', '\m', '<', 'g'), regexp_replace('one two', '\M', '>', 'g') -- refused
+SELECT regexp_replace('one two', '\m', '<', 'g'), regexp_replace('one two', '\M', '>', 'g')
 SELECT regexp_replace('one two', '\mt\w+\M', 'x'), 'É' ~* 'é', 'a]' ~ '[]a]+', 'a-' ~ '^[a-]+$', 'AB' ~ '(?i)ab'
-SELECT 'É' ~* '[é]' -- refused
+SELECT 'É' ~* '[é]', U&'\212A' ~* 'k', 'aéb' ~ '\Y'
 SELECT regexp_replace('aaa', 'a', 'b', 2, 2), regexp_split_to_array('abc', ''), E'\x0b' ~ '\s'
 SELECT 'a' ~ 'a{300}'
 SELECT 'a' ~ '*a'
@@ -84,3 +84,58 @@ SELECT '1999.008'::date, '2024-366 10:00'::timestamp, '2024/8/28 18:31:37'::time
 SELECT 'P2W'::time -- refused
 SELECT 'June 1, 1997'::time
 SELECT 'c74e925a5d94'::time
+SELECT regexp_match('ab', '(a|ab)(b?)'), regexp_match('aaa', '(a*)+'), regexp_match('aaa', '(a*)*')
+SELECT regexp_match('abc01234xyz', '(.*?)(\d+)(.*)'), regexp_match('abc01234xyz', '(?:(.*?)(\d+)(.*)){1,1}')
+SELECT regexp_match('weeknights', '(week|wee)(night|knights)'), regexp_match('ab', '(?:(a)|(b))*')
+SELECT 'aa' ~ '(a)\1' -- refused
+SELECT 'ab' ~ 'a(?=b)' -- refused
+CREATE TABLE rolled (id int PRIMARY KEY, a int, b int)
+INSERT INTO rolled VALUES (1, 1, 1), (2, 1, 2), (3, 2, 2), (4, NULL, 3)
+SELECT a x, a y, count(*) FROM rolled GROUP BY x, ROLLUP (y) -- refused
+SELECT a x, a y, count(*) FROM rolled GROUP BY y, ROLLUP (x) -- refused
+SELECT a + 1, a + 1, sum(a) FROM rolled GROUP BY CUBE (1, 2) -- refused
+SELECT a x, a y, a + 1, b FROM rolled GROUP BY x, y, ROLLUP (b) ORDER BY 1, 2, 3, 4
+SELECT x, y, count(*), GROUPING(x, y) FROM (SELECT a x, a y FROM rolled) s GROUP BY x, ROLLUP (y) ORDER BY 1, 2, 3, 4
+SELECT x, y FROM (SELECT a x, a y FROM rolled) s GROUP BY ROLLUP (x)
+SELECT x, y FROM (SELECT a x, a y FROM rolled) s GROUP BY x
+SELECT x, y, count(*) FROM (SELECT 1 x, 1 y FROM rolled) s GROUP BY x, ROLLUP (y) ORDER BY 1, 2, 3
+SELECT x, x + 1, y || 'z' FROM (SELECT 1 x, 'a' y FROM rolled) s GROUP BY CUBE (x, y) ORDER BY 1, 2, 3
+SELECT r::text FROM (WITH s AS (SELECT a x, a y FROM rolled) SELECT x, y FROM s GROUP BY CUBE (x, y)) r ORDER BY 1
+SELECT 1, 1, count(*) FROM rolled GROUP BY ROLLUP (1) ORDER BY 1, 2
+SELECT a, a, count(*) FROM rolled GROUP BY ROLLUP (2) ORDER BY 1, 2, 3
+SELECT a, count(*) FROM rolled WHERE a = 1 GROUP BY ROLLUP (a) ORDER BY 1, 2
+SELECT a, b, count(*) FROM rolled WHERE a = b GROUP BY ROLLUP (a, b) ORDER BY 1, 2, 3
+SELECT l.a, r.a, count(*) FROM rolled l JOIN rolled r ON l.a = r.a GROUP BY ROLLUP (l.a, r.a) ORDER BY 1, 2, 3
+SELECT t::text FROM (SELECT a, r.a, count(*) FROM rolled l JOIN rolled r USING (a) GROUP BY r.a, ROLLUP (a)) t(x, y, z) ORDER BY 1
+SELECT a, l.a, count(*) FROM rolled l JOIN rolled r USING (a) GROUP BY l.a, ROLLUP (a) ORDER BY 1, 2, 3
+SELECT * FROM (SELECT id, count(*) FROM rolled GROUP BY ROLLUP (id)) s WHERE id IS NULL
+SELECT l.a, s.c FROM rolled l, LATERAL (SELECT l.a c) s GROUP BY CUBE (l.a, s.c) ORDER BY 1, 2
+SELECT r::text FROM (SELECT s.c, s.d FROM rolled l LEFT JOIN (SELECT id, a c, a d FROM rolled) s ON s.id = l.id + 1 GROUP BY CUBE (c, d)) r ORDER BY 1
+SELECT id, a FROM rolled GROUP BY id, ROLLUP (a) ORDER BY 1, 2
+SELECT 1 / 0 FROM rolled WHERE false
+SELECT id FROM rolled WHERE id < 0 AND a = 1 / 0
+SELECT CASE WHEN id < 0 THEN 1 / 0 END FROM rolled
+SELECT CASE WHEN false THEN 1 / 0 ELSE id END, coalesce(a, 1, 1 / 0) FROM rolled ORDER BY id
+SELECT CASE WHEN id > 0 AND false THEN 1 / 0 END, CASE 0 WHEN 0 THEN id ELSE 1 / 0 END FROM rolled ORDER BY id
+SELECT CASE WHEN id + NULL > 0 THEN 1 / 0 END FROM rolled WHERE true OR a = 1 / 0
+SELECT id FROM (SELECT id, 1 / 0 FROM rolled) s WHERE EXISTS (SELECT 1 / 0) ORDER BY id
+UPDATE rolled SET a = 3000000000 WHERE id < 0
+PREPARE divide (int) AS SELECT id FROM rolled WHERE $1 <> 0 AND a < 100 / $1 ORDER BY id
+EXECUTE divide (0)
+PREPARE assign (bigint) AS UPDATE rolled SET a = $1 WHERE id < 0
+EXECUTE assign (3000000000)
+PREPARE zoned AS SELECT '2024-01-01 00:00'::timestamptz
+SET TIME ZONE 'Asia/Tokyo'
+SELECT '2024-01-01 00:00'::timestamptz
+DROP TABLE rolled
+EXECUTE zoned
+RESET TIME ZONE
+SELECT setseed(0.25), random(), random(), setseed(-1), random()
+SELECT '{"a": [1], "b": [2, 3]}'::json #> '{b,-1}', '{"a": {"b": 1}, "a": {}}'::json #> '{a,b}', '[[1], [2, 3]]'::jsonb #> '{1,-1}'
+SELECT ('a'::name || 1)::varchar(9)::int FROM generate_series(1, 0)
+SELECT k, j -> k, j ? k FROM (VALUES ('{"": 0, "a": {"k": 1, "b": "}"}, "k": 2, "x\"k": 3}'::jsonb), ('{"a": "x ", "b ": ": ", "cc\"k": [", ", "k"]}'), ('{"a": "{", "k": [{"b": 1}]}')) d(j), unnest(ARRAY['', 'k', 'b', ', ', ': ', 'x"k']) k ORDER BY j::text, k
+SELECT '2024-10-29T06:09:20 Europe/Berlin'::time
+SELECT width_bucket('{}'::json, '{1}'::json[])
+SELECT '2012-01-01 10:00 MSK'::timestamptz -- refused
+SELECT 'J2451187'::date -- refused
+SELECT x ~ '^(?:[a-z]{1,9}\.){0,125}[a-z]{2,63}$' FROM unnest(ARRAY['ab.cd', 'abcdefghij.cd']) x

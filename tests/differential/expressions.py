@@ -236,7 +236,7 @@ TEMPLATES = """
     pg_size_pretty({int8})
     {json} -> {key}
     {jsonb} ->> {key}
-    {json} #>> {forward_path}
+    {json} #>> {path}
     {jsonb} #> {path}
     {jsonb} #- {path}
     {jsonb} - {key}
@@ -380,8 +380,6 @@ TEXT_GENERATORS: dict[str, Callable[[Random], str]] = {
     "flags": lambda random: random.choice(["", "g", "i", "gi", "n"]),
     "key": lambda random: random.choice(JSON_KEYS),
     "path": lambda random: "{" + join_choices(random, ["a", "b", "0", "1", "-1", "9"], ",") + "}",
-    # PostgreSQL resolves a nested negative index in json against the first array at that depth.
-    "forward_path": lambda random: "{" + join_choices(random, ["a", "b", "0", "1"], ",") + "}",
     "message_format": lambda random: join_choices(
         random, ["%s", "%L", "%I", "%%", "%1$s", "%5s", "%-4s|", "x"]
     ),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/executor/constant_folding.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/table/row_writer.h"
@@ -114,6 +115,9 @@ bool PlanInstance::next() {
     context_->transaction->resume_statement(statement_start_);
   }
   if (state_ == State::not_started) {
+    for (const ExpressionPtr& part : body_.constant_parts) {
+      evaluate_constant_parts(*part, frame);
+    }
     if (body_.explain) {
       buffer_explanation();
     } else if (is_writing_) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include <absl/container/inlined_vector.h>
+
 #include "sql/functions/builtins.h"
 #include "sql/functions/json_support.h"
 #include "sql/types/numeric.h"
@@ -22,7 +24,9 @@ Value convert_part(std::optional<std::string_view> json, Type type) {
 }
 
 Value extract_member(const FunctionCall& call) {
-  return convert_part(find_json_member(get_json_argument(call, 0), call.get_string(1)),
+  const auto find_member =
+      call[0].get_kind() == ValueKind::jsonb ? find_jsonb_member : find_json_member;
+  return convert_part(find_member(get_json_argument(call, 0), call.get_string(1)),
                       call.function.result_type);
 }
 
@@ -36,19 +40,76 @@ Value extract_element(const FunctionCall& call) {
                       call.function.result_type);
 }
 
+// Follows a path in a json value as PostgreSQL does, in document order: the last match among
+// duplicate keys wins, and a negative index is resolved by the first array at its depth that is
+// long enough, even one outside the path.
+class JsonPathSearch {
+ public:
+  JsonPathSearch(std::span<const Value> steps, const FunctionCall& call)
+      : steps_(steps), call_(call) {
+    for (const Value& step : steps) {
+      indexes_.push_back(parse_path_index(step.get_string()));
+      if (indexes_.back().value_or(0) < 0) {
+        last_negative_depth_ = indexes_.size() - 1;
+      }
+    }
+  }
+
+  void visit_value(std::string_view json, std::size_t depth, bool is_on_path) {
+    if (depth == steps_.size() && is_on_path) {
+      result = json;
+    }
+    if (depth == steps_.size() || !is_json_container(json) ||
+        (!is_on_path && depth > last_negative_depth_)) {
+      return;
+    }
+    check_interrupts(call_);
+    std::optional<std::int64_t>& step_index = indexes_[depth];
+    if (json[0] == '[' && step_index && *step_index < 0) {
+      const std::int64_t size = count_json_children(json);
+      *step_index += -*step_index <= size ? size : 0;
+    }
+    JsonCursor cursor(json);
+    for (std::int64_t index = 0; const std::optional<JsonChild> child = cursor.read_child();
+         ++index) {
+      const bool is_match = json[0] == '['
+                                ? step_index == index
+                                : is_json_key_equal(child->key, steps_[depth].get_string());
+      visit_value(child->value, depth + 1, is_on_path && is_match);
+    }
+  }
+
+  std::optional<std::string_view> result;
+
+ private:
+  std::span<const Value> steps_;
+  const FunctionCall& call_;
+  absl::InlinedVector<std::optional<std::int64_t>, 4> indexes_;
+  std::size_t last_negative_depth_ = 0;
+};
+
 // The path is an array or the remaining arguments.
 Value extract_path(const FunctionCall& call) {
+  const std::span<const Value> steps =
+      call[1].get_kind() == ValueKind::array ? call[1].get_elements() : call.arguments.subspan(1);
+  if (std::ranges::any_of(steps, &Value::is_null)) {
+    return {};
+  }
   std::optional<std::string_view> json = get_json_argument(call, 0);
-  for (const Value& step : call[1].get_kind() == ValueKind::array ? call[1].get_elements()
-                                                                  : call.arguments.subspan(1)) {
-    if (!json || step.is_null()) {
+  if (call[0].get_kind() != ValueKind::jsonb) {
+    JsonPathSearch search(steps, call);
+    search.visit_value(*json, 0, true);
+    return convert_part(search.result, call.function.result_type);
+  }
+  for (const Value& step : steps) {
+    if (!json) {
       return {};
     }
     if (get_json_kind(*json) == JsonKind::array) {
       const std::optional<std::int64_t> index = parse_path_index(step.get_string());
       json = index ? find_json_element(*json, *index) : std::nullopt;
     } else {
-      json = find_json_member(*json, step.get_string());
+      json = find_jsonb_member(*json, step.get_string());
     }
   }
   return convert_part(json, call.function.result_type);
@@ -98,6 +159,9 @@ Value test_containment(const FunctionCall& call) {
 }
 
 bool has_key(std::string_view json, std::string_view key) {
+  if (get_json_kind(json) == JsonKind::object) {
+    return find_jsonb_member(json, key).has_value();
+  }
   std::string quoted_key;
   append_json_string(quoted_key, key);
   if (!is_json_container(json)) {
@@ -105,7 +169,7 @@ bool has_key(std::string_view json, std::string_view key) {
   }
   JsonCursor cursor(json);
   while (const std::optional<JsonChild> child = cursor.read_child()) {
-    if ((child->key.empty() ? child->value : child->key) == quoted_key) {
+    if (child->value == quoted_key) {
       return true;
     }
   }

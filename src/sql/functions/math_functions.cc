@@ -100,17 +100,28 @@ Value find_float_bucket(const FunctionCall& call) {
       check_integer_range(static_cast<std::int64_t>(std::fmin(position, count)) + 1, types::int4));
 }
 
-// SplitMix64, whose whole state is one word of the context.
-Value generate_random(const FunctionCall& call) {
-  std::uint64_t& state = call.context.random_state;
-  if (state == 0) {
-    std::random_device device;
-    state = (std::uint64_t{device()} << 32U) | device();
+// PostgreSQL 15's generator, so that setseed() gives the same sequence: xoroshiro128**, seeded by
+// SplitMix64.
+void seed_random_state(std::array<std::uint64_t, 2>& state, std::uint64_t seed) {
+  for (std::uint64_t& word : state) {
+    word = seed += 0x9E3779B97F4A7C15U;
+    word = (word ^ (word >> 30U)) * 0xBF58476D1CE4E5B9U;
+    word = (word ^ (word >> 27U)) * 0x94D049BB133111EBU;
+    word ^= word >> 31U;
   }
-  std::uint64_t bits = state += 0x9E3779B97F4A7C15U;
-  bits = (bits ^ (bits >> 30U)) * 0xBF58476D1CE4E5B9U;
-  bits = (bits ^ (bits >> 27U)) * 0x94D049BB133111EBU;
-  return Value::from_double(static_cast<double>((bits ^ (bits >> 31U)) >> 11U) * 0x1p-53);
+}
+
+Value generate_random(const FunctionCall& call) {
+  auto& [first, second] = call.context.random_state;
+  if (first == 0 && second == 0) {
+    std::random_device device;
+    seed_random_state(call.context.random_state, (std::uint64_t{device()} << 32U) | device());
+  }
+  const std::uint64_t bits = std::rotl(first * 5, 7) * 9;
+  second ^= first;
+  first = std::rotl(first, 24) ^ second ^ (second << 16U);
+  second = std::rotl(second, 37);
+  return Value::from_double(static_cast<double>(bits >> 12U) * 0x1p-52);
 }
 
 Value set_random_seed(const FunctionCall& call) {
@@ -118,7 +129,9 @@ Value set_random_seed(const FunctionCall& call) {
     throw_sql_error(SqlState::invalid_parameter_value,
                     "setseed parameter {} is out of allowed range [-1,1]", call.get_double(0));
   }
-  call.context.random_state = ~std::bit_cast<std::uint64_t>(call.get_double(0));
+  seed_random_state(
+      call.context.random_state,
+      static_cast<std::uint64_t>(static_cast<std::int64_t>((0x1p52 - 1) * call.get_double(0))));
   return Value::from_string("");
 }
 

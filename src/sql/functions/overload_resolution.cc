@@ -182,6 +182,21 @@ void filter_by_known_type(Overloads& candidates, std::span<const Type> argument_
   }
 }
 
+[[noreturn]] void throw_incomparable_elements(Type array_type) {
+  throw_sql_error(SqlState::undefined_function,
+                  "could not identify a comparison function for type {}",
+                  format_type(get_element_type(array_type)));
+}
+
+const FunctionDefinition& get_incomparable_function() {
+  static const FunctionDefinition definition{
+      .name = "compare_elements", .scalar_function = [](const FunctionCall& call) -> Value {
+        throw_incomparable_elements(
+            *std::ranges::find_if(call.function.argument_types, is_array_type));
+      }};
+  return definition;
+}
+
 }  // namespace
 
 const FunctionDefinition* find_exact_overload(std::span<const FunctionDefinition* const> overloads,
@@ -239,9 +254,12 @@ ResolvedFunction instantiate_function(const FunctionDefinition& definition,
                                                     : substitute_type(parameter_type, binding);
     if (definition.requires_comparable_elements && parameter_type != type && is_array_type(type) &&
         !is_comparable_type(type)) {
-      throw_sql_error(SqlState::undefined_function,
-                      "could not identify a comparison function for type {}",
-                      format_type(get_element_type(type)));
+      // PostgreSQL finds out at the call, after any error in the arguments.
+      if (definition.kind != FunctionKind::scalar || definition.comparison ||
+          !definition.options.is_strict) {
+        throw_incomparable_elements(type);
+      }
+      function.definition = &get_incomparable_function();
     }
     function.argument_types.push_back(type);
   }

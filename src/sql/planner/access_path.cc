@@ -245,6 +245,7 @@ class AccessPathPlanner {
           if (bound.expression == nullptr && !test_comparison(restriction->comparison, -side)) {
             bound.expression =
                 make_local_time_bound(restriction->operand, key.type, /*is_lower=*/side > 0);
+            std::erase(scan.index_conditions, condition);
             scan.index_conditions.push_back(condition);
           }
         }

@@ -9,19 +9,6 @@
 namespace quorate::sql {
 namespace {
 
-// Applies a chain of immutable casts to a constant; returns nothing for any other expression. Such
-// a chain stays unfolded only if it fails, which PostgreSQL reports even if no row is updated.
-std::optional<Value> convert_constant(const Expression& value, const EvaluationContext& context) {
-  if (value.is_constant()) {
-    return value.value;
-  }
-  if (value.kind != ExpressionKind::cast || value.volatility != Volatility::immutable) {
-    return std::nullopt;
-  }
-  const std::optional<Value> operand = convert_constant(*value.arguments[0], context);
-  return operand ? std::optional(value.cast.apply(*operand, context)) : std::nullopt;
-}
-
 bool is_default_keyword(const Node& node) {
   return node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT;
 }
@@ -216,7 +203,7 @@ ModifyAction Binder::bind_update_action(const ModifyTarget& target, NodeList ass
       } else {
         column_value =
             value != nullptr ? coerce_to_column(value, column) : bind_default_value(table, index);
-        convert_constant(*column_value, *context_.evaluation);
+        record_constant_parts(column_value);
       }
     } catch (SqlError& error) {
       set_error_position(error, assignment.location);

@@ -127,6 +127,12 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   if (!depends_on_session(literal->value, cast, value, *context_.evaluation)) {
     return make_constant(std::move(value), type);
   }
+  if (literal_context_ != nullptr) {
+    EvaluationContext context = *literal_context_;
+    context.catalog = context_.evaluation->catalog;
+    return make_constant(cast.apply(literal->value, context), type);
+  }
+  has_session_literals_ = true;
   Cast stable_cast = cast;
   stable_cast.volatility = Volatility::stable;
   return finish_expression(

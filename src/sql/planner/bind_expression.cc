@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "sql/executor/constant_folding.h"
 #include "sql/planner/binder.h"
 
 namespace quorate::sql {
@@ -50,7 +51,19 @@ ExpressionPtr Binder::bind_expression(const Node& node) {
 
 ExpressionPtr Binder::bind_in_clause(const Node& node, Clause clause) {
   const ScopedAssignment current_clause(scope_->clause, clause);
-  return bind_expression(node);
+  ExpressionPtr expression = bind_expression(node);
+  // A FILTER clause can itself be in an unreachable branch.
+  if (clause.name != "FILTER") {
+    record_constant_parts(expression);
+  }
+  return expression;
+}
+
+void Binder::record_constant_parts(const ExpressionPtr& expression) {
+  // PostgreSQL discards unused subqueries and their unused outputs without evaluating them.
+  if (scope_->parent == nullptr && open_views_.empty() && !is_in_stored_expression_) {
+    collect_constant_parts(expression, body_.constant_parts);
+  }
 }
 
 ExpressionPtr Binder::bind_condition(const Node& node, Clause clause) {

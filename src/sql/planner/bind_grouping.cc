@@ -29,6 +29,20 @@ GroupingSets multiply_sets(const GroupingSets& left, const GroupingSets& right) 
   return product;
 }
 
+// In `SELECT a x, a y ... GROUP BY x, ROLLUP (y)`, the column that PostgreSQL 15 sets to NULL
+// depends on its plan.
+void reject_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets) {
+  for (std::size_t position = 0; position < keys.size(); ++position) {
+    const std::size_t first = find_expression(keys, *keys[position]).value_or(position);
+    if (first != position && std::ranges::any_of(sets, [&](const std::vector<std::size_t>& set) {
+          return std::ranges::binary_search(set, first) !=
+                 std::ranges::binary_search(set, position);
+        })) {
+      throw_unsupported("a grouping set with only one of two equal output columns");
+    }
+  }
+}
+
 // True if the keys include the primary key of the table that `slot` belongs to.
 bool is_functionally_dependent(Slot slot, const SlotSet& common_key_slots, const Scope& scope) {
   return std::ranges::any_of(scope.entries, [&](const RangeEntry& entry) {
@@ -56,6 +70,7 @@ Binder::Grouping Binder::bind_group_clause(const PgQuery__SelectStmt& select, Ta
   for (const Node* item : QUORATE_NODES(select, group_clause)) {
     sets = multiply_sets(sets, expand_grouping_item(*item, targets, grouping));
   }
+  reject_ambiguous_keys(grouping.keys, sets);
   std::set<std::vector<std::size_t>> seen_sets;
   for (std::vector<std::size_t>& set : sets) {
     if (select.group_distinct == 0 || seen_sets.insert(set).second) {
@@ -86,10 +101,11 @@ GroupingSets Binder::expand_grouping_item(const Node& item, TargetList& targets,
       throw SqlError(SqlState::windowing_error, "window functions are not allowed in GROUP BY");
     }
     require_comparable_type(expression->type, "equality");
-    const std::size_t position =
-        find_expression(grouping.keys, *expression).value_or(grouping.keys.size());
+    const auto position = static_cast<std::size_t>(
+        std::ranges::find(grouping.target_indexes, index) - grouping.target_indexes.begin());
     if (position == grouping.keys.size()) {
       grouping.keys.push_back(expression);
+      grouping.target_indexes.push_back(index);
     }
     return {{position}};
   }
@@ -155,7 +171,11 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
   SlotSet available_slots;
   SlotSet common_key_slots;
   for (std::size_t position = 0; position < grouping.keys.size(); ++position) {
-    key_references.push_back(add_group_key(aggregate, grouping.keys[position], *input));
+    const ExpressionPtr& key = grouping.keys[position];
+    const bool needs_copy =
+        grouping.sets.size() > 1 && find_expression(grouping.keys, *key) != position;
+    key_references.push_back(needs_copy ? assign_to_new_slot(key, aggregate.keys)
+                                        : add_group_key(aggregate, key, *input));
     available_slots.insert(key_references.back()->index);
     if (std::ranges::all_of(grouping.sets, [&](const std::vector<std::size_t>& set) {
           return std::ranges::binary_search(set, position);
@@ -181,10 +201,9 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
 
   const auto rewrite_above_grouping = [&](ExpressionPtr& expression) {
     expression = rewrite_expression(expression, [&](const ExpressionPtr& part) -> ExpressionPtr {
-      // A constant key is replaced only where it is a whole column, as in GROUP BY 1.
-      const std::optional<std::size_t> position = part->is_constant() && part != expression
-                                                      ? std::nullopt
-                                                      : find_expression(grouping.keys, *part);
+      // A constant key is replaced only in its own column, as in GROUP BY 1.
+      const std::optional<std::size_t> position =
+          part->is_constant() ? std::nullopt : find_expression(grouping.keys, *part);
       return position ? key_references[*position] : nullptr;
     });
     for (const Slot slot : expression->slots) {
@@ -201,9 +220,13 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
       aggregate.dependent_slots.push_back(slot);
     }
   };
-  for (ScopeColumn& column : targets.columns) {
-    if (!column.expression->type.is(types::unknown)) {
-      rewrite_above_grouping(column.expression);
+  for (std::size_t index = 0; index < targets.columns.size(); ++index) {
+    ExpressionPtr& expression = targets.columns[index].expression;
+    if (const auto key = std::ranges::find(grouping.target_indexes, index);
+        key != grouping.target_indexes.end()) {
+      expression = key_references[key - grouping.target_indexes.begin()];
+    } else if (!expression->type.is(types::unknown)) {
+      rewrite_above_grouping(expression);
     }
   }
   for (WindowNode& window : scope.windows) {

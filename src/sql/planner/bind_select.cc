@@ -40,6 +40,9 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
     root = bind_from_clause(QUORATE_NODES(select, from_clause));
     targets.columns =
         bind_targets(QUORATE_NODES(select, target_list), make_output_clause("SELECT"));
+    for (const ScopeColumn& column : targets.columns) {
+      record_constant_parts(column.expression);
+    }
     root = add_filter(root, select.where_clause);
   }
   targets.visible_count = targets.columns.size();

@@ -11,7 +11,8 @@ Binder::Binder(StatementContext& context, const PlanOptions& options, PlanBody& 
       catalog_(*context.catalog),
       body_(body),
       source_text_(options.source_text),
-      allows_parameters_(options.allows_parameters) {
+      allows_parameters_(options.allows_parameters),
+      literal_context_(options.literal_context) {
   for (const Type hint : options.parameter_type_hints) {
     parameter_types_.push_back(hint.oid == 0 ? types::unknown : hint);
   }

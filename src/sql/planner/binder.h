@@ -41,6 +41,7 @@ class Binder {
   ExpressionPtr bind_standalone(const Node& expression, const ExpressionOptions& options);
   // Throws 42P18 if a type could not be inferred.
   std::vector<Type> take_parameter_types();
+  [[nodiscard]] bool has_session_literals() const { return has_session_literals_; }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
  private:
@@ -103,7 +104,9 @@ class Binder {
   };
   using GroupingSets = std::vector<std::vector<std::size_t>>;
   struct Grouping {
+    // As in PostgreSQL, a key is a target column, so two keys can have equal expressions.
     ExpressionList keys;
+    std::vector<std::size_t> target_indexes;
     // Ascending positions in `keys`. Empty without GROUP BY.
     GroupingSets sets;
   };
@@ -142,6 +145,7 @@ class Binder {
   // bind_expression.cc
   ExpressionPtr bind_expression(const Node& node);
   ExpressionPtr bind_in_clause(const Node& node, Clause clause);
+  void record_constant_parts(const ExpressionPtr& expression);
   ExpressionPtr bind_condition(const Node& node, Clause clause);
   ExpressionList bind_expressions(NodeList nodes);
   ExpressionPtr dispatch_expression(const Node& node);
@@ -319,6 +323,8 @@ class Binder {
 
   absl::flat_hash_map<const Column*, ExpressionPtr> default_values_;
 
+  const EvaluationContext* literal_context_;
+  bool has_session_literals_ = false;
   bool is_standalone_ = false;
   bool is_writing_ = false;
   // Nonzero while the query of a view is bound.

@@ -10,6 +10,16 @@ namespace quorate::sql {
 namespace {
 
 Volatility get_own_volatility(const Expression& expression) {
+  if (expression.kind == ExpressionKind::function && expression.function.definition->name == "||" &&
+      expression.type.is(types::text)) {
+    // As volatile as the conversion of its operands to text.
+    Volatility volatility = Volatility::immutable;
+    for (const Type type : expression.function.argument_types) {
+      volatility = std::max(volatility,
+                            resolve_cast(type, types::text, CastContext::explicit_cast).volatility);
+    }
+    return volatility;
+  }
   if (expression.function.definition != nullptr) {
     return expression.function.definition->options.volatility;
   }
@@ -66,6 +76,8 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
   expression.slots = {};
   expression.volatility = get_own_volatility(expression);
   expression.is_invariant = expression.kind != ExpressionKind::let_value;
+  expression.is_foldable = expression.volatility == Volatility::immutable ||
+                           expression.kind == ExpressionKind::parameter;
   expression.depth = 1;
   std::uint64_t size = 1;
   if (expression.is_slot()) {
@@ -81,6 +93,7 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
     expression.slots.insert_all(argument->slots);
     expression.volatility = std::max(expression.volatility, argument->volatility);
     expression.is_invariant &= argument->is_invariant;
+    expression.is_foldable &= argument->is_foldable;
     expression.depth = std::max(expression.depth, argument->depth + 1);
     size += argument->size;
   }
@@ -92,6 +105,7 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
   }
   expression.size = static_cast<std::uint32_t>(size);
   expression.is_invariant &= expression.slots.empty() && !expression.is_volatile();
+  expression.is_foldable &= expression.is_invariant;
   return std::make_shared<Expression>(std::move(expression));
 }
 

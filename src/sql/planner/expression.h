@@ -104,6 +104,8 @@ struct Expression {
   Volatility volatility = Volatility::immutable;
   // The value is the same throughout one execution.
   bool is_invariant = true;
+  // It applies only immutable operations to constants and parameters.
+  bool is_foldable = true;
   std::uint32_t depth = 1;
   std::uint32_t size = 1;
 

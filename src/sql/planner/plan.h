@@ -40,6 +40,8 @@ struct Plan {
   std::vector<ResultColumn> columns;
   // True if it modifies or locks rows anywhere, including in a WITH query.
   bool is_writing = false;
+  // True if a literal, such as 'now', is read anew with each execution's time and time zone.
+  bool has_session_literals = false;
   std::shared_ptr<const PlanBody> body;
 };
 
@@ -53,6 +55,8 @@ struct PlanOptions {
   bool allows_parameters = true;
   // The text that `statement` was parsed from, for error positions.
   std::string_view source_text;
+  // If set, literals are read once, in this context, and the plan is valid for one session only.
+  const EvaluationContext* literal_context = nullptr;
 };
 
 // Binds and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.

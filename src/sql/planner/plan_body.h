@@ -36,6 +36,8 @@ struct PlanBody {
   PlanNodePtr root;
   // The result columns, over the slots of `root`.
   ExpressionList outputs;
+  // From the outermost query, for evaluate_constant_parts().
+  ExpressionList constant_parts;
   // An element's root is null if the final plan does not use it.
   std::vector<std::shared_ptr<Subquery>> subqueries;
   std::vector<std::shared_ptr<CommonTable>> common_tables;

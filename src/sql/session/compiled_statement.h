@@ -45,6 +45,9 @@ struct CompiledStatement {
   // What `plan` is valid for.
   std::uint64_t catalog_version = 0;
   std::string search_path_key;
+  // Set for a prepared statement with literals such as 'now': the time and zone of its preparation.
+  // Such a statement is neither cached nor forwarded.
+  std::shared_ptr<const EvaluationContext> literal_context;
   // Set in a cache entry whose text is a query's shape rather than SQL.
   std::shared_ptr<const LiteralTemplate> literal_template;
 

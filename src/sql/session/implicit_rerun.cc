@@ -78,7 +78,8 @@ bool can_forward(SessionState& session, const Transaction& snapshot) {
          session.monitor.get_interrupt_check_count() - log.initial_interrupt_check_count <=
              max_forwarded_interrupt_check_count &&
          std::ranges::all_of(log.entries, [](const RerunLog::Entry& entry) {
-           return entry.statement->kind == StatementKind::query;
+           return entry.statement->kind == StatementKind::query &&
+                  !entry.statement->literal_context;
          });
 }
 

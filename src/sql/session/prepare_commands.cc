@@ -45,7 +45,7 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
     if (statement->kind != StatementKind::query) {
       throw_unsupported("PREPARE of SELECT INTO");
     }
-    environment.plan_statement(statement);
+    environment.plan_named_statement(statement);
   });
   session.prepared_statements.replace_statement(
       command.name,

@@ -126,7 +126,13 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
       run_with_catalog(session,
                        {.is_for_write = prepared.statement->is_writing,
                         .is_fresh = !name.empty() && environment.get_settings().is_linearizable},
-                       [&] { environment.plan_statement(prepared.statement); });
+                       [&] {
+                         if (name.empty()) {
+                           environment.plan_statement(prepared.statement);
+                         } else {
+                           environment.plan_named_statement(prepared.statement);
+                         }
+                       });
     }
   } catch (...) {
     if (name.empty()) {

@@ -107,6 +107,19 @@ void StatementEnvironment::plan_statement(StatementPointer& statement, bool allo
   }
 }
 
+void StatementEnvironment::plan_named_statement(StatementPointer& statement) {
+  plan_statement(statement);
+  if (statement->plan->has_session_literals) {
+    auto context = std::make_shared<EvaluationContext>();
+    context->time_zone = evaluation_.time_zone;
+    context->transaction_time = evaluation_.transaction_time;
+    context->statement_time = evaluation_.statement_time;
+    CompiledStatement source = *statement;
+    source.literal_context = std::move(context);
+    statement = find_or_create_plan(source, source.type_hints, true);
+  }
+}
+
 void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement) {
   StatementPointer replanned =
       find_or_create_plan(*statement, statement->plan->parameter_types, true);
@@ -125,7 +138,7 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
                                                            bool allows_parameters) {
   const PlanCacheKey key(source.text, type_hints, search_path_key_);
   if (StatementPointer cached = shard_.plan_cache.find_statement(key);
-      cached && has_current_plan(*cached) &&
+      cached && !source.literal_context && has_current_plan(*cached) &&
       (allows_parameters || cached->plan->parameter_types.empty())) {
     return cached;
   }
@@ -136,7 +149,8 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   statement->plan = create_plan(get_query_node(*parsed.node), context_,
                                 {.parameter_type_hints = type_hints,
                                  .allows_parameters = allows_parameters,
-                                 .source_text = parsed.source_text});
+                                 .source_text = parsed.source_text,
+                                 .literal_context = source.literal_context.get()});
   statement->text = source.text;
   statement->type_hints.assign(type_hints.begin(), type_hints.end());
   statement->kind = source.kind;
@@ -146,7 +160,10 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   if (source.kind != StatementKind::query) {
     statement->parsed = parsed;
   }
-  shard_.plan_cache.insert_statement(key, statement);
+  statement->literal_context = source.literal_context;
+  if (!source.literal_context) {
+    shard_.plan_cache.insert_statement(key, statement);
+  }
   return statement;
 }
 

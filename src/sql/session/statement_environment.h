@@ -39,6 +39,8 @@ class StatementEnvironment {
 
   // Gives `statement` a current plan, inferring its parameter and result types anew.
   void plan_statement(StatementPointer& statement, bool allows_parameters = true);
+  // As plan_statement(), but literals such as 'now' keep their present values in every execution.
+  void plan_named_statement(StatementPointer& statement);
   // As plan_statement(), but the client relies on the current types: keeps those of the parameters,
   // and throws 0A000 if those of the result would change.
   void revalidate_statement(StatementPointer& statement) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -59,7 +60,7 @@ class EvaluationContext {
   int extra_float_digits = 1;
   const TypeCatalog* catalog = nullptr;
   // State of random(); 0 until it is first used or setseed() is called.
-  std::uint64_t random_state = 0;
+  std::array<std::uint64_t, 2> random_state{};
   // Optional. Long-running functions call it periodically; it may suspend the fiber or throw.
   std::function<void()> check_interrupts;
 

@@ -326,14 +326,26 @@ std::vector<JsonChild> list_json_children(std::string_view container) {
   return children;
 }
 
+std::int64_t count_json_children(std::string_view container) {
+  std::int64_t child_count = 0;
+  for (JsonCursor cursor(container); cursor.read_child();) {
+    ++child_count;
+  }
+  return child_count;
+}
+
+bool is_json_key_equal(std::string_view quoted_key, std::string_view key) {
+  return quoted_key.find('\\') != std::string_view::npos
+             ? decode_json_string(quoted_key) == key
+             : quoted_key.substr(1, quoted_key.size() - 2) == key;
+}
+
 std::optional<std::string_view> find_json_member(std::string_view json, std::string_view key) {
   std::optional<std::string_view> result;
   if (get_json_kind(json) == JsonKind::object) {
     JsonCursor cursor(json);
     while (const std::optional<JsonChild> child = cursor.read_child()) {
-      const bool is_escaped = child->key.find('\\') != std::string_view::npos;
-      if (is_escaped ? decode_json_string(child->key) == key
-                     : child->key.substr(1, child->key.size() - 2) == key) {
+      if (is_json_key_equal(child->key, key)) {
         result = child->value;
       }
     }
@@ -341,12 +353,43 @@ std::optional<std::string_view> find_json_member(std::string_view json, std::str
   return result;
 }
 
+// In normalized text a key has one spelling, so a substring search finds its candidates.
+std::optional<std::string_view> find_jsonb_member(std::string_view jsonb, std::string_view key) {
+  if (get_json_kind(jsonb) != JsonKind::object) {
+    return std::nullopt;
+  }
+  std::string prefix;
+  append_json_string(prefix, key);
+  prefix += ": ";
+  // The structure is known up to this offset, which is outside every string.
+  std::size_t scanned_size = 1;
+  int depth = 0;
+  for (std::size_t offset = find_substring(jsonb, prefix, 1); offset != std::string_view::npos;
+       offset = find_substring(jsonb, prefix, offset + 1)) {
+    // A quote after a space opens a string, unless punctuation follows it. Before the first nested
+    // object, every key is at the top level.
+    const bool is_top_level_key = scanned_size == 1 && jsonb[offset - 1] == ' ' &&
+                                  key.find_first_of(",:]}") != 0 &&
+                                  jsonb.substr(0, offset).find('{', 1) == std::string_view::npos;
+    while (!is_top_level_key && scanned_size < offset) {
+      const char character = jsonb[scanned_size];
+      depth += static_cast<int>(character == '{') - static_cast<int>(character == '}');
+      scanned_size = character == '"' ? find_string_end(jsonb, scanned_size) : scanned_size + 1;
+    }
+    if (is_top_level_key || (scanned_size == offset && depth == 0)) {
+      std::string_view rest = jsonb.substr(offset + prefix.size());
+      return consume_value(rest);
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string_view> find_json_element(std::string_view json, std::int64_t index) {
   if (get_json_kind(json) != JsonKind::array) {
     return std::nullopt;
   }
   if (index < 0) {
-    index += std::ssize(list_json_children(json));
+    index += count_json_children(json);
   }
   JsonCursor cursor(json);
   while (const std::optional<JsonChild> child = cursor.read_child()) {

@@ -55,10 +55,14 @@ class JsonCursor {
 };
 
 [[nodiscard]] std::vector<JsonChild> list_json_children(std::string_view container);
-// Both return nothing if `json` is of another kind. The last duplicate key wins, and a negative
+[[nodiscard]] std::int64_t count_json_children(std::string_view container);
+[[nodiscard]] bool is_json_key_equal(std::string_view quoted_key, std::string_view key);
+// These return nothing if `json` is of another kind. The last duplicate key wins, and a negative
 // index counts from the end.
 [[nodiscard]] std::optional<std::string_view> find_json_member(std::string_view json,
                                                                std::string_view key);
+[[nodiscard]] std::optional<std::string_view> find_jsonb_member(std::string_view jsonb,
+                                                                std::string_view key);
 [[nodiscard]] std::optional<std::string_view> find_json_element(std::string_view json,
                                                                 std::int64_t index);
 
