@@ -59,6 +59,13 @@ bool reads_only_plain_tables(const Plan& plan, const Catalog& catalog) {
       });
 }
 
+// Reporting a cancellation consumes it, so parsing the query instead would let it run.
+void rethrow_if_canceled(const SqlError& error) {
+  if (error.sqlstate == SqlState::query_canceled) {
+    throw error;
+  }
+}
+
 // Null if the template is unusable under the current catalog.
 StatementPointer plan_template(SessionState& session, const LiteralTemplate& literal_template) {
   StatementEnvironment& environment = session.environment;
@@ -76,7 +83,8 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
     environment.plan_statement(statement);
     return reads_only_plain_tables(*statement->plan, environment.get_catalog()) ? statement
                                                                                 : nullptr;
-  } catch (const SqlError&) {
+  } catch (const SqlError& error) {
+    rethrow_if_canceled(error);
     return nullptr;
   }
 }
@@ -102,7 +110,8 @@ bool run_from_template(SessionState& session, const ScannedQuery& query,
   try {
     parameters = literal_template.extract_parameters(query, statement->plan->parameter_types,
                                                      environment.get_evaluation());
-  } catch (const SqlError&) {
+  } catch (const SqlError& error) {
+    rethrow_if_canceled(error);
     return false;
   }
   run_planned_statement(session, std::move(statement), std::move(parameters));
