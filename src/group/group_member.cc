@@ -100,7 +100,7 @@ void GroupMember::handle_installed_snapshot(LogPosition position, View view) {
     return;
   }
   if (!get_log().contains(position)) {
-    resign("it installed a snapshot");
+    resign_role("it installed a snapshot");
     if (position.epoch > get_promised_epoch()) {
       promise_epoch(position.epoch, BootId{});
     }
@@ -245,7 +245,7 @@ void GroupMember::detect_rollback(const PeerRecord& own_record, NodeId sender) {
       "it holds promised_epoch={} sequence_number={}; taking a new incarnation",
       get_node_name(sender), own_record.promised_epoch, own_record.held_sequence_number,
       recovered_record_.promised_epoch, recovered_record_.held_sequence_number);
-  resign("its data directory was rolled back");
+  resign_role("its data directory was rolled back");
   context_.disk.replace_incarnation(generate_identifier<Incarnation>(context_.random));
   log_.discard_acknowledgement();
 }
@@ -381,13 +381,13 @@ void GroupMember::evaluate_candidate() {
   if (std::optional<View> view = election_.count_promises()) {
     open_epoch(*std::move(view));
   } else if (election_.has_timed_out()) {
-    resign("the election timed out");
+    resign_role("the election timed out");
   }
 }
 
 void GroupMember::evaluate_sequencer() {
   if (const std::optional<std::string_view> reason = handover_.find_resignation_reason()) {
-    resign(*reason);
+    resign_role(*reason);
   } else if (handover_.is_later_epoch_needed()) {
     start_candidacy("a node has promised a later epoch");
   } else {
@@ -398,7 +398,7 @@ void GroupMember::evaluate_sequencer() {
 }
 
 void GroupMember::promise_epoch(Epoch epoch, BootId candidate_boot) {
-  resign(fmt::format("it promised epoch {}", epoch));
+  resign_role(fmt::format("it promised epoch {}", epoch));
   sequencer_ = {};
   context_.disk.promise_epoch(epoch, candidate_boot);
   log_.handle_promise();
@@ -424,7 +424,7 @@ void GroupMember::open_epoch(View view) {
   append_and_broadcast(membership_.make_opening_entry(std::move(view)));
 }
 
-void GroupMember::resign(std::string_view reason) {
+void GroupMember::resign_role(std::string_view reason) {
   if (role_ == Role::follower) {
     return;
   }

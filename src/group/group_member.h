@@ -121,7 +121,7 @@ class GroupMember {
   void start_candidacy(std::string reason);
   void open_epoch(View view);
   // Does nothing for a follower.
-  void resign(std::string_view reason);
+  void resign_role(std::string_view reason);
   void append_and_broadcast(const Batch& batch);
 
   GroupContext context_;

@@ -64,7 +64,7 @@ void Administration::change_configuration(std::vector<NodeDescriptor> nodes,
                          std::move(callback)});
 }
 
-void Administration::leave(StatusCallback callback) {
+void Administration::leave_group(StatusCallback callback) {
   node_state_.start_draining();
   operations_.push_back(
       {[this]() -> std::optional<absl::Status> {

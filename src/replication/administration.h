@@ -23,7 +23,7 @@ class Administration {
 
   void initialize_cluster(ClusterId cluster_id, StatusCallback callback);
   void change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback);
-  void leave(StatusCallback callback);
+  void leave_group(StatusCallback callback);
 
   // Ends the operations that have a result or have timed out.
   void poll_operations();

@@ -14,7 +14,7 @@ constexpr Duration round_trip_step = std::chrono::milliseconds(4);
 
 }  // namespace
 
-void Joiner::advance() {
+void Joiner::send_due_requests() {
   if (snapshot_) {
     advance_snapshot();
     return;
@@ -66,7 +66,7 @@ void Joiner::advance() {
                  context_.group.get_node_name(*snapshot_donor));
     no_donor_time_.reset();
     snapshot_ = std::make_shared<SnapshotReceiver>(context_, applier_, progress_, *snapshot_donor);
-    snapshot_->advance();
+    snapshot_->send_due_requests();
   } else {
     for (auto& [node, history] : histories_) {
       history = {.failure_time = history.failure_time};
@@ -75,7 +75,7 @@ void Joiner::advance() {
 }
 
 void Joiner::advance_snapshot() {
-  snapshot_->advance();
+  snapshot_->send_due_requests();
   const std::optional<absl::Status>& result = snapshot_->get_result();
   if (!result) {
     return;

@@ -15,8 +15,7 @@ class Joiner {
   Joiner(ReplicaContext& context, Applier& applier, TransferProgress& progress)
       : context_(context), applier_(applier), progress_(progress) {}
 
-  // Sends the requests that are due.
-  void advance();
+  void send_due_requests();
   // Throws DecodeError.
   void handle_reply(NodeId donor, const FetchReply& reply);
   void handle_reply(NodeId donor, const auto& snapshot_reply) {

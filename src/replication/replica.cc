@@ -175,7 +175,7 @@ void Replica::Implementation::run_step() {
       schedule_step_at(*step_time);
     }
   }
-  joiner_.advance();
+  joiner_.send_due_requests();
   perform_group_effects();
   administration_.poll_operations();
 }
@@ -340,9 +340,9 @@ void Replica::change_configuration(std::vector<NodeDescriptor> nodes, StatusCall
   });
 }
 
-void Replica::leave(StatusCallback callback) {
+void Replica::leave_group(StatusCallback callback) {
   implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
-    implementation_->administration_.leave(std::move(callback));
+    implementation_->administration_.leave_group(std::move(callback));
   });
 }
 

@@ -93,7 +93,7 @@ class Replica {
   void change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback);
   // Refuses new submissions, waits for the pending ones, hands the sequencer's role over and leaves
   // the view. Gives up after quorum_loss_timeout. The callback always receives OK.
-  void leave(StatusCallback callback);
+  void leave_group(StatusCallback callback);
   // Keeps the log from this entry on while disk space allows, for archiving. Zero removes the pin.
   void pin_log(SequenceNumber first_sequence_number);
 

@@ -15,7 +15,7 @@ SnapshotReceiver::SnapshotReceiver(ReplicaContext& context, Applier& applier,
       donor_(donor),
       last_reply_time_(context.current_time) {}
 
-void SnapshotReceiver::advance() {
+void SnapshotReceiver::send_due_requests() {
   if (result_ || phase_ == Phase::preparing || phase_ == Phase::installing) {
     return;
   }
@@ -24,7 +24,7 @@ void SnapshotReceiver::advance() {
   const bool is_reachable = context_.group.get_peers().at(donor_).is_reachable();
   if (context_.current_time - last_reply_time_ >
       (is_reachable ? options.pin_timeout : 2 * options.transfer_timeout)) {
-    finish(absl::UnavailableError("the donor stopped answering"));
+    finish_transfer(absl::UnavailableError("the donor stopped answering"));
     return;
   }
   if (context_.current_time >= resend_time_) {
@@ -40,9 +40,10 @@ void SnapshotReceiver::advance() {
   request_chunks();
   if (staged_offset_ == total_size_) {
     phase_ = Phase::installing;
-    applier_.install_checkpoint(
-        manifest_.state.position,
-        [self = shared_from_this()](absl::Status status) { self->finish(std::move(status)); });
+    applier_.install_checkpoint(manifest_.state.position,
+                                [self = shared_from_this()](absl::Status status) {
+                                  self->finish_transfer(std::move(status));
+                                });
   }
 }
 
@@ -63,7 +64,7 @@ void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
     return;
   }
   if (!reply.manifest) {
-    finish(absl::UnavailableError("the donor has no checkpoint to offer"));
+    finish_transfer(absl::UnavailableError("the donor has no checkpoint to offer"));
     return;
   }
   phase_ = Phase::preparing;
@@ -76,7 +77,7 @@ void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
       },
       [this, self = shared_from_this()](const absl::StatusOr<std::uint64_t>& offset) {
         if (!offset.ok()) {
-          finish(offset.status());
+          finish_transfer(offset.status());
           return;
         }
         phase_ = Phase::receiving;
@@ -92,7 +93,7 @@ void SnapshotReceiver::handle_reply(const ChunkReply& reply) {
     return;
   }
   if (reply.bytes.empty()) {
-    finish(absl::UnavailableError("the donor no longer has the checkpoint"));
+    finish_transfer(absl::UnavailableError("the donor no longer has the checkpoint"));
     return;
   }
   last_reply_time_ = context_.current_time;
@@ -124,13 +125,13 @@ void SnapshotReceiver::stage_received_chunks() {
             staged_offset_ += size;
             last_reply_time_ = context_.current_time;
           } else {
-            finish(std::move(status));
+            finish_transfer(std::move(status));
           }
         });
   }
 }
 
-void SnapshotReceiver::finish(absl::Status status) {
+void SnapshotReceiver::finish_transfer(absl::Status status) {
   if (!result_) {
     result_ = std::move(status);
   }

@@ -17,8 +17,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   SnapshotReceiver(ReplicaContext& context, Applier& applier, TransferProgress& progress,
                    NodeId donor);
 
-  // Sends the requests that are due.
-  void advance();
+  void send_due_requests();
   void handle_reply(const ManifestReply& reply);
   void handle_reply(const ChunkReply& reply);
 
@@ -31,7 +30,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
 
   void request_chunks();
   void stage_received_chunks();
-  void finish(absl::Status status);
+  void finish_transfer(absl::Status status);
 
   ReplicaContext& context_;
   Applier& applier_;

@@ -163,7 +163,7 @@ void Node::drain_and_leave() {
     sql_server_->drain(node_.settings.drain_timeout);
   }
   std::promise<void> left;
-  replica_->leave([&left](const absl::Status&) { left.set_value(); });
+  replica_->leave_group([&left](const absl::Status&) { left.set_value(); });
   left.get_future().wait();
   if (has_diverged_) {
     data_directory_.set_flag(DirectoryFlag::diverged);

@@ -29,12 +29,14 @@ def test_total_power_loss_keeps_every_acknowledged_commit(cluster):
     generator = cluster.generator
     for _ in range(4 * SCALE):
         # Some losses strike during a view change, or while a node catches up.
-        victim = generator.choice([None, cluster.find_sequencer(), generator.choice(cluster.nodes)])
-        if victim:
-            cluster.cut_power([victim])
+        target_node = generator.choice(
+            [None, cluster.find_sequencer(), generator.choice(cluster.nodes)]
+        )
+        if target_node:
+            cluster.cut_power([target_node])
             if generator.random() < 0.5:
                 time.sleep(1)
-                cluster.restart_nodes([victim])
+                cluster.restart_nodes([target_node])
         time.sleep(generator.uniform(0.1, 0.8))
         cluster.cut_power(cluster.nodes)
         # Any quorum must do, with whichever nodes held the last commits still absent.

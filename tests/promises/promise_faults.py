@@ -217,15 +217,15 @@ class Faults:
 
         The three that then run lack acknowledged commits, and must not form a quorum.
         """
-        victim, *others = self._choose_nodes(5)
+        target_node, *others = self._choose_nodes(5)
         copy_directory = self.cluster.directory / "data" / "copy"
         copy_directory.mkdir()
         if restores_copy:
-            with self._pause_nodes([victim]):
-                shutil.copytree(victim.data_directory, copy_directory, dirs_exist_ok=True)
+            with self._pause_nodes([target_node]):
+                shutil.copytree(target_node.data_directory, copy_directory, dirs_exist_ok=True)
             self.cluster.wait_until_synced()
         self._kill_nodes(others[:2])
-        client = Client(self.record, victim)
+        client = Client(self.record, target_node)
 
         def commit_probe() -> bool:
             first_index = len(self.record.operations)
@@ -235,11 +235,11 @@ class Faults:
 
         wait_until(commit_probe, "three nodes commit")
         client.close_connection()
-        self._kill_nodes([victim, *others[2:]])
-        shutil.rmtree(victim.data_directory)
-        copy_directory.rename(victim.data_directory)
-        self._start_nodes([victim, *others[:2]])
-        self._probe_quorum_loss([Client(self.record, node) for node in [victim, *others[:2]]])
+        self._kill_nodes([target_node, *others[2:]])
+        shutil.rmtree(target_node.data_directory)
+        copy_directory.rename(target_node.data_directory)
+        self._start_nodes([target_node, *others[:2]])
+        self._probe_quorum_loss([Client(self.record, node) for node in [target_node, *others[:2]]])
         self._start_nodes(others[2:])
 
     def wipe_quorum_member(self) -> None:

@@ -169,13 +169,14 @@ void FaultInjector::restart_gracefully(SimulatedNode& node) {
     return;
   }
   spdlog::info("simulator: leave node=n{}", node.get_index());
-  node.get_replica().leave([this, &node, generation = node.get_generation()](const absl::Status&) {
-    environment_.scheduler.schedule(0s, [this, &node, generation] {
-      if (generation == node.get_generation()) {
-        is_frozen_ ? node.crash(false) : crash_node(node, false);
-      }
-    });
-  });
+  node.get_replica().leave_group(
+      [this, &node, generation = node.get_generation()](const absl::Status&) {
+        environment_.scheduler.schedule(0s, [this, &node, generation] {
+          if (generation == node.get_generation()) {
+            is_frozen_ ? node.crash(false) : crash_node(node, false);
+          }
+        });
+      });
 }
 
 void FaultInjector::set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool)) {
