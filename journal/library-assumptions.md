@@ -31,6 +31,9 @@ the entries before a gap.
 
 ### Smaller ones
 
+- A datagram key stayed valid at the receiver for as long as someone used it, so replacing the
+  authority did not lock out the holder of an old certificate. The first use of a renewed key now ends
+  the older ones. A fixed lifetime would have stopped a cluster whose certificates have expired.
 - The storage did not compile against RocksDB 8 or later, where `Cache` moved to `advanced_cache.h`.
 - The test of size estimates failed once in 100 runs. I first blamed RocksDB 11, where I met it; 7.8
   fails as often. `GetApproximateSizes()` ignores snapshots, so a table counts twice between its
@@ -48,6 +51,9 @@ cmake --preset test -B build/current -DRocksDB_DIR=$PREFIX/lib/cmake/rocksdb \
   -Dgflags_DIR=$PREFIX/lib/cmake/gflags -DSnappy_DIR=$PREFIX/lib/cmake/Snappy \
   "-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold $PREFIX/lib/libstdc++.so.6"
 ```
+
+The storage tests pass, and so do the integration tests of backup, recovery, state transfer and the
+fixture that 7.8 wrote. The one on the emulated network was not run.
 
 ## Assumptions that hold
 

@@ -15,6 +15,8 @@ constexpr Duration key_lifetime = 10min;
 constexpr std::uint64_t renewal_packet_count = std::uint64_t{1} << 26U;
 constexpr std::uint64_t max_packet_count = std::uint64_t{1} << 28U;
 constexpr std::size_t max_receive_key_count = 8;
+// Well above the handshake timeout, so that the sender never goes back to a key this much older.
+constexpr Duration key_overlap = 1min;
 
 }  // namespace
 
@@ -26,11 +28,11 @@ void LinkKeys::set_send_key(const KeyAgreement& agreement, MonotonicTime now) {
   next_dial_time_ = now + dial_interval;
 }
 
-void LinkKeys::add_receive_key(const KeyAgreement& agreement) {
-  if (decryptors_.size() == max_receive_key_count) {
-    decryptors_.pop_back();
+void LinkKeys::add_receive_key(const KeyAgreement& agreement, MonotonicTime now) {
+  if (receive_keys_.size() == max_receive_key_count) {
+    receive_keys_.pop_back();
   }
-  decryptors_.emplace(decryptors_.begin(), agreement.key);
+  receive_keys_.insert(receive_keys_.begin(), {PacketDecryptor(agreement.key), now});
   if (agreement.remote_boot_id != remote_boot_id_) {
     // The peer has restarted and does not know the send key.
     renewal_time_ = next_dial_time_ = MonotonicTime();
@@ -50,13 +52,17 @@ void LinkKeys::send_packet(std::string_view header, std::string_view body, UdpSo
 
 std::optional<std::string_view> LinkKeys::decrypt_datagram(std::span<char> datagram) {
   const auto position =
-      std::ranges::find(decryptors_, get_key_id(datagram), &PacketDecryptor::get_key_id);
-  if (position == decryptors_.end()) {
+      std::ranges::find(receive_keys_, get_key_id(datagram),
+                        [](const ReceiveKey& key) { return key.decryptor.get_key_id(); });
+  if (position == receive_keys_.end()) {
     return std::nullopt;
   }
-  const std::optional<std::string_view> packet = position->decrypt(datagram);
+  const std::optional<std::string_view> packet = position->decryptor.decrypt(datagram);
   if (packet) {
-    std::rotate(decryptors_.begin(), position, position + 1);
+    std::rotate(receive_keys_.begin(), position, position + 1);
+    const MonotonicTime earliest_time = receive_keys_.front().agreement_time - key_overlap;
+    std::erase_if(receive_keys_,
+                  [&](const ReceiveKey& key) { return key.agreement_time < earliest_time; });
   }
   return packet;
 }

@@ -16,11 +16,12 @@ namespace quorate {
 class LinkKeys {
  public:
   void set_send_key(const KeyAgreement& agreement, MonotonicTime now);
-  void add_receive_key(const KeyAgreement& agreement);
+  void add_receive_key(const KeyAgreement& agreement, MonotonicTime now);
 
   // Appends an encrypted datagram to `socket`, or nothing while there is no key.
   void send_packet(std::string_view header, std::string_view body, UdpSocket& socket);
-  // Decrypts in place. Empty unless the datagram is authentic and new.
+  // Decrypts in place. Empty unless the datagram is authentic and new. Its key then ends the
+  // validity of much older ones, which may stem from a certificate that is no longer trusted.
   std::optional<std::string_view> decrypt_datagram(std::span<char> datagram);
 
   // Returns true if the caller must dial now. `is_neighbor` says that the send key is known to
@@ -28,13 +29,18 @@ class LinkKeys {
   bool begin_dial_if_due(bool is_neighbor, MonotonicTime now);
 
  private:
+  struct ReceiveKey {
+    PacketDecryptor decryptor;
+    MonotonicTime agreement_time;
+  };
+
   std::optional<PacketEncryptor> encryptor_;
   SocketAddress remote_address_;
   BootId remote_boot_id_;
   MonotonicTime renewal_time_;
   MonotonicTime next_dial_time_;
   // Most recently used or added first. Concurrent handshakes may finish in either order.
-  std::vector<PacketDecryptor> decryptors_;
+  std::vector<ReceiveKey> receive_keys_;
 };
 
 }  // namespace quorate

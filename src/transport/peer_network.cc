@@ -167,7 +167,9 @@ class UdpPeerNetwork final : public PeerNetwork,
     if (!shared_peers_.contains(peer)) {
       return false;
     }
-    post_link_task(peer, [agreement](Link& link) { link.keys.add_receive_key(agreement); });
+    post_link_task(peer, [agreement](Link& link) {
+      link.keys.add_receive_key(agreement, get_current_time());
+    });
     return true;
   }
 

@@ -5,6 +5,8 @@
 
 #include <gtest/gtest.h>
 
+#include "transport/link_keys.h"
+
 namespace quorate {
 namespace {
 
@@ -29,6 +31,25 @@ TEST(PacketCipherTest, HidesThePlaintextAndNeverRepeatsACiphertext) {
   EXPECT_EQ(first.find("parcel"), std::string::npos);
   EXPECT_NE(first.substr(cipher_header_byte_count, plaintext.size()),
             second.substr(cipher_header_byte_count, plaintext.size()));
+}
+
+TEST(LinkKeysTest, UseOfARenewedKeyEndsTheOlderOnes) {
+  LinkKeys link;
+  std::vector<PacketEncryptor> encryptors;
+  for (const int agreement_second : {0, 600, 605}) {
+    const PacketKey agreed_key{.id = static_cast<std::uint32_t>(agreement_second)};
+    link.add_receive_key({.key = agreed_key},
+                         MonotonicTime(std::chrono::seconds(agreement_second)));
+    encryptors.emplace_back(agreed_key);
+  }
+  const auto is_key_valid = [&](std::size_t index) {
+    std::string datagram = encrypt_plaintext(encryptors[index]);
+    return link.decrypt_datagram(datagram) == plaintext;
+  };
+  EXPECT_TRUE(is_key_valid(0));
+  EXPECT_TRUE(is_key_valid(2));
+  EXPECT_TRUE(is_key_valid(1));
+  EXPECT_FALSE(is_key_valid(0));
 }
 
 TEST(PacketCipherTest, RejectsEveryBitFlipAndTruncation) {
