@@ -1,5 +1,6 @@
 #include "sql/catalog/bootstrap.h"
 
+#include "common/random.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/scram_verifier.h"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/random.h"
 #include "sql/catalog/catalog_store.h"
 
 namespace quorate::sql {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/table/row_codec.h"

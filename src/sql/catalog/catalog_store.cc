@@ -1,7 +1,5 @@
 #include "sql/catalog/catalog_store.h"
 
-#include <absl/random/random.h>
-
 #include "common/codec.h"
 #include "sql/table/sequences.h"
 
@@ -27,11 +25,6 @@ std::string make_sequence_counter_key(const SequenceOptions& sequence) {
 
 std::string make_progress_key(Oid pending_oid) {
   return "\x01p" + encode(pending_oid);
-}
-
-std::uint64_t generate_random_id() {
-  thread_local absl::BitGen generator;
-  return absl::Uniform<std::uint64_t>(absl::IntervalClosed, generator, 1, UINT64_MAX);
 }
 
 std::optional<CatalogHeader> read_catalog_header(Transaction& transaction) {

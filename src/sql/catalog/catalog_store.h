@@ -8,6 +8,7 @@
 #include <string>
 #include <variant>
 
+#include "common/random.h"
 #include "sql/catalog/catalog.h"
 #include "transaction/transaction.h"
 
@@ -20,8 +21,6 @@ using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
 // Both are outside the catalog's prefix, because writing them is not a schema change.
 [[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);
 [[nodiscard]] std::string make_progress_key(Oid pending_oid);
-// A nonzero value for CatalogHeader::version and SequenceOptions::counter_id.
-[[nodiscard]] std::uint64_t generate_random_id();
 
 // Nullopt before the bootstrap. Throws if the format version is unknown.
 [[nodiscard]] std::optional<CatalogHeader> read_catalog_header(Transaction& transaction);

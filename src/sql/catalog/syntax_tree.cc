@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "common/random.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/parser/parser.h"
 #include "sql/types/sql_error.h"

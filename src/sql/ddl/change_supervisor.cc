@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/random.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/online_change.h"
 #include "transaction/transaction_manager.h"

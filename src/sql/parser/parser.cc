@@ -25,6 +25,8 @@ class ParseTree {
 
 namespace {
 
+static_assert(fiber_stack_size >= required_stack_size);
+
 constexpr std::string_view select_prefix = "SELECT ";
 // Text of this size takes up to 20 ms to parse.
 constexpr std::size_t max_inline_text_size = std::size_t{64} << 10U;

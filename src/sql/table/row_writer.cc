@@ -4,6 +4,7 @@
 #include <atomic>
 #include <chrono>
 
+#include "common/random.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"

@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/codec.h"
+#include "common/random.h"
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog_editor.h"
 #include "sql/catalog/privileges.h"
