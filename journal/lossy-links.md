@@ -36,7 +36,7 @@ Over one 4 s run, the whole benchmark process made 422,000 system calls with dat
 
 ## Why the congestion control is our own
 
-The design called for a library. Encryption (OpenSSL) and parity (ISA-L) are libraries. For congestion control the candidate was QUIC from ngtcp2 0.12.1, which Debian packages. I measured its example server and client: one download over the 20 ms link, sampled every 50 ms for 22 s, one run each, six at a time at load 15.
+The plan was to use a library. Encryption (OpenSSL) and parity (ISA-L) are libraries. For congestion control the candidate was QUIC from ngtcp2 0.12.1, which Debian packages. I measured its example server and client: one download over the 20 ms link, sampled every 50 ms for 22 s, one run each, six at a time at load 15.
 
 | Algorithm | MB/s at 0.1% loss | At 1% | Share of 50 ms intervals below 27 MB/s, at 0.1% and 1% |
 |---|---|---|---|
