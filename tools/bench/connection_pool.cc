@@ -17,8 +17,6 @@ constexpr Duration unresponsive_timeout = 1s;
 constexpr Duration migration_delay = 1s;
 constexpr Duration initial_connect_timeout = 15s;
 constexpr std::size_t max_requested_count = 16;
-// Other clients' nodes get this fraction of a home node's connections, for immediate failover.
-constexpr std::size_t spare_connection_divisor = 32;
 
 // Returns share `index` of `total` divided into `share_count` nearly equal parts.
 std::size_t compute_share(std::size_t total, std::size_t share_count, std::size_t index) {
@@ -43,7 +41,8 @@ ConnectionPool::ConnectionPool(const Options& options, std::deque<Connector>& co
                       options.thread_count, worker_index);
     if (!options.endpoints[index].is_home) {
       nodes_[index].configured_count =
-          options.has_failover ? 1 + nodes_[index].configured_count / spare_connection_divisor : 0;
+          options.has_failover ? 1 + nodes_[index].configured_count * options.spare_percent / 100
+                               : 0;
     }
   }
 }

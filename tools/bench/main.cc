@@ -62,6 +62,10 @@ void define_client_group_arguments(CLI::App& app, Arguments& arguments) {
                    "A node whose share of the load this process supplies; repeat it")
       ->allow_extra_args(false)
       ->default_str("all");
+  group
+      ->add_option("--spare-percent", options.spare_percent,
+                   "Connections to each other node for failover, relative to a home node's")
+      ->check(CLI::Range(0, 100));
 }
 
 void define_arguments(CLI::App& app, Arguments& arguments) {

@@ -56,6 +56,8 @@ struct Options {
   // Several processes can share a run; see ClientGroup.
   std::size_t client_count = 1;
   std::size_t client_index = 0;
+  // Connections to each node that is not a home node, in percent of those to a home node.
+  std::size_t spare_percent = 3;
   std::string coordinator_address;
   bool is_coordinator = false;
 
