@@ -150,7 +150,7 @@ absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::
 }
 
 rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator& rows,
-                                            const std::vector<DiscardedRange>& discarded_ranges,
+                                            const DiscardedRanges& discarded_ranges,
                                             const StorageState& state) {
   rocksdb::Options options = options_;
   enable_prefix_filter(options, options_.key_prefix_rule);
@@ -160,7 +160,7 @@ rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator
   std::string stored_value;
   for (const StoredRow* row = nullptr; status.ok() && (row = rows.read_next()) != nullptr;) {
     // A range tombstone hides only the rows of earlier files.
-    if (is_discarded(discarded_ranges, *row)) {
+    if (discarded_ranges.hides_row(*row)) {
       continue;
     }
     if (row->version.is_present()) {
@@ -173,9 +173,8 @@ rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator
   if (status.ok()) {
     status = writer.Put(state_key, encode(storage_format_version, state));
   }
-  for (auto range = discarded_ranges.begin(); status.ok() && range != discarded_ranges.end();
-       ++range) {
-    status = writer.DeleteRange(range->begin, range->end);
+  for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
+    status = status.ok() ? writer.DeleteRange(range.begin, range.end) : status;
   }
   return status.ok() ? writer.Finish() : status;
 }
@@ -188,8 +187,7 @@ absl::Status Database::record_damage(const rocksdb::Status& status) const {
   return convert_status(status);
 }
 
-absl::Status Database::ingest(RowIterator& rows,
-                              const std::vector<DiscardedRange>& discarded_ranges,
+absl::Status Database::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
                               const StorageState& state) {
   adjust_background_rates();
   if (count_level_zero_files(*rocksdb_) >= max_level_zero_file_count) {

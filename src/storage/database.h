@@ -32,7 +32,7 @@ class Database : public std::enable_shared_from_this<Database> {
   // Durably adds `rows`, where an absent row is a removal. One call at a time.
   // The call may be repeated after Unavailable (compactions are behind) and ResourceExhausted (the
   // disk is full).
-  absl::Status ingest(RowIterator& rows, const std::vector<DiscardedRange>& discarded_ranges,
+  absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
                       const StorageState& state);
   [[nodiscard]] absl::StatusOr<StorageState> read_state() const;
   // Precondition: `state` is what the last ingest() wrote. The snapshot keeps the database open.
@@ -59,7 +59,7 @@ class Database : public std::enable_shared_from_this<Database> {
   void adjust_background_rates();
   absl::Status record_damage(const rocksdb::Status& status) const;
   rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
-                                    const std::vector<DiscardedRange>& discarded_ranges,
+                                    const DiscardedRanges& discarded_ranges,
                                     const StorageState& state);
 
   std::filesystem::path directory_;

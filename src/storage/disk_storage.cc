@@ -40,7 +40,7 @@ constexpr std::chrono::milliseconds full_disk_retry_interval{2000};
 
 struct UnflushedTable {
   std::shared_ptr<RecentTable> rows;
-  std::vector<DiscardedRange> discarded_ranges;
+  DiscardedRanges discarded_ranges;
   // After the table's last commit.
   StorageState state;
   std::size_t used_size = 0;
@@ -252,7 +252,7 @@ void DiskStorage::rebuild_layers() {
   auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_, .cache = cache_});
   const auto add_table = [&](const UnflushedTable& table) {
     layers->tables.push_back(table.rows);
-    std::ranges::copy(table.discarded_ranges, std::back_inserter(layers->discarded_ranges));
+    layers->discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
   };
   std::ranges::for_each(sealed_, add_table);
   add_table(active_);
@@ -308,7 +308,7 @@ absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
   active_.used_size = rows.get_used_size();
   catalog_version_ = std::max(catalog_version_, summary.last_catalog_change);
   if (!summary.discarded_ranges.empty()) {
-    std::ranges::move(summary.discarded_ranges, std::back_inserter(active_.discarded_ranges));
+    active_.discarded_ranges.add_ranges(summary.discarded_ranges);
     rebuild_layers();
   }
   seal_if_due();

@@ -11,12 +11,12 @@ namespace {
 
 class DiscardFilter final : public RowIterator {
  public:
-  DiscardFilter(std::unique_ptr<RowIterator> rows, const std::vector<DiscardedRange>& ranges)
+  DiscardFilter(std::unique_ptr<RowIterator> rows, const DiscardedRanges& ranges)
       : rows_(std::move(rows)), ranges_(ranges) {}
 
   const StoredRow* read_next() override {
     const StoredRow* row = rows_->read_next();
-    while (row != nullptr && is_discarded(ranges_, *row)) {
+    while (row != nullptr && ranges_.hides_row(*row)) {
       row = rows_->read_next();
     }
     return row;
@@ -25,17 +25,10 @@ class DiscardFilter final : public RowIterator {
 
  private:
   std::unique_ptr<RowIterator> rows_;
-  const std::vector<DiscardedRange>& ranges_;
+  const DiscardedRanges& ranges_;
 };
 
 }  // namespace
-
-bool is_discarded(const std::vector<DiscardedRange>& ranges, const StoredRow& row) {
-  return std::ranges::any_of(ranges, [&](const DiscardedRange& range) {
-    return row.version.sequence_number <= range.sequence_number &&
-           KeyRange{range.begin, range.end}.contains(row.key);
-  });
-}
 
 LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
                                  SequenceNumber sequence_number, WallTime timestamp,
@@ -46,7 +39,7 @@ LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
       catalog_version_(catalog_version) {}
 
 bool LayeredSnapshot::is_visible(const StoredRow& row) const {
-  return row.version.is_live_at(timestamp_) && !is_discarded(layers_->discarded_ranges, row);
+  return row.version.is_live_at(timestamp_) && !layers_->discarded_ranges.hides_row(row);
 }
 
 absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::string* value) const {
@@ -84,7 +77,7 @@ std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection
     rows = make_overlay_iterator(table->scan(range, direction, interval_), std::move(rows),
                                  direction, timestamp_);
   }
-  if (!layers_->discarded_ranges.empty()) {
+  if (!layers_->discarded_ranges.is_empty()) {
     rows = std::make_unique<DiscardFilter>(std::move(rows), layers_->discarded_ranges);
   }
   return rows;

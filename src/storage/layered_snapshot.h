@@ -16,12 +16,10 @@ struct Layers {
   std::shared_ptr<const Snapshot> base;
   // At least one, oldest first. Versions at or before the base's sequence number are ignored.
   std::vector<std::shared_ptr<const RecentTable>> tables;
-  std::vector<DiscardedRange> discarded_ranges;
+  DiscardedRanges discarded_ranges;
   // Optional. Holds no row older than the base's.
   std::shared_ptr<RowCache> cache;
 };
-
-[[nodiscard]] bool is_discarded(const std::vector<DiscardedRange>& ranges, const StoredRow& row);
 
 // The state that results from the layers' commits through one sequence number.
 class LayeredSnapshot final : public Snapshot {

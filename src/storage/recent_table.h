@@ -9,18 +9,12 @@
 #include <string>
 #include <vector>
 
+#include "storage/discarded_ranges.h"
 #include "storage/key_hash.h"
 #include "storage/memory_region.h"
 #include "storage/storage.h"
 
 namespace quorate {
-
-// Hides the rows in [begin, end) that were written at or before sequence_number.
-struct DiscardedRange {
-  std::string begin;
-  std::string end;
-  SequenceNumber sequence_number;
-};
 
 // What RecentTable::insert() saw besides rows.
 struct InsertSummary {

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "common/prefetch.h"
-#include "storage/layered_snapshot.h"
 
 namespace quorate {
 namespace {
@@ -29,12 +28,12 @@ std::size_t get_row_size(const StoredRow& row) {
 class WriteThroughIterator final : public RowIterator {
  public:
   WriteThroughIterator(std::unique_ptr<RowIterator> rows, RowCache& cache,
-                       const std::vector<DiscardedRange>& discarded_ranges)
+                       const DiscardedRanges& discarded_ranges)
       : rows_(std::move(rows)), cache_(cache), discarded_ranges_(discarded_ranges) {}
 
   const StoredRow* read_next() override {
     const StoredRow* row = rows_->read_next();
-    if (row != nullptr && !is_discarded(discarded_ranges_, *row)) {
+    if (row != nullptr && !discarded_ranges_.hides_row(*row)) {
       pending_rows_.push_back(*row);
     }
     if (row == nullptr || pending_rows_.size() == write_group_size) {
@@ -48,7 +47,7 @@ class WriteThroughIterator final : public RowIterator {
  private:
   std::unique_ptr<RowIterator> rows_;
   RowCache& cache_;
-  const std::vector<DiscardedRange>& discarded_ranges_;
+  const DiscardedRanges& discarded_ranges_;
   std::vector<StoredRow> pending_rows_;
 };
 
@@ -237,18 +236,20 @@ void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
   bucket.referenced_slots |= 1U << slot;
 }
 
-void RowCache::begin_flush(const StorageState& state,
-                           const std::vector<DiscardedRange>& discarded_ranges) {
+void RowCache::begin_flush(const StorageState& state, const DiscardedRanges& discarded_ranges) {
   sequence_number_ = std::max(sequence_number_.load(), state.position.sequence_number);
   timestamp_ = state.timestamp;
-  if (discarded_ranges.empty()) {
+  if (discarded_ranges.is_empty()) {
     return;
   }
   for (Bucket& bucket : buckets_) {
     const std::scoped_lock lock(bucket);
+    for (const Entry* entry : bucket.entries) {
+      __builtin_prefetch(entry);
+    }
     for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
       if (bucket.entries[slot] != nullptr &&
-          is_discarded(discarded_ranges, bucket.entries[slot]->get_row())) {
+          discarded_ranges.hides_row(bucket.entries[slot]->get_row())) {
         free_entry(bucket, slot);
       }
     }
@@ -317,9 +318,8 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   }
 }
 
-std::unique_ptr<RowIterator> write_through_cache(
-    std::unique_ptr<RowIterator> rows, RowCache& cache,
-    const std::vector<DiscardedRange>& discarded_ranges) {
+std::unique_ptr<RowIterator> write_through_cache(std::unique_ptr<RowIterator> rows, RowCache& cache,
+                                                 const DiscardedRanges& discarded_ranges) {
   return std::make_unique<WriteThroughIterator>(std::move(rows), cache, discarded_ranges);
 }
 

@@ -37,7 +37,7 @@ class RowCache {
 
   // Announces the changes through state.position, and drops the discarded rows. Then pass every
   // changed row to write_rows(), before any reader's recent tables lack it.
-  void begin_flush(const StorageState& state, const std::vector<DiscardedRange>& discarded_ranges);
+  void begin_flush(const StorageState& state, const DiscardedRanges& discarded_ranges);
   // Replaces or removes cached rows. Adds others only where there is room.
   void write_rows(std::span<const StoredRow> rows);
   // Evicts rows as necessary. The number of buckets stays that of the first capacity.
@@ -75,8 +75,7 @@ class RowCache {
 
 // Passes `rows` through, and writes those not discarded to `cache` by the time it returns null.
 // The views of `rows` must stay valid. `cache` and `discarded_ranges` must outlive the result.
-std::unique_ptr<RowIterator> write_through_cache(
-    std::unique_ptr<RowIterator> rows, RowCache& cache,
-    const std::vector<DiscardedRange>& discarded_ranges);
+std::unique_ptr<RowIterator> write_through_cache(std::unique_ptr<RowIterator> rows, RowCache& cache,
+                                                 const DiscardedRanges& discarded_ranges);
 
 }  // namespace quorate
