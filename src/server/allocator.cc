@@ -1,10 +1,12 @@
 #include "server/allocator.h"
 
 #include <cstddef>
+#include <fstream>
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/types.h>
+#include <unistd.h>
 
 // Null in tests and under sanitizers, which do not link jemalloc.
 extern "C" __attribute__((weak)) int mallctl(const char* name, void* old_value,
@@ -20,12 +22,23 @@ namespace {
 
 // Below this, a partly used huge page for each thread is a large share of the budget.
 constexpr std::uint64_t min_huge_page_budget = std::uint64_t{2} << 30U;
+// The resident part of the program and its libraries.
+constexpr std::uint64_t program_size = std::uint64_t{32} << 20U;
 
 template <typename T>
 void set_option(const char* name, T value) {
   if (const int error = mallctl(name, nullptr, nullptr, &value, sizeof(value)); error != 0) {
     spdlog::warn("cannot configure the allocator: option={} errno={}", name, error);
   }
+}
+
+// File mappings are left out, because spilled tables are among them and the kernel can evict those.
+std::int64_t read_anonymous_memory_size() {
+  std::int64_t mapped_page_count = 0;
+  std::int64_t resident_page_count = 0;
+  std::int64_t file_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count >> file_page_count;
+  return (resident_page_count - file_page_count) * sysconf(_SC_PAGESIZE);
 }
 
 }  // namespace
@@ -45,6 +58,19 @@ void configure_allocator(std::uint64_t memory_budget) {
   // Otherwise whichever thread allocates next returns them, and an idle thread never does.
   set_option("max_background_threads", std::size_t{1});
   set_option("background_thread", true);
+}
+
+std::int64_t measure_free_memory(std::uint64_t memory_budget) {
+  // The margin is for what queries and queues allocate between two measurements.
+  const auto limit = static_cast<std::int64_t>(memory_budget - memory_budget / 16 - program_size);
+  if (mallctl == nullptr) {
+    return limit;
+  }
+  if (read_anonymous_memory_size() > limit) {
+    // 4096 is MALLCTL_ARENAS_ALL.
+    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+  }
+  return limit - read_anonymous_memory_size();
 }
 
 }  // namespace quorate

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include "server/allocator.h"
 #include "server/errors.h"
 #include "sql/table/row_codec.h"
 #include "storage/disk_storage.h"
@@ -54,7 +55,10 @@ void DataDirectory::open_stores(const NodeResources& resources, bool replaces_da
       .directory = path_ / "storage",
       .memory_budget = resources.get_storage_memory(),
       .background_thread_count = static_cast<int>(resources.storage_thread_count),
-      .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size}};
+      .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size},
+      .measure_free_memory = [budget = resources.memory_budget] {
+        return measure_free_memory(budget);
+      }};
   auto storage = open_disk_storage(options);
   if (absl::IsDataLoss(storage.status()) && replaces_damaged_storage) {
     spdlog::error("storage is damaged and will be rebuilt: error={:?}",

@@ -22,13 +22,21 @@ constexpr std::size_t mebibyte = std::size_t{1} << 20U;
 // Bounds the log that a restart replays to two tables, about two seconds each.
 constexpr std::size_t max_recent_table_size = 512 * mebibyte;
 
-std::size_t get_block_cache_size(const MemoryPlan& plan, std::uint64_t database_size) {
-  return std::min<std::uint64_t>(plan.cache_size / 4 * 3, 128 * mebibyte + database_size / 10);
+rocksdb::Cache& get_block_cache(const rocksdb::Options& options) {
+  return *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache;
+}
+
+std::size_t get_block_cache_size(std::size_t cache_size, std::uint64_t database_size) {
+  return std::min<std::uint64_t>(cache_size / 4 * 3, 128 * mebibyte + database_size / 10);
 }
 
 rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   rocksdb::BlockBasedTableOptions options;
-  options.block_cache = rocksdb::NewLRUCache(get_block_cache_size(plan, 0));
+  rocksdb::LRUCacheOptions cache_options;
+  cache_options.capacity = get_block_cache_size(plan.cache_size, 0);
+  // Every read needs an index and filters, so data blocks do not displace them.
+  cache_options.high_pri_pool_ratio = 0.9;
+  options.block_cache = rocksdb::NewLRUCache(cache_options);
   options.format_version = 5;
   options.checksum = rocksdb::kXXH3;
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
@@ -38,7 +46,10 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   options.cache_index_and_filter_blocks = true;
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   options.partition_filters = true;
-  options.metadata_block_size = std::size_t{64} << 10U;
+  // A small cache misses them often, and then reads less for each miss.
+  options.metadata_block_size = plan.cache_size < 1024 * mebibyte ? mebibyte / 128 : mebibyte / 16;
+  // Halves the indexes.
+  options.index_block_restart_interval = 8;
   options.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
   return options;
 }
@@ -50,12 +61,17 @@ MemoryPlan::MemoryPlan(std::size_t memory_budget)
       // An eighth remains for compaction buffers and the filters being built.
       cache_size(memory_budget - memory_budget / 8 - 4 * recent_table_size) {}
 
-std::size_t resize_block_cache(const rocksdb::Options& options, const MemoryPlan& plan,
+std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cache_size,
                                std::uint64_t database_size) {
-  const std::size_t size = get_block_cache_size(plan, database_size);
-  options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache->SetCapacity(
-      size);
-  return plan.cache_size - size;
+  const std::size_t size = get_block_cache_size(cache_size, database_size);
+  if (get_block_cache(options).GetCapacity() != size) {
+    get_block_cache(options).SetCapacity(size);
+  }
+  return cache_size - size;
+}
+
+std::size_t get_block_cache_usage(const rocksdb::Options& options) {
+  return get_block_cache(options).GetUsage();
 }
 
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options) {

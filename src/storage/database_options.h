@@ -24,11 +24,12 @@ struct MemoryPlan {
   std::size_t cache_size;
 };
 
-// Sets the block cache to about a tenth of the data, and returns what is left for the row cache.
-// That holds the indexes and filters several times over. More would mostly hold blocks that are
-// read once and that the page cache has too, and filling it costs readers a page fault each.
-std::size_t resize_block_cache(const rocksdb::Options& options, const MemoryPlan& plan,
+// Sets the block cache to about a tenth of the data, and returns what is left of `cache_size` for
+// the row cache. That holds the indexes and filters several times over. More would mostly hold
+// blocks that are read once and that the page cache has too.
+std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cache_size,
                                std::uint64_t database_size);
+[[nodiscard]] std::size_t get_block_cache_usage(const rocksdb::Options& options);
 
 // Copies share one block cache and the pacers.
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options);

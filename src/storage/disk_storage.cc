@@ -94,6 +94,7 @@ class DiskStorage final : public Storage {
   absl::Status flush_oldest_table();
   bool continue_loading_cache();
   void run_compaction_thread();
+  void run_memory_thread();
   [[nodiscard]] std::shared_ptr<Database> get_database() const {
     const std::scoped_lock lock(mutex_);
     return database_;
@@ -123,6 +124,7 @@ class DiskStorage final : public Storage {
   // Held while the database's contents change or must not. Acquired before mutex_.
   std::mutex ingestion_mutex_;
   RowCacheLoader cache_loader_;
+  std::atomic<std::uint64_t> database_size_ = 0;
   // Never held during I/O or insertion.
   mutable std::mutex mutex_;
   std::condition_variable changed_;
@@ -150,6 +152,7 @@ class DiskStorage final : public Storage {
 
   std::thread flush_thread_;
   std::thread compaction_thread_;
+  std::thread memory_thread_;
 };
 
 absl::Status DiskStorage::open() {
@@ -158,6 +161,7 @@ absl::Status DiskStorage::open() {
   }
   flush_thread_ = std::thread([this] { run_flush_thread(); });
   compaction_thread_ = std::thread([this] { run_compaction_thread(); });
+  memory_thread_ = std::thread([this] { run_memory_thread(); });
   return absl::OkStatus();
 }
 
@@ -174,6 +178,7 @@ DiskStorage::~DiskStorage() {
   flush_thread_.join();
   database_->stop_background_work();
   compaction_thread_.join();
+  memory_thread_.join();
 }
 
 absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Database>> database) {
@@ -193,11 +198,12 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
   const std::shared_ptr<RowCache> previous_cache = cache_;
   const std::uint64_t database_size = (*database)->get_statistics().disk_byte_count;
   auto cache = std::make_shared<RowCache>(
-      resize_block_cache(database_options_, memory_plan_, database_size));
+      resize_block_cache(database_options_, memory_plan_.cache_size, database_size));
   cache->begin_flush(*state, {});
   cache_loader_.start(*cache, database_size);
   const std::scoped_lock lock(mutex_);
   cache_ = std::move(cache);
+  database_size_ = database_size;
   database_ = *std::move(database);
   flushed_state_ = active_.state = *state;
   flushed_snapshot_ = database_->take_snapshot(*state);
@@ -389,8 +395,7 @@ absl::Status DiskStorage::flush_oldest_table() {
   }
   std::shared_ptr<const Snapshot> snapshot = database->take_snapshot(table.state);
   retired_.add(table.rows);
-  cache_->set_capacity(resize_block_cache(database_options_, memory_plan_,
-                                          database->get_statistics().disk_byte_count));
+  database_size_ = database->get_statistics().disk_byte_count;
 
   lock.lock();
   flushed_state_ = table.state;
@@ -421,6 +426,24 @@ void DiskStorage::run_compaction_thread() {
       get_database()->compact_expired_files();
       reclamation_time = SteadyClock::now() + options_.reclamation_interval;
     }
+    lock.lock();
+  }
+}
+
+void DiskStorage::run_memory_thread() {
+  pthread_setname_np(pthread_self(), "storage-memory");
+  std::unique_lock lock(mutex_);
+  while (!changed_.wait_for(lock, poll_interval, [this] { return is_stopping_; })) {
+    std::shared_ptr<RowCache> cache = cache_;
+    lock.unlock();
+    auto size = static_cast<std::int64_t>(memory_plan_.cache_size);
+    if (options_.measure_free_memory) {
+      const auto usage = static_cast<std::int64_t>(cache->get_memory_usage() +
+                                                   get_block_cache_usage(database_options_));
+      size = std::clamp(usage + options_.measure_free_memory(), size / 4, size);
+    }
+    cache->set_capacity(resize_block_cache(database_options_, size, database_size_));
+    cache.reset();  // May be the last reference, which takes long to release.
     lock.lock();
   }
 }

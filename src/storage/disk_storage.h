@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -31,6 +33,9 @@ struct DiskStorageOptions {
   // How often to look for files of expired rows.
   Duration reclamation_interval = std::chrono::seconds(10);
   KeyPrefixRule key_prefix_rule;
+  // Optional, and called from a thread of the storage: the bytes by which the process may still
+  // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
+  std::function<std::int64_t()> measure_free_memory;
 };
 
 // Opens the RocksDB-backed storage at its last flushed state. DataLoss: the files are damaged.

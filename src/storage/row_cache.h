@@ -33,6 +33,10 @@ class RowCache {
   // Adds a row that the reader got from the database, evicting others if necessary.
   void fill(const StoredRow& row, SequenceNumber snapshot);
 
+  // Evicts rows as necessary. The number of buckets stays that of the first capacity. One thread
+  // at a time.
+  void set_capacity(std::size_t capacity);
+
   // The remaining methods belong to one thread at a time.
 
   // Announces the changes through state.position, and drops the discarded rows. Then pass every
@@ -40,8 +44,6 @@ class RowCache {
   void begin_flush(const StorageState& state, const DiscardedRanges& discarded_ranges);
   // Replaces or removes cached rows. Adds others only where there is room.
   void write_rows(std::span<const StoredRow> rows);
-  // Evicts rows as necessary. The number of buckets stays that of the first capacity.
-  void set_capacity(std::size_t capacity);
   // Call once write_rows() has received every row of the database.
   void mark_loaded() { is_loaded_ = true; }
 

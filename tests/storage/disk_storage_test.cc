@@ -291,6 +291,33 @@ TEST_F(DiskStorageTest, PointReadsMatchTheModelAcrossFlushesAndRestarts) {
   }
 }
 
+TEST_F(DiskStorageTest, CachesShrinkWhileTheProcessLacksMemoryAndReadsStayCorrect) {
+  std::atomic<std::int64_t> free_byte_count = std::int64_t{1} << 30U;
+  storage.reset();
+  storage = open_disk_storage({.directory = root / "node",
+                               .memory_budget = std::size_t{8} << 20U,
+                               .measure_free_memory = [&] { return free_byte_count.load(); }})
+                .value();
+  load_rows(no_expiry);
+  const auto expect_equal_loaded_rows = [&] {
+    for (int index = 0; index < 20'010; ++index) {
+      expect_equal_rows(*storage->get_snapshot(), *model->get_snapshot(),
+                        fmt::format("a{:06}", index));
+    }
+  };
+  expect_equal_loaded_rows();
+  // The caches' share is 3.8 MiB, so they keep under 1 MiB.
+  ASSERT_EQ(compute_checksum(*storage->get_snapshot()).value().row_count, 20'000U);
+  constexpr std::uint64_t threshold = 1'500'000;
+  EXPECT_GT(storage->get_statistics().memory_byte_count, threshold);
+  free_byte_count = -free_byte_count;
+  while (storage->get_statistics().memory_byte_count > threshold) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  expect_equal_loaded_rows();
+  storage.reset();
+}
+
 TEST_F(DiskStorageTest, AppliesACommitLargerThanATable) {
   std::string mutations;
   for (int index = 0; index < 100'000; ++index) {
