@@ -262,7 +262,17 @@ void Database::compact_expired_files() {
 
 void Database::compact_level_zero_if_due() {
   adjust_background_rates();
-  level_zero_compactor_.compact_if_due(*rocksdb_);
+  level_zero_compactor_.compact_if_due(*rocksdb_, is_disk_nearly_full());
+}
+
+// Whether the largest compaction might leave the log less than a gibibyte.
+bool Database::is_disk_nearly_full() const {
+  const std::uint64_t compaction_size =
+      std::min(get_integer_property(*rocksdb_, rocksdb::DB::Properties::kLiveSstFilesSize),
+               options_.max_bytes_for_level_base / 2 * 3);
+  std::error_code error;
+  return std::filesystem::space(directory_, error).available <
+         compaction_size + (std::uint64_t{1} << 30U);
 }
 
 // Compaction and deletion run as slowly as their backlog allows, to keep the log's syncs fast.
@@ -271,17 +281,26 @@ void Database::adjust_background_rates() {
   constexpr double usual_file_count = 8;
   constexpr double files_per_doubling = 3;
   constexpr double compaction_backlog_seconds = 60;
-  constexpr std::uint64_t deletion_backlog_seconds = 30;
+  constexpr double deletion_backlog_seconds = 90;
+  constexpr double min_rate = min_background_bytes_per_second;
+  constexpr double full_disk_rate = 20 * min_rate;
+  const double base_rate = is_disk_nearly_full() ? full_disk_rate : min_rate;
+
   const auto file_count = static_cast<double>(count_level_zero_files(*rocksdb_));
-  const auto pending_byte_count = static_cast<double>(
+  const auto pending_size = static_cast<double>(
       get_integer_property(*rocksdb_, rocksdb::DB::Properties::kEstimatePendingCompactionBytes));
-  options_.pacers->compaction.set_rate(
-      std::max(min_background_bytes_per_second *
-                   std::exp2(std::max(file_count - usual_file_count, 0.0) / files_per_doubling),
-               pending_byte_count / compaction_backlog_seconds));
+  options_.pacers->compaction.set_rate(std::max(
+      {base_rate, min_rate * std::exp2((file_count - usual_file_count) / files_per_doubling),
+       pending_size / compaction_backlog_seconds}));
+
   rocksdb::SstFileManager& files = *options_.sst_file_manager;
-  files.SetDeleteRateBytesPerSecond(static_cast<std::int64_t>(std::max(
-      min_background_bytes_per_second, files.GetTotalTrashSize() / deletion_backlog_seconds)));
+  const std::uint64_t trash_size = files.GetTotalTrashSize();
+  // The rate stays constant until more files arrive, so that the backlog really ends in that time.
+  if (trash_size > previous_trash_size_.exchange(trash_size)) {
+    peak_trash_size_ = trash_size;
+  }
+  files.SetDeleteRateBytesPerSecond(static_cast<std::int64_t>(
+      std::max(base_rate, static_cast<double>(peak_trash_size_) / deletion_backlog_seconds)));
 }
 
 StorageStatistics Database::get_statistics() const {

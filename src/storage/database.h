@@ -56,6 +56,7 @@ class Database : public std::enable_shared_from_this<Database> {
   class DatabaseSnapshot;
 
   Database(std::filesystem::path directory, DatabaseOptions options);
+  [[nodiscard]] bool is_disk_nearly_full() const;
   void adjust_background_rates();
   absl::Status record_damage(const rocksdb::Status& status) const;
   rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
@@ -66,6 +67,8 @@ class Database : public std::enable_shared_from_this<Database> {
   DatabaseOptions options_;
   std::shared_ptr<ExpiryHorizon> expiry_horizon_ = std::make_shared<ExpiryHorizon>();
   LevelZeroCompactor level_zero_compactor_;
+  std::atomic<std::uint64_t> previous_trash_size_ = 0;
+  std::atomic<std::uint64_t> peak_trash_size_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_obsolete_ = false;
   std::unique_ptr<rocksdb::DB> rocksdb_;

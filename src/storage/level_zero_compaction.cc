@@ -10,12 +10,13 @@ namespace {
 
 using Properties = rocksdb::DB::Properties;
 
-// This many files are compacted early if they are at least as large as the level below.
+// This many files are compacted early if they are at least as large as the level below, or if
+// the disk is nearly full.
 constexpr std::size_t min_file_count = 4;
 
 }  // namespace
 
-void LevelZeroCompactor::compact_if_due(rocksdb::DB& database) {
+void LevelZeroCompactor::compact_if_due(rocksdb::DB& database, bool is_disk_nearly_full) {
   if (count_level_zero_files(database) < min_file_count ||
       get_integer_property(database, Properties::kNumRunningCompactions) > 0) {
     return;
@@ -33,8 +34,8 @@ void LevelZeroCompactor::compact_if_due(rocksdb::DB& database) {
       total_size += file.size;
     }
   }
-  if (names.size() <
-      (total_size >= metadata.levels[base_level].size ? min_file_count : due_file_count_)) {
+  const bool is_due_early = is_disk_nearly_full || total_size >= metadata.levels[base_level].size;
+  if (names.size() < (is_due_early ? min_file_count : due_file_count_)) {
     return;
   }
   rocksdb::CompactionOptions options;

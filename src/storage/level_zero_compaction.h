@@ -15,7 +15,7 @@ class LevelZeroCompactor {
   static constexpr int backlog_file_count = 14;
 
   // Blocks while it compacts. Errors are left for the next ingestion to report.
-  void compact_if_due(rocksdb::DB& database);
+  void compact_if_due(rocksdb::DB& database, bool is_disk_nearly_full);
 
  private:
   // Varies from compaction to compaction, so that the replicas do not all compact at once.
