@@ -41,6 +41,15 @@ std::int64_t read_anonymous_memory_size() {
   return (resident_page_count - file_page_count) * sysconf(_SC_PAGESIZE);
 }
 
+// Pages that the allocator keeps for reuse. The index 4096 means all arenas.
+std::int64_t read_unused_page_count() {
+  set_option("epoch", std::uint64_t{0});  // Refreshes the statistics.
+  std::size_t page_count = 0;
+  std::size_t size = sizeof(page_count);
+  mallctl("stats.arenas.4096.pdirty", &page_count, &size, nullptr, 0);
+  return static_cast<std::int64_t>(page_count);
+}
+
 }  // namespace
 
 void configure_allocator(std::uint64_t memory_budget) {
@@ -62,15 +71,16 @@ void configure_allocator(std::uint64_t memory_budget) {
 
 std::int64_t measure_free_memory(std::uint64_t memory_budget) {
   // The margin is for what queries and queues allocate between two measurements.
-  const auto limit = static_cast<std::int64_t>(memory_budget - memory_budget / 16 - program_size);
+  const auto limit = static_cast<std::int64_t>(memory_budget - memory_budget / 8 - program_size);
   if (mallctl == nullptr) {
     return limit;
   }
-  if (read_anonymous_memory_size() > limit) {
-    // 4096 is MALLCTL_ARENAS_ALL.
+  const std::int64_t resident_size = read_anonymous_memory_size();
+  const std::int64_t used_size = resident_size - read_unused_page_count() * sysconf(_SC_PAGESIZE);
+  if (resident_size > limit + static_cast<std::int64_t>(memory_budget / 32)) {
     mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
   }
-  return limit - read_anonymous_memory_size();
+  return limit - used_size;
 }
 
 }  // namespace quorate

@@ -9,7 +9,7 @@ namespace quorate {
 void configure_allocator(std::uint64_t memory_budget);
 
 // The bytes by which the process may grow before it nears `memory_budget`; negative beyond that.
-// Returns the allocator's unused pages to the kernel first if they make the difference.
+// The allocator's unused pages count as free; near the budget, they are returned to the kernel.
 [[nodiscard]] std::int64_t measure_free_memory(std::uint64_t memory_budget);
 
 }  // namespace quorate

@@ -9,12 +9,17 @@ namespace quorate {
 
 // What one node may use.
 struct NodeResources {
+  // The program, its threads and the allocator's metadata.
+  static constexpr std::uint64_t fixed_memory_size = std::uint64_t{64} << 20U;
+
   std::uint64_t memory_budget = 0;
   std::size_t sql_thread_count = 0;
   std::size_t storage_thread_count = 0;
 
   // The remainder of the budget is for connections, write-sets and the allocator's slack.
-  [[nodiscard]] std::size_t get_storage_memory() const { return memory_budget / 5 * 3; }
+  [[nodiscard]] std::size_t get_storage_memory() const {
+    return (memory_budget - fixed_memory_size) / 5 * 3;
+  }
   [[nodiscard]] std::size_t get_write_memory() const { return memory_budget / 8; }
   [[nodiscard]] std::size_t get_query_memory() const { return memory_budget / 8; }
   // The most that any one queue or small cache may take.

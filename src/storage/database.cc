@@ -14,7 +14,6 @@
 #include "storage/database_iterator.h"
 #include "storage/layered_snapshot.h"
 #include "storage/nonblocking_scope.h"
-#include "storage/prefix_filter.h"
 #include "storage/rocksdb_status.h"
 #include "storage/stored_value.h"
 #include "storage/table_file_system.h"
@@ -152,8 +151,7 @@ absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::
 rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator& rows,
                                             const DiscardedRanges& discarded_ranges,
                                             const StorageState& state) {
-  rocksdb::Options options = options_;
-  enable_prefix_filter(options, options_.key_prefix_rule);
+  const rocksdb::Options options = make_flush_options(options_);
   rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr,
                                 /*invalidate_page_cache=*/false);
   rocksdb::Status status = writer.Open(path);

@@ -13,6 +13,7 @@
 
 #include "storage/block_load_monitor.h"
 #include "storage/level_zero_compaction.h"
+#include "storage/prefix_filter.h"
 #include "storage/table_file_system.h"
 
 namespace quorate {
@@ -36,6 +37,8 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   cache_options.capacity = get_block_cache_size(plan.cache_size, 0);
   // Every read needs an index and filters, so data blocks do not displace them.
   cache_options.high_pri_pool_ratio = 0.9;
+  // Each shard has room for a flushed file's filter.
+  cache_options.num_shard_bits = 4;
   options.block_cache = rocksdb::NewLRUCache(cache_options);
   options.format_version = 5;
   options.checksum = rocksdb::kXXH3;
@@ -48,9 +51,10 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   options.partition_filters = true;
   // A small cache misses them often, and then reads less for each miss.
   options.metadata_block_size = plan.cache_size < 1024 * mebibyte ? mebibyte / 128 : mebibyte / 16;
-  // Halves the indexes.
-  options.index_block_restart_interval = 8;
+  // Nearly halves the indexes.
+  options.index_block_restart_interval = 4;
   options.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  options.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kAll;
   return options;
 }
 
@@ -72,6 +76,17 @@ std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cach
 
 std::size_t get_block_cache_usage(const rocksdb::Options& options) {
   return get_block_cache(options).GetUsage();
+}
+
+rocksdb::Options make_flush_options(const DatabaseOptions& database_options) {
+  rocksdb::Options options = database_options;
+  auto table_options = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  // A point read probes every file of level 0. Their size is bounded, so their filters can be whole
+  // and pinned, which spares each probe an index search and a cache look-up.
+  table_options.partition_filters = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  enable_prefix_filter(options, database_options.key_prefix_rule);
+  return options;
 }
 
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options) {

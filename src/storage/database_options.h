@@ -33,5 +33,7 @@ std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cach
 
 // Copies share one block cache and the pacers.
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options);
+// For the files that flushes write.
+rocksdb::Options make_flush_options(const DatabaseOptions& database_options);
 
 }  // namespace quorate
