@@ -23,6 +23,14 @@ constexpr std::size_t mebibyte = std::size_t{1} << 20U;
 // Bounds the log that a restart replays to two tables, about two seconds each.
 constexpr std::size_t max_recent_table_size = 512 * mebibyte;
 
+// One compaction may need free space for 24 tables, which this keeps within a fifth of the disk.
+std::size_t choose_recent_table_size(const DiskStorageOptions& options) {
+  std::error_code error;  // Makes the capacity the greatest integer.
+  const std::size_t disk_limit = std::filesystem::space(options.directory, error).capacity / 128;
+  return std::min(options.memory_budget / 10,
+                  std::clamp(disk_limit, 16 * mebibyte, max_recent_table_size));
+}
+
 rocksdb::Cache& get_block_cache(const rocksdb::Options& options) {
   return *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache;
 }
@@ -60,10 +68,10 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
 
 }  // namespace
 
-MemoryPlan::MemoryPlan(std::size_t memory_budget)
-    : recent_table_size(std::min(memory_budget / 10, max_recent_table_size)),
+MemoryPlan::MemoryPlan(const DiskStorageOptions& options)
+    : recent_table_size(choose_recent_table_size(options)),
       // An eighth remains for compaction buffers and the filters being built.
-      cache_size(memory_budget - memory_budget / 8 - 4 * recent_table_size) {}
+      cache_size(options.memory_budget - options.memory_budget / 8 - 4 * recent_table_size) {}
 
 std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cache_size,
                                std::uint64_t database_size) {
@@ -90,7 +98,7 @@ rocksdb::Options make_flush_options(const DatabaseOptions& database_options) {
 }
 
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options) {
-  const MemoryPlan plan(storage_options.memory_budget);
+  const MemoryPlan plan(storage_options);
   DatabaseOptions options;
   options.key_prefix_rule = storage_options.key_prefix_rule;
   options.pacers = std::make_shared<WritePacers>();

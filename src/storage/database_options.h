@@ -16,7 +16,7 @@ struct DatabaseOptions : rocksdb::Options {
 
 // The shares of DiskStorageOptions::memory_budget.
 struct MemoryPlan {
-  explicit MemoryPlan(std::size_t memory_budget);
+  explicit MemoryPlan(const DiskStorageOptions& options);
 
   // Four recent tables fit: one being filled, two being flushed, one kept for old snapshots.
   std::size_t recent_table_size;

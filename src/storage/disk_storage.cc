@@ -113,7 +113,7 @@ class DiskStorage final : public Storage {
 
   const DiskStorageOptions options_;
   const DatabaseOptions database_options_ = make_database_options(options_);
-  const MemoryPlan memory_plan_{options_.memory_budget};
+  const MemoryPlan memory_plan_{options_};
   const std::size_t table_size_ = memory_plan_.recent_table_size;
   // Varies from table to table, so that the replicas do not all flush and compact at once.
   std::size_t flush_threshold_ = 0;
@@ -473,6 +473,9 @@ absl::StatusOr<std::shared_ptr<const Checkpoint>> DiskStorage::create_checkpoint
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Storage>> open_disk_storage(const DiskStorageOptions& options) {
+  // MemoryPlan needs the directory's file system. open() reports a failure.
+  std::error_code ignored;
+  std::filesystem::create_directories(options.directory, ignored);
   auto storage = std::make_unique<DiskStorage>(options);
   if (absl::Status status = storage->open(); !status.ok()) {
     return status;
