@@ -24,7 +24,8 @@ printed from the tree. In the automaton each subexpression has its own entry and
 concatenation, a backward run of the rest marks the offsets from which it matches, and a forward run
 of the first part picks its preferred one: two linear passes per group. `~`, and greedy patterns whose
 groups are not read, run on RE2 alone. A repeated group such as `(a|a*b)*` can take quadratic time; it
-yields and can be cancelled.
+yields and can be cancelled. For what RE2 cannot express (lookaround, `\m`, `\M`, nested counts above
+1,000), it searches for a superset and the automaton checks each candidate.
 
 ## Results
 

@@ -88,7 +88,7 @@ SELECT regexp_match('ab', '(a|ab)(b?)'), regexp_match('aaa', '(a*)+'), regexp_ma
 SELECT regexp_match('abc01234xyz', '(.*?)(\d+)(.*)'), regexp_match('abc01234xyz', '(?:(.*?)(\d+)(.*)){1,1}')
 SELECT regexp_match('weeknights', '(week|wee)(night|knights)'), regexp_match('ab', '(?:(a)|(b))*')
 SELECT 'aa' ~ '(a)\1' -- refused
-SELECT 'ab' ~ 'a(?=b)' -- refused
+SELECT regexp_replace('1234567', '(?<=\d)(?=(\d{3})+$)', ',', 'g'), 'a1' ~ '^(?=.*\d)(?!.*\s).{2,}$'
 CREATE TABLE rolled (id int PRIMARY KEY, a int, b int)
 INSERT INTO rolled VALUES (1, 1, 1), (2, 1, 2), (3, 2, 2), (4, NULL, 3)
 SELECT a x, a y, count(*) FROM rolled GROUP BY x, ROLLUP (y) -- refused
@@ -139,3 +139,4 @@ SELECT width_bucket('{}'::json, '{1}'::json[])
 SELECT '2012-01-01 10:00 MSK'::timestamptz -- refused
 SELECT 'J2451187'::date -- refused
 SELECT x ~ '^(?:[a-z]{1,9}\.){0,125}[a-z]{2,63}$' FROM unnest(ARRAY['ab.cd', 'abcdefghij.cd']) x
+SELECT regr_r2(x, y), regr_avgx(x, y), regr_avgy(x, y), regr_sxx(x, y), regr_syy(x, y), regr_sxy(x, y) FROM (VALUES (1, 2.1), (2, 4.3), (7, 9.9)) t(x, y)

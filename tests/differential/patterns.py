@@ -17,6 +17,7 @@ ATOMS = [
     "[[:upper:]]",
 ]
 CONSTRAINTS = ["^", "$", r"\m", r"\M", r"\y", r"\Y", r"\A", r"\Z"]
+LOOKAROUNDS = ["(?=", "(?!", "(?<=", "(?<!"]
 QUANTIFIERS = [*"***+++???", "{2}", "{0}", "{1}", "{1,1}", "{0,2}", "{1,2}", "{2,}", "{2,3}"]
 # Tokens for patterns that are often invalid.
 SYNTAX_TOKENS = [
@@ -57,6 +58,9 @@ def generate_pattern(random: Random, depth: int) -> str:
         for _ in range(random.choice([0, 1, 1, 1, 2, 2, 2, 3, 3]) + (depth == 2)):
             if random.random() < 0.06:
                 branch += random.choice(CONSTRAINTS)
+                continue
+            if depth > 0 and random.random() < 0.08:
+                branch += random.choice(LOOKAROUNDS) + generate_pattern(random, depth - 1) + ")"
                 continue
             if depth > 0 and random.random() < 0.5:
                 branch += (

@@ -29,6 +29,11 @@ class Operator {
   // Drops what belongs to the finished execution. The instance calls it on every operator.
   virtual void reset() {}
 
+  // For a parent that rejects most rows, before the first open(): next() need assign only
+  // `early_slots`, and complete_row() assigns the rest.
+  virtual void defer_slots([[maybe_unused]] const SlotSet& early_slots) {}
+  virtual void complete_row() {}
+
  protected:
   void save_slots(std::span<const Slot> slots, Value* output) const {
     for (const Slot slot : slots) {

@@ -57,16 +57,33 @@ class UnaryOperator : public Operator {
 
 class FilterOperator final : public UnaryOperator<FilterNode> {
  public:
-  using UnaryOperator::UnaryOperator;
+  FilterOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : UnaryOperator(node, plan_instance) {
+    input.defer_slots(collect_slots(details.conditions));
+  }
+
+  void defer_slots(const SlotSet& early_slots) override {
+    SlotSet slots = collect_slots(details.conditions);
+    slots.insert_all(early_slots);
+    input.defer_slots(slots);
+    is_deferring_ = true;
+  }
+  void complete_row() override { input.complete_row(); }
 
   bool next() override {
     while (input.next()) {
       if (test_conditions(details.conditions, frame)) {
+        if (!is_deferring_) {
+          input.complete_row();
+        }
         return true;
       }
     }
     return false;
   }
+
+ private:
+  bool is_deferring_ = false;
 };
 
 class OneTimeFilterOperator final : public UnaryOperator<FilterNode> {
@@ -102,7 +119,12 @@ class ProjectOperator final : public UnaryOperator<ProjectNode> {
 
 class SortOperator final : public UnaryOperator<SortNode> {
  public:
-  using UnaryOperator::UnaryOperator;
+  SortOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : UnaryOperator(node, plan_instance) {
+    if (details.bound_slot) {
+      input.defer_slots(collect_slots(get_key_expressions(details.keys)));
+    }
+  }
 
   void open() override {
     sorter_.clear();
@@ -116,6 +138,9 @@ class SortOperator final : public UnaryOperator<SortNode> {
         append_key(key_, evaluate_in_place(*key.expression, frame, storage), key.order);
       }
       if (sorter_.accepts_key(key_)) {
+        if (details.bound_slot) {
+          input.complete_row();
+        }
         save_slots(details.saved_slots, row_.data());
         sorter_.add_row(key_, row_);
       }

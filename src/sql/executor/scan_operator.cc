@@ -56,6 +56,30 @@ class IndexScanOperator final : public Operator {
     }
   }
 
+  void defer_slots(const SlotSet& early_slots) override {
+    const Relation& table = *scan_.table->relation;
+    // A scan by equal keys is too short to repay a second layout.
+    if (!scan_.key_prefix.empty() || scan_.index->index != &table.get_clustered_index()) {
+      return;
+    }
+    std::vector<ColumnIndex> early_columns;
+    std::vector<ColumnIndex> late_columns;
+    for (const ColumnIndex column : scan_.needed_columns) {
+      (early_slots.contains(scan_.table->first_slot + column) ? early_columns : late_columns)
+          .push_back(column);
+    }
+    early_layout_ = std::make_unique<ScanLayout>(table, *scan_.index->index, early_columns);
+    late_decoder_ =
+        late_columns.empty() ? nullptr : std::make_unique<RowDecoder>(table, late_columns);
+    cursor_ = IndexCursor(*early_layout_);
+  }
+
+  void complete_row() override {
+    if (late_decoder_ != nullptr) {
+      cursor_.decode_current_row(*late_decoder_, row_);
+    }
+  }
+
  private:
   // Returns false if a NULL makes the range empty.
   bool evaluate_range() {
@@ -139,6 +163,9 @@ class IndexScanOperator final : public Operator {
   const ScanNode& scan_;
   std::span<Value> row_;
   std::uint64_t row_work_;
+  // Set by defer_slots().
+  std::unique_ptr<ScanLayout> early_layout_;
+  std::unique_ptr<RowDecoder> late_decoder_;
   IndexCursor cursor_;
   std::vector<Value> key_values_;
   Value lower_bound_;

@@ -88,12 +88,18 @@ const TimeZone& get_zone_for_type(const FunctionCall& call, Type type) {
 }
 
 TimeZone get_zone_argument(const FunctionCall& call, std::size_t index) {
-  std::optional<TimeZone> zone = TimeZone::find_by_name(call.get_string(index));
+  // Rows usually repeat one name.
+  thread_local std::string cached_name;
+  thread_local std::optional<TimeZone> zone;
+  if (!zone || cached_name != call.get_string(index)) {
+    zone = TimeZone::find_by_name(call.get_string(index));
+    cached_name = zone ? call.get_string(index) : "";
+  }
   if (!zone) {
     throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
                     call.get_string(index));
   }
-  return std::move(*zone);
+  return *zone;
 }
 
 void check_interrupts(const FunctionCall& call) {

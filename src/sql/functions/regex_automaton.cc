@@ -37,8 +37,12 @@ void RegexAutomaton::add_edge(StateIndex source, StateIndex target, std::uint32_
 }
 
 void RegexAutomaton::add_label(const RegexNode& node, Fragment fragment) {
+  std::optional<Lookaround> lookaround;
+  if (node.kind == RegexNode::Kind::lookaround) {
+    lookaround = {add_node(node.children[0]).fragment, node.looks_behind, node.is_negated};
+  }
   add_edge(fragment.entry, fragment.exit, static_cast<std::uint32_t>(labels_.size()));
-  Label& label = labels_.emplace_back();
+  Label& label = labels_.emplace_back(Label{.lookaround = lookaround});
   if (node.kind == RegexNode::Kind::constraint) {
     label.constraint = node.constraint;
   }
@@ -200,10 +204,11 @@ void RegexSimulator::run_fragment(Fragment fragment, std::size_t start, std::siz
       for (const RegexAutomaton::Edge& edge : automaton_.states_[state].edges[is_backward]) {
         if (edge.label_index == RegexAutomaton::no_label) {
           pending_states_.push_back(edge.target);
-        } else if (const auto& constraint = automaton_.labels_[edge.label_index].constraint;
-                   !constraint) {
+        } else if (const auto& label = automaton_.labels_[edge.label_index];
+                   !label.constraint && !label.lookaround) {
           character_edges_.push_back(edge);
-        } else if (test_constraint(*constraint, offset)) {
+        } else if (label.constraint ? test_constraint(*label.constraint, offset)
+                                    : test_lookaround(*label.lookaround, offset)) {
           pending_states_.push_back(edge.target);
         }
       }
@@ -234,6 +239,24 @@ void RegexSimulator::run_fragment(Fragment fragment, std::size_t start, std::siz
       }
     }
   }
+}
+
+bool RegexSimulator::test_lookaround(const RegexAutomaton::Lookaround& lookaround,
+                                     std::size_t offset) {
+  if (nested_simulator_ == nullptr) {
+    nested_simulator_ = std::make_unique<RegexSimulator>(automaton_, text_, check_interrupts_);
+  }
+  bool is_match = false;
+  const auto record_match = [&is_match](std::size_t) {
+    is_match = true;
+    return false;
+  };
+  if (lookaround.looks_behind) {
+    nested_simulator_->run_fragment<true>(lookaround.fragment, offset, 0, record_match);
+  } else {
+    nested_simulator_->run_fragment<false>(lookaround.fragment, offset, text_.size(), record_match);
+  }
+  return is_match != lookaround.is_negated;
 }
 
 std::optional<std::size_t> RegexSimulator::find_match_end(std::size_t begin) {

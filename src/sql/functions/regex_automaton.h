@@ -5,6 +5,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -29,8 +30,19 @@ class RegexAutomaton {
   using StateIndex = std::uint32_t;
   static constexpr std::uint32_t no_label = UINT32_MAX;
 
+  struct Fragment {
+    StateIndex entry = 0;
+    StateIndex exit = 0;
+  };
+  struct Lookaround {
+    Fragment fragment;
+    bool looks_behind;
+    bool is_negated;
+  };
+  // An edge consumes a character unless its label has a constraint or a lookaround.
   struct Label {
     std::optional<RegexConstraint> constraint;
+    std::optional<Lookaround> lookaround;
     std::bitset<128> ascii_members;
     CodePointRanges ranges;
   };
@@ -41,10 +53,6 @@ class RegexAutomaton {
   struct State {
     // Forward, then backward.
     absl::InlinedVector<Edge, 2> edges[2];
-  };
-  struct Fragment {
-    StateIndex entry = 0;
-    StateIndex exit = 0;
   };
   // The structure of a subexpression, as far as it decides the extent of capture groups.
   struct Part {
@@ -97,6 +105,7 @@ class RegexSimulator {
   template <bool is_backward>
   void run_fragment(Fragment fragment, std::size_t start, std::size_t limit, auto visit_offset);
   [[nodiscard]] bool test_constraint(RegexConstraint constraint, std::size_t offset) const;
+  bool test_lookaround(const RegexAutomaton::Lookaround& lookaround, std::size_t offset);
   bool matches_range(Fragment fragment, std::size_t begin, std::size_t end);
   OffsetSet find_match_starts(Fragment fragment, std::size_t begin, std::size_t end);
   // The preferred end of `part`, from `min_offset` on, among `rest_starts`.
@@ -110,6 +119,8 @@ class RegexSimulator {
   std::string_view text_;
   absl::FunctionRef<void()> check_interrupts_;
   std::span<std::string_view> groups_;
+  // Runs lookarounds while this simulator is in the middle of a step.
+  std::unique_ptr<RegexSimulator> nested_simulator_;
   // Per state: the last step that reached it.
   absl::InlinedVector<std::uint64_t, 64> visit_steps_;
   std::uint64_t step_ = 0;

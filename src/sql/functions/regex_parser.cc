@@ -195,7 +195,7 @@ class RegexParser {
         return sequence;
       }
       RegexNode item = is_literal_ ? make_literal(consume_code_point()) : parse_atom(depth);
-      if (!is_literal_ && item.kind != Kind::constraint) {
+      if (!is_literal_ && item.kind != Kind::constraint && item.kind != Kind::lookaround) {
         item = parse_quantifier(std::move(item), sequence.traits);
       }
       sequence.traits = combine_traits(sequence.traits, item.traits);
@@ -322,15 +322,23 @@ class RegexParser {
   }
 
   RegexNode parse_group(int depth) {
-    for (const std::string_view prefix : {"?=", "?!", "?<=", "?<!"}) {
-      if (input_.starts_with(prefix)) {
-        throw_unsupported("lookahead or lookbehind in a regular expression");
-      }
-    }
-    const std::size_t capture_number = consume_token("?:") ? 0 : ++capture_count_;
+    const bool looks_behind = input_.starts_with("?<");
+    const bool is_negated = consume_token("?!") || consume_token("?<!");
+    const bool is_lookaround = is_negated || consume_token("?=") || consume_token("?<=");
+    // No group inside a lookaround captures.
+    lookaround_depth_ += is_lookaround ? 1 : 0;
+    const std::size_t capture_number =
+        is_lookaround || consume_token("?:") || lookaround_depth_ > 0 ? 0 : ++capture_count_;
     RegexNode node = parse_alternation(depth + 1);
     if (!consume_character(input_, ')')) {
       throw_invalid_regex("parentheses () not balanced");
+    }
+    if (is_lookaround) {
+      --lookaround_depth_;
+      node = make_parent(Kind::lookaround, std::move(node));
+      node.traits = {};
+      node.looks_behind = looks_behind;
+      node.is_negated = is_negated;
     }
     if (capture_number != 0) {
       node = make_parent(Kind::capture, std::move(node));
@@ -479,6 +487,7 @@ class RegexParser {
   std::string_view input_;
   std::size_t capture_count_ = 0;
   std::size_t atom_count_ = 0;
+  int lookaround_depth_ = 0;
   bool ignores_case_ = false;
   bool is_newline_excluded_ = false;
   bool are_anchors_per_line_ = false;

@@ -46,17 +46,20 @@ struct RegexNode {
     sequence,
     alternation,
     repetition,
-    capture
+    capture,
+    lookaround,
   };
 
   Kind kind = Kind::sequence;
   RegexTraits traits;
   CodePointRanges ranges;
   RegexConstraint constraint = RegexConstraint::text_start;
-  // A repetition and a capture have one child.
+  // A repetition, a capture and a lookaround have one child.
   std::vector<RegexNode> children;
   int min_count = 1;
   int max_count = 1;
+  bool looks_behind = false;
+  bool is_negated = false;
   // One-based.
   std::size_t capture_number = 0;
 };
@@ -67,7 +70,7 @@ struct ParsedRegex {
 };
 
 // `flags` are the letters of the regexp_* functions; "g" is ignored. Throws 2201B for an invalid
-// pattern, and 0A000 for back-references, lookaround and collating elements.
+// pattern, and 0A000 for back-references and collating elements.
 [[nodiscard]] ParsedRegex parse_regex(std::string_view pattern, std::string_view flags);
 
 [[noreturn]] void throw_invalid_regex(std::string_view reason);

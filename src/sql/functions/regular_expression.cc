@@ -40,7 +40,7 @@ RegularExpression::RegularExpression(const ParsedRegex& parsed)
   re2::RE2::Options options;
   options.set_log_errors(false);
   options.set_max_mem(max_program_memory);
-  options.set_longest_match(!prefers_shortest_);
+  options.set_longest_match(!prefers_shortest_ && !is_search_approximate_);
   search_ = std::make_unique<const re2::RE2>(pattern, options);
   if (!search_->ok()) {
     throw_invalid_regex("regular expression is too complex");
@@ -70,6 +70,10 @@ void RegularExpression::append_search_pattern(std::string& output, const RegexNo
     is_search_approximate_ |= node.constraint == RegexConstraint::word_start ||
                               node.constraint == RegexConstraint::word_end ||
                               node.constraint == RegexConstraint::not_word_boundary;
+    return;
+  }
+  if (node.kind == RegexNode::Kind::lookaround) {
+    is_search_approximate_ = true;
     return;
   }
   const int count = std::max({node.min_count, node.max_count, 1});

@@ -125,6 +125,19 @@ std::optional<double> compute_intercept(const Moments& moments) {
   return (moments.sum_y - moments.sum_x * moments.sum_xy / moments.sum_xx) / moments.count;
 }
 
+std::optional<double> compute_determination(const Moments& moments) {
+  if (moments.sum_xx == 0) {
+    return std::nullopt;
+  }
+  return moments.sum_yy == 0 ? 1
+                             : moments.sum_xy * moments.sum_xy / (moments.sum_xx * moments.sum_yy);
+}
+
+template <double Moments::* sum, bool is_averaged>
+std::optional<double> get_moment(const Moments& moments) {
+  return is_averaged ? moments.*sum / moments.count : moments.*sum;
+}
+
 template <MomentFunction compute_result>
 constexpr AccumulatorFactory make_moments = make_accumulator<MomentAccumulator<compute_result>>;
 
@@ -153,6 +166,12 @@ void register_statistical_aggregates(FunctionRegistry& registry) {
       {"covar_samp", make_moments<compute_covariance<true, false>>},
       {"covar_pop", make_moments<compute_covariance<false, false>>},
       {"corr", make_moments<compute_correlation>},
+      {"regr_r2", make_moments<compute_determination>},
+      {"regr_avgx", make_moments<get_moment<&Moments::sum_x, true>>},
+      {"regr_avgy", make_moments<get_moment<&Moments::sum_y, true>>},
+      {"regr_sxx", make_moments<get_moment<&Moments::sum_xx, false>>},
+      {"regr_syy", make_moments<get_moment<&Moments::sum_yy, false>>},
+      {"regr_sxy", make_moments<get_moment<&Moments::sum_xy, false>>},
       {"regr_slope", make_moments<compute_slope>},
       {"regr_intercept", make_moments<compute_intercept>}};
   for (const auto& [name, factory] : binary_aggregates) {

@@ -68,6 +68,10 @@ class IndexCursor {
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
   // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
   [[nodiscard]] bool next(std::span<Value> row);
+  // Assigns further columns of the row that next() found in a range of the clustered index.
+  void decode_current_row(const RowDecoder& decoder, std::span<Value> row) const {
+    decoder.decode_row(cursor_.value().get_key(), cursor_.value().get_value(), row);
+  }
   // Releases the transaction's resources, and keeps the buffers.
   void close() {
     cursor_.reset();

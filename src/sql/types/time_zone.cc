@@ -140,7 +140,7 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   if (abbreviation != std::end(abbreviations)) {
     return from_offset(abbreviation->offset_minutes * 60);
   }
-  if (name.find(' ') == std::string_view::npos &&
+  if (std::ranges::all_of(name, is_letter) &&
       unsupported_abbreviations.find(" " + convert_to_lower_case(name) + " ") !=
           std::string_view::npos) {
     throw_unsupported(fmt::format("time zone abbreviation \"{}\"", name));
