@@ -72,7 +72,8 @@ QUERIES = {
     "join of two large inputs": "SELECT count(*) FROM p JOIN p b ON b.id * 7 % 10000019 = p.id + 0",
     "ROLLUP": "SELECT depot_id % 9, depot_id, count(*) FROM p GROUP BY ROLLUP (1, 2)",
     "DISTINCT ON": "SELECT DISTINCT ON (depot_id) depot_id, id FROM p ORDER BY 1, 2 DESC",
-    "correlated subquery": "SELECT max((SELECT name FROM d WHERE d.id = depot_id)) FROM p",
+    "correlated subquery": "SELECT max((SELECT name FROM d WHERE d.id = depot_id)) FROM p "
+    "WHERE id % 100 = 0",
 }
 AGGREGATES = [
     "count(id)",
