@@ -7,46 +7,16 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 #include <openssl/sha.h>
 
-#include "common/assert.h"
 #include "pgwire/message_reader.h"
+#include "sql/catalog/scram_primitives.h"
 
 namespace quorate::pgwire {
 namespace {
 
 constexpr std::string_view plain_mechanism = "SCRAM-SHA-256";
 constexpr std::string_view binding_mechanism = "SCRAM-SHA-256-PLUS";
-
-unsigned char* get_bytes(std::string& text) {
-  return reinterpret_cast<unsigned char*>(text.data());
-}
-
-const unsigned char* get_bytes(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
-
-std::string make_random_bytes(int byte_count) {
-  std::string bytes(static_cast<std::size_t>(byte_count), '\0');
-  QUORATE_ASSERT(RAND_bytes(get_bytes(bytes), byte_count) == 1, "RAND_bytes() failed");
-  return bytes;
-}
-
-std::string compute_hmac(std::string_view key, std::string_view data) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  QUORATE_ASSERT(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), get_bytes(data),
-                      data.size(), get_bytes(digest), nullptr) != nullptr,
-                 "HMAC() failed");
-  return digest;
-}
-
-std::string compute_hash(std::string_view data) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(get_bytes(data), data.size(), get_bytes(digest));
-  return digest;
-}
 
 std::string decode_base64(const std::string& text) {
   std::string bytes;
@@ -76,9 +46,9 @@ ScramExchange::ScramExchange(std::string_view user_name, const std::optional<std
                              std::optional<std::string> channel_binding)
     : channel_binding_(std::move(channel_binding)) {
   if (!verifier || !parse_verifier(*verifier)) {
-    static const std::string salt_key = make_random_bytes(32);
+    static const std::string salt_key = sql::generate_random_bytes(32);
     iteration_count_ = "4096";
-    encoded_salt_ = absl::Base64Escape(compute_hmac(salt_key, user_name).substr(0, 16));
+    encoded_salt_ = absl::Base64Escape(sql::compute_hmac_sha256(salt_key, user_name).substr(0, 16));
     stored_key_.clear();
   }
 }
@@ -131,7 +101,7 @@ std::string ScramExchange::handle_first_message(std::string_view mechanism,
   if (!std::ranges::all_of(nonce_, [](char byte) { return byte > ' ' && byte <= '~'; })) {
     throw_malformed("The nonce has non-printable characters.");
   }
-  nonce_ += absl::Base64Escape(make_random_bytes(18));
+  nonce_ += absl::Base64Escape(sql::generate_random_bytes(18));
 
   const std::string header = binding_flag + ",,";
   expected_binding_ = absl::Base64Escape(uses_binding ? header + *channel_binding_ : header);
@@ -154,16 +124,16 @@ std::optional<std::string> ScramExchange::handle_final_message(std::string_view 
     throw_malformed("The proof is not 32 bytes of Base64.");
   }
   transcript_ += message.substr(0, message.rfind(','));
-  const std::string signature = compute_hmac(stored_key_, transcript_);
+  const std::string signature = sql::compute_hmac_sha256(stored_key_, transcript_);
   for (std::size_t index = 0; index < client_key.size(); ++index) {
     client_key[index] = static_cast<char>(client_key[index] ^ signature[index]);
   }
-  const std::string client_key_hash = compute_hash(client_key);
+  const std::string client_key_hash = sql::compute_sha256(client_key);
   if (stored_key_.empty() ||
       CRYPTO_memcmp(client_key_hash.data(), stored_key_.data(), SHA256_DIGEST_LENGTH) != 0) {
     return std::nullopt;
   }
-  return "v=" + absl::Base64Escape(compute_hmac(server_key_, transcript_));
+  return "v=" + absl::Base64Escape(sql::compute_hmac_sha256(server_key_, transcript_));
 }
 
 }  // namespace quorate::pgwire
