@@ -12,15 +12,23 @@ class NonblockingScope {
   // Rows that one read_next() may skip within a scope.
   static constexpr int max_skipped_row_count = 1000;
 
-  NonblockingScope() { is_active_on_thread = true; }
+  NonblockingScope() {
+    is_active_on_thread = true;
+    has_disk_read_on_thread = false;
+  }
   ~NonblockingScope() { is_active_on_thread = false; }
   NonblockingScope(const NonblockingScope&) = delete;
   NonblockingScope& operator=(const NonblockingScope&) = delete;
 
   [[nodiscard]] static bool is_active() { return is_active_on_thread; }
   [[nodiscard]] static absl::Status make_error() { return absl::UnavailableError(""); }
+  static void record_disk_read() { has_disk_read_on_thread = true; }
+  // Whether the thread's latest scope has asked the kernel for pages that a read missed. Repeating
+  // that read in a new scope then gets further once they have arrived.
+  [[nodiscard]] static bool has_started_disk_read() { return has_disk_read_on_thread; }
 
  private:
+  static constinit inline thread_local bool has_disk_read_on_thread = false;
   static constinit inline thread_local bool is_active_on_thread = false;
 };
 

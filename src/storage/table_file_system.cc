@@ -10,6 +10,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "storage/nonblocking_scope.h"
+
 namespace quorate {
 namespace {
 
@@ -45,6 +47,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         break;
       } else if (flags != 0 && errno == EAGAIN) {
         *miss_flag = true;
+        // Starts the I/O without waiting for it. Not every kernel's failed read has done that.
+        posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),
+                      POSIX_FADV_WILLNEED);
+        NonblockingScope::record_disk_read();
         return rocksdb::IOStatus::IOError("not in the page cache");
       } else if (errno != EINTR) {
         return make_io_error(path_);

@@ -1,5 +1,7 @@
 #include "transaction/snapshot_reads.h"
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include <absl/functional/function_ref.h>
@@ -15,8 +17,12 @@
 namespace quorate {
 namespace {
 
-// The process's disk reads in flight.
+// The process's blocking disk reads in flight.
 constexpr std::size_t reader_thread_count = 32;
+// About one read of a solid-state disk.
+constexpr Duration disk_read_delay{250};
+// Enough for a filter, an index and a data block, and one of them being slow.
+constexpr int max_retry_count = 4;
 
 absl::Status run_on_reader_thread(absl::FunctionRef<absl::Status()> read) {
   static boost::asio::thread_pool pool(reader_thread_count);
@@ -30,14 +36,40 @@ absl::Status run_on_reader_thread(absl::FunctionRef<absl::Status()> read) {
   return status;
 }
 
-// Calls `read` here, and if that would block, `repeat` on a reader thread.
+// Whether several other fibers of this thread have just waited for the disk. The event loop is then
+// busy enough to notice a short timer, and a reader thread's two wake-ups cost more than the read.
+// An otherwise idle loop would round each wait of a long query up to a millisecond.
+bool is_loop_busy_with_disk_reads() {
+  struct Miss {
+    const Fiber* fiber = nullptr;
+    MonotonicTime time;
+  };
+  constexpr Duration max_age = std::chrono::milliseconds(4);
+  thread_local std::array<Miss, 3> recent_misses;
+  const Miss miss{get_current_fiber(), SystemClock().get_monotonic_time()};
+  const bool is_busy = std::ranges::all_of(recent_misses, [&](const Miss& earlier) {
+    return earlier.fiber != miss.fiber && miss.time - earlier.time < max_age;
+  });
+  *std::shift_left(recent_misses.begin(), recent_misses.end(), 1) = miss;
+  return is_busy;
+}
+
+// Calls `read` here, and if that would block, again later or `repeat` on a reader thread.
 void run_read(const auto& read, const auto& repeat) {
-  absl::Status status;
-  if (get_current_fiber() == nullptr) {
-    status = read();
-  } else {
+  const auto read_without_blocking = [&] {
     const NonblockingScope scope;
-    status = read();
+    return read();
+  };
+  absl::Status status = get_current_fiber() == nullptr ? read() : read_without_blocking();
+  const auto is_waiting_for_disk = [&] {
+    return absl::IsUnavailable(status) && NonblockingScope::has_started_disk_read();
+  };
+  if (!status.ok() && is_waiting_for_disk() && is_loop_busy_with_disk_reads()) {
+    for (int retry_count = 0; retry_count < max_retry_count && is_waiting_for_disk();
+         ++retry_count) {
+      sleep_for(disk_read_delay);
+      status = read_without_blocking();
+    }
   }
   if (!status.ok()) [[unlikely]] {
     if (absl::IsUnavailable(status)) {
