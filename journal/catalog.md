@@ -30,7 +30,9 @@ Renames rewrite the text. For a column that views read, resolving every referenc
 
 A fixed block of 1,000 values wastes a `smallint` sequence in 33 restarts, and stalls a node that inserts 30,000 rows per second 30 times a second. Blocks therefore start at 1 and grow eightfold while they last less than 10 s. A million `nextval` calls take 0.16 to 0.21 s, against 0.31 to 0.33 s in PostgreSQL.
 
-`setval` must make every node drop its block. In a transaction of its own it would conflict with schema changes of the calling transaction, as in a single-transaction restore. It is a schema change of the caller instead, so it differs from PostgreSQL in being undone by a rollback.
+`setval` must make every node drop its block. It was first a schema change of the caller, because a schema change in a transaction of its own would conflict with the caller's, as in a single-transaction restore. A rollback then undid it, unlike in PostgreSQL. Repeating it after a rollback was rejected: a lost connection has no fiber to wait on. It now commits separately, to a key that counts the calls and is not part of the catalog. A transaction reads and certifies that key at its first `nextval`, and uses no older block. The caller of `setval` drops the key from its own read-set, or it would lose to itself for ever.
+
+Stored text had the same kind of fault: `'2025-01-01'` compared with a `timestamptz` was read in each session's zone. Only the binder knows a literal's type, so during a schema change it records the absolute text of each such literal by location, and the stored text takes that. This also admits such literals in partial indexes.
 
 ## Wrong guesses
 

@@ -126,6 +126,16 @@ bool ReadSet::has_early_read_at(std::string_view key) const {
   return false;
 }
 
+void ReadSet::remove_key(std::string_view key) {
+  const std::string reads = std::exchange(reads_, {});
+  for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder);
+        read.kind == ReadKind::range || read.key != key) {
+      append_read(reads_, read);
+    }
+  }
+}
+
 std::string ReadSet::encode(SequenceNumber snapshot_sequence_number) const {
   std::string read_set = begin_read_set({snapshot_sequence_number, earliest_expiry_});
   const std::size_t header_size = read_set.size();

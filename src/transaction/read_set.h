@@ -18,6 +18,8 @@ class ReadSet {
   explicit ReadSet(const WriteBuffer& writes) : writes_(writes) {}
 
   void add(const CertifiedRead& read);
+  // Has no effect on a read that has been merged into a range.
+  void remove_key(std::string_view key);
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
   [[nodiscard]] WallTime get_earliest_expiry() const { return earliest_expiry_; }
 

@@ -222,6 +222,10 @@ void Transaction::certify_range(KeyRange range) {
   state_->reads.add({ReadKind::range, range.begin, range.end});
 }
 
+void Transaction::uncertify_key(std::string_view key) {
+  state_->reads.remove_key(key);
+}
+
 void Transaction::put(std::string_view key, std::string_view value, WallTime expiry) {
   add_write(*state_, {MutationKind::put, key, value, expiry});
 }

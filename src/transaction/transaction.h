@@ -104,6 +104,8 @@ class Transaction {
   // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);
+  // Forgets the reads of `key`, before the caller changes it in a transaction of its own.
+  void uncertify_key(std::string_view key);
 
   // Written keys are certified at every level. Copies the arguments, then waits
   // if large transactions have used up the memory for writes.

@@ -204,10 +204,13 @@ TEST_F(SchemaTest, OversizedKeysAreRefusedButCanBeSearched) {
   EXPECT_EQ(query_value("DELETE FROM t WHERE k < repeat('x', 9000)"), "DELETE 1");
 }
 
-TEST_F(SchemaTest, SetvalInsideASchemaChangeIsRefused) {
-  run_sql(client, "CREATE SEQUENCE s");
-  EXPECT_EQ(query_value("CREATE TABLE t AS SELECT setval('s', 9)"), "0A000");
-  EXPECT_EQ(query_value("SELECT nextval('s')"), "1");
+TEST_F(SchemaTest, SetvalAbortsOnlyOtherUsersOfEarlierValues) {
+  run_sql(client, "CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES");
+  run_sql(other_client, "BEGIN; INSERT INTO t DEFAULT VALUES");
+  run_sql(client, "BEGIN; INSERT INTO t DEFAULT VALUES; SELECT setval('t_id_seq', 50); COMMIT");
+  EXPECT_EQ(other_client.run_query("COMMIT"), "E(40001) Z(I)");
+  EXPECT_THAT(other_client.run_query("SELECT nextval('t_id_seq')"), HasSubstr("D(51)"));
+  EXPECT_TRUE(does_second_commit("SELECT setval('t_id_seq', 70)", "CREATE TABLE other ()"));
 }
 
 TEST_F(SchemaTest, ViewDefinitionKeepsItsColumns) {

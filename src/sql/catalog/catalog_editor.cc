@@ -114,10 +114,6 @@ const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Rel
 }
 
 void CatalogEditor::finish() {
-  // A nested editor has written changes that this one's catalog lacks.
-  if (context_.catalog != catalog_.get()) {
-    throw_unsupported("calling setval within a schema change");
-  }
   if (changed_oids_.empty()) {
     return;
   }

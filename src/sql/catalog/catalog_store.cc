@@ -23,6 +23,10 @@ std::string make_sequence_counter_key(const SequenceOptions& sequence) {
   return key;
 }
 
+std::string make_sequence_reset_key(const SequenceOptions& sequence) {
+  return make_sequence_counter_key(sequence) + 'r';
+}
+
 std::string make_progress_key(Oid pending_oid) {
   return "\x01p" + encode(pending_oid);
 }

@@ -18,8 +18,10 @@ using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
 
 // The key of a descriptor. A transaction that uses a relation certifies the relation's key.
 [[nodiscard]] std::string make_descriptor_key(Oid oid);
-// Both are outside the catalog's prefix, because writing them is not a schema change.
+// These are outside the catalog's prefix, because writing them is not a schema change.
 [[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);
+// Starts with the counter's key, so that both are discarded together.
+[[nodiscard]] std::string make_sequence_reset_key(const SequenceOptions& sequence);
 [[nodiscard]] std::string make_progress_key(Oid pending_oid);
 
 // Nullopt before the bootstrap. Throws if the format version is unknown.

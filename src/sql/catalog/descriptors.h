@@ -201,16 +201,15 @@ struct SequenceOptions {
   bool is_cyclic = false;
   // Random. Names the stored counter; changing it abandons every node's block.
   std::uint64_t counter_id = 0;
-  // The state of the sequence while the counter has not been stored.
+  // The first value after a restart.
   std::int64_t initial_value = 1;
-  bool is_initial_value_used = false;
   // The serial or identity column, or the column of OWNED BY.
   Oid owning_table_oid = 0;
   ColumnIndex owning_column = 0;
 
   void serialize(auto& archive) {
     archive(type, start, increment, minimum, maximum, cache_size, is_cyclic, counter_id,
-            initial_value, is_initial_value_used, owning_table_oid, owning_column);
+            initial_value, owning_table_oid, owning_column);
   }
 };
 

@@ -52,6 +52,7 @@ void SchemaSession::finish_commit() {
 void SchemaSession::finish_rollback() {
   deferred_checks_ = TaskList();
   post_commit_tasks_ = TaskList();
+  sequence_reset_counts.clear();
   defers_all_constraints.reset();
 }
 

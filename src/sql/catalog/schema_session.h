@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/schema_service.h"
 #include "sql/executor/statement_context.h"
@@ -62,6 +64,9 @@ class SchemaSession final : public TypeCatalog {
   // The results of nextval, for currval and lastval.
   std::map<Oid, std::int64_t> current_sequence_values;
   Oid last_sequence_oid = 0;
+  // By counter_id, for each sequence that the transaction has used: the count of setval calls that
+  // its values must reflect.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> sequence_reset_counts;
   // Set by SET CONSTRAINTS ALL until the transaction ends.
   std::optional<bool> defers_all_constraints;
 

@@ -180,7 +180,7 @@ class TableCreator {
                                     copy.sequence = sequence->sequence;
                                     copy.sequence->owning_table_oid = table_.oid;
                                     copy.sequence->owning_column = column;
-                                    restart_sequence(*copy.sequence, copy.sequence->start, false);
+                                    restart_sequence(*copy.sequence, copy.sequence->start);
                                   });
       }
     }

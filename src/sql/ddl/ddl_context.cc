@@ -125,7 +125,9 @@ DdlContext::DdlContext(StatementContext& statement_context, UtilityClient& clien
       catalog(editor.get_catalog()),
       source_text(statement_source_text),
       allows_online_change(is_only_statement && !context.transaction->has_writes()),
-      client_(client) {}
+      client_(client) {
+  context.resolved_literals = &resolved_literals_;
+}
 
 void DdlContext::send_notice(std::string message, SqlState sqlstate) {
   client_.send_notice(SqlError(sqlstate, std::move(message)));

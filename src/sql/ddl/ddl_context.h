@@ -39,6 +39,9 @@ class DdlContext {
  public:
   DdlContext(StatementContext& statement_context, UtilityClient& client,
              std::string_view statement_source_text, bool is_only_statement);
+  DdlContext(const DdlContext&) = delete;
+  DdlContext& operator=(const DdlContext&) = delete;
+  ~DdlContext() { context.resolved_literals = nullptr; }
 
   StatementContext& context;
   CatalogEditor editor;
@@ -82,6 +85,7 @@ class DdlContext {
 
  private:
   UtilityClient& client_;
+  ResolvedLiterals resolved_literals_;
 };
 
 }  // namespace quorate::sql

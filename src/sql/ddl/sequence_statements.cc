@@ -111,11 +111,9 @@ void apply_options(DdlContext& ddl, Relation& relation, NodeList option_nodes,
     sequence.is_cyclic = get_option_boolean(*options["cycle"]);
   }
   if (is_new || options.contains("restart")) {
-    restart_sequence(sequence, find_integer("restart").value_or(sequence.start), false);
+    restart_sequence(sequence, find_integer("restart").value_or(sequence.start));
   }
-  require_within_bounds(
-      sequence, read_last_sequence_value(sequence, ddl.context).value_or(sequence.initial_value),
-      "RESTART");
+  require_within_bounds(sequence, read_sequence_position(sequence, ddl.context).value, "RESTART");
   if (options.contains("owned_by")) {
     set_owning_column(ddl, relation, get_list_items(*options["owned_by"]->arg));
   }

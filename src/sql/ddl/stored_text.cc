@@ -43,6 +43,7 @@ class NameQualifier {
         reference->fields += std::exchange(reference->n_fields, 1) - 1;
       }
     } else if (auto* node = cast_message<Node>(message, pg_query__node__descriptor)) {
+      resolve_time_literal(*node);
       resolve_regclass_constant(*node);
     }
   }
@@ -83,6 +84,16 @@ class NameQualifier {
     if (const auto* enumeration = catalog_.find_enum({{}, names[0]}, context_.search_path)) {
       tree_.assign_strings(type.names, type.n_names,
                            {catalog_.get_schema(enumeration->schema_oid).name, names[0]});
+    }
+  }
+
+  void resolve_time_literal(Node& node) {
+    if (is_string_constant(node)) {
+      char*& text = node.a_const->sval->sval;
+      const auto found = context_.resolved_literals->find({node.a_const->location, text});
+      if (found != context_.resolved_literals->end()) {
+        text = tree_.copy_string(found->second);
+      }
     }
   }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// The SQL text in descriptors means the same under every search path: relations and enums are
-// schema-qualified, and regclass constants are OIDs.
+// The SQL text in descriptors means the same in every session: relations and enums are
+// schema-qualified, regclass constants are OIDs, and date and time literals are absolute.
 
 #include <string>
 #include <string_view>
@@ -11,7 +11,7 @@
 
 namespace quorate::sql {
 
-// `node` is an expression or a SELECT that has been bound successfully.
+// `node` is an expression or a SELECT that has been bound successfully under a DdlContext.
 [[nodiscard]] std::string make_stored_text(const Node& node, const StatementContext& context);
 
 // Calls `visitor` on each default, CHECK and index expression that is not empty.

@@ -51,7 +51,7 @@ void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement) {
     for (const Relation* sequence : ddl.list_owned_sequences(table->oid)) {
       ddl.require_owner(*sequence);
       ddl.editor.edit_relation(sequence->oid, [](Relation& edited) {
-        restart_sequence(*edited.sequence, edited.sequence->start, false);
+        restart_sequence(*edited.sequence, edited.sequence->start);
       });
     }
   }

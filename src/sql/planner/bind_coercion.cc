@@ -127,6 +127,15 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   if (!depends_on_session(literal->value, cast, value, *context_.evaluation)) {
     return make_constant(std::move(value), type);
   }
+  // Stored definitions are bound without a source text.
+  if (context_.resolved_literals != nullptr && !source_text_.empty()) {
+    const std::string text = format_value(value, type, *context_.evaluation);
+    const auto key = std::pair(literal->location, std::string(literal->value.get_string()));
+    if (context_.resolved_literals->try_emplace(key, text).first->second != text) {
+      throw_unsupported("reading one date or time literal as two types in a definition");
+    }
+    return make_constant(std::move(value), type);
+  }
   if (literal_context_ != nullptr) {
     EvaluationContext context = *literal_context_;
     context.catalog = context_.evaluation->catalog;

@@ -8,7 +8,7 @@
 #include "common/codec.h"
 #include "common/random.h"
 #include "runtime/fiber.h"
-#include "sql/catalog/catalog_editor.h"
+#include "sql/catalog/catalog_store.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/functions/registry.h"
@@ -25,19 +25,32 @@ constexpr std::uint64_t max_block_size = std::uint64_t{1} << 20U;
 constexpr std::uint64_t remaining_range_divisor = 64;
 constexpr Duration reservation_poll_interval = std::chrono::microseconds(500);
 
-std::optional<std::int64_t> read_counter(Transaction& transaction,
-                                         const SequenceOptions& sequence) {
+// The latest setval. It is in effect until a reservation stores the counter again.
+struct SequenceReset {
+  std::uint64_t count = 0;
+  SequencePosition position;
+
+  void serialize(auto& archive) { archive(count, position); }
+};
+
+SequenceReset read_reset(Transaction& transaction, const SequenceOptions& sequence) {
   std::string value;
-  if (transaction.get(make_sequence_counter_key(sequence), value, {ReadIntent::certified})) {
-    return decode<std::int64_t>(value);
-  }
-  return sequence.is_initial_value_used ? std::optional(sequence.initial_value) : std::nullopt;
+  return transaction.get(make_sequence_reset_key(sequence), value, {ReadIntent::certified})
+             ? decode<SequenceReset>(value)
+             : SequenceReset{.position = {sequence.initial_value}};
 }
 
-std::int64_t compute_next_value(const Relation& sequence, std::optional<std::int64_t> last_value) {
+SequencePosition read_position(Transaction& transaction, const SequenceOptions& sequence) {
+  std::string value;
+  return transaction.get(make_sequence_counter_key(sequence), value, {ReadIntent::certified})
+             ? SequencePosition{decode<std::int64_t>(value), true}
+             : read_reset(transaction, sequence).position;
+}
+
+std::int64_t compute_next_value(const Relation& sequence, SequencePosition position) {
   const SequenceOptions& options = *sequence.sequence;
   const __int128 next_value =
-      last_value ? static_cast<__int128>(*last_value) + options.increment : options.initial_value;
+      static_cast<__int128>(position.value) + (position.is_used ? options.increment : 0);
   if (next_value >= options.minimum && next_value <= options.maximum) {
     return static_cast<std::int64_t>(next_value);
   }
@@ -54,6 +67,31 @@ std::int64_t compute_next_value(const Relation& sequence, std::optional<std::int
 void check_interrupts_now(StatementContext& context) {
   if (context.evaluation->check_interrupts) {
     context.evaluation->check_interrupts();
+  }
+}
+
+// Commits `update` apart from the caller's transaction, which a rollback therefore does not undo.
+void commit_separately(TransactionManager& transaction_manager, StatementContext& context,
+                       absl::FunctionRef<void(Transaction&)> update) {
+  while (true) {
+    Transaction transaction = transaction_manager.begin();
+    transaction.require_certification();
+    update(transaction);
+    try {
+      transaction.commit();
+      return;
+    } catch (const ConflictError&) {
+      check_interrupts_now(context);
+    } catch (const CommitOutcomeUnknownError&) {
+      // The caller's transaction has not committed, and sequences are outside transactions.
+      throw NotPrimaryError();
+    }
+  }
+}
+
+void require_local_execution(const StatementContext& context) {
+  if (context.transaction->is_forwarded()) {
+    throw std::runtime_error("a forwarded request cannot wait for the commit of a sequence");
   }
 }
 
@@ -96,10 +134,17 @@ Value get_next_value(const FunctionCall& call) {
   const Relation& sequence =
       resolve_sequence(context, call.get_integer(0), {Privilege::usage, Privilege::update});
   require_writable(context, "nextval");
-  // A value from before a concurrent restart must not be committed after it.
-  context.transaction->certify_key(make_descriptor_key(sequence.oid));
-  const std::int64_t value =
-      session.get_service().get_sequence_allocator().allocate_value(sequence, context);
+  // A value from before a concurrent restart or setval must not be committed after it.
+  auto reset_count = session.sequence_reset_counts.find(sequence.sequence->counter_id);
+  if (reset_count == session.sequence_reset_counts.end()) {
+    context.transaction->certify_key(make_descriptor_key(sequence.oid));
+    reset_count = session.sequence_reset_counts
+                      .emplace(sequence.sequence->counter_id,
+                               read_reset(*context.transaction, *sequence.sequence).count)
+                      .first;
+  }
+  const std::int64_t value = session.get_service().get_sequence_allocator().allocate_value(
+      sequence, reset_count->second, context);
   session.current_sequence_values[sequence.oid] = value;
   session.last_sequence_oid = sequence.oid;
   return Value::from_integer(value);
@@ -126,7 +171,6 @@ Value get_last_value(const FunctionCall& call) {
   return Value::from_integer(session.current_sequence_values[session.last_sequence_oid]);
 }
 
-// A schema change, because every node must abandon its block.
 Value set_value(const FunctionCall& call) {
   auto& session = call.context.get_service<SchemaSession>();
   StatementContext& context = session.get_context();
@@ -139,10 +183,20 @@ Value set_value(const FunctionCall& call) {
                     "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
                     sequence.name, sequence.sequence->minimum, sequence.sequence->maximum);
   }
-  CatalogEditor editor(context);
-  editor.edit_relation(
-      sequence.oid, [&](Relation& edited) { restart_sequence(*edited.sequence, value, is_used); });
-  editor.finish();
+  require_local_execution(context);
+  const SequenceOptions& options = *sequence.sequence;
+  // The caller runs again if the sequence's definition, or the rows behind `value`, were stale.
+  context.transaction->require_certification();
+  context.transaction->certify_key(make_descriptor_key(sequence.oid));
+  context.transaction->uncertify_key(make_sequence_reset_key(options));
+  SequenceReset reset;
+  commit_separately(session.get_service().get_transaction_manager(), context,
+                    [&](Transaction& transaction) {
+                      reset = {read_reset(transaction, options).count + 1, {value, is_used}};
+                      transaction.put(make_sequence_reset_key(options), encode(reset));
+                      transaction.remove(make_sequence_counter_key(options));
+                    });
+  session.sequence_reset_counts[options.counter_id] = reset.count;
   if (is_used) {
     session.current_sequence_values[sequence.oid] = value;
   }
@@ -151,27 +205,26 @@ Value set_value(const FunctionCall& call) {
 
 }  // namespace
 
-std::optional<std::int64_t> read_last_sequence_value(const SequenceOptions& sequence,
-                                                     StatementContext& context) {
+SequencePosition read_sequence_position(const SequenceOptions& sequence,
+                                        StatementContext& context) {
   // Sequences are not transactional: a new snapshot includes this transaction's reservations.
   Transaction transaction =
       SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
           {.allows_stale_reads = true});
-  return read_counter(transaction, sequence);
+  return read_position(transaction, sequence);
 }
 
 VirtualRowProducer make_sequence_row_producer(const SequenceOptions& sequence) {
   return [sequence](StatementContext& context, auto emit_row) {
-    const std::optional<std::int64_t> last_value = read_last_sequence_value(sequence, context);
-    emit_row(std::array{Value::from_integer(last_value.value_or(sequence.initial_value)),
-                        Value::from_integer(0), Value::from_bool(last_value.has_value())});
+    const SequencePosition position = read_sequence_position(sequence, context);
+    emit_row(std::array{Value::from_integer(position.value), Value::from_integer(0),
+                        Value::from_bool(position.is_used)});
   };
 }
 
-void restart_sequence(SequenceOptions& sequence, std::int64_t value, bool is_used) {
+void restart_sequence(SequenceOptions& sequence, std::int64_t value) {
   sequence.counter_id = generate_random_id();
   sequence.initial_value = value;
-  sequence.is_initial_value_used = is_used;
 }
 
 void register_sequence_functions(FunctionRegistry& registry) {
@@ -189,15 +242,14 @@ bool SequenceAllocator::Block::matches_definition(const SequenceOptions& options
          minimum == options.minimum && maximum == options.maximum;
 }
 
-std::int64_t SequenceAllocator::allocate_value(const Relation& sequence,
+std::int64_t SequenceAllocator::allocate_value(const Relation& sequence, std::uint64_t reset_count,
                                                StatementContext& context) {
   std::unique_lock lock(mutex_);
   SequenceState& state = states_[sequence.oid];
   Block& block = state.block;
-  while (block.remaining_count == 0 || !block.matches_definition(*sequence.sequence)) {
-    if (context.transaction->is_forwarded()) {
-      throw std::runtime_error("a forwarded request cannot wait for a sequence block");
-    }
+  while (block.remaining_count == 0 || block.reset_count < reset_count ||
+         !block.matches_definition(*sequence.sequence)) {
+    require_local_execution(context);
     if (state.is_reserving) {
       lock.unlock();
       sleep_for(reservation_poll_interval);
@@ -232,19 +284,19 @@ SequenceAllocator::Block SequenceAllocator::reserve_block(const Relation& sequen
               .increment = options.increment,
               .minimum = options.minimum,
               .maximum = options.maximum,
-              .requested_count = 1,
               .reservation_time = std::max(SystemClock().get_monotonic_time(),
                                            previous_block.reservation_time + Duration(1))};
-  if (previous_block.matches_definition(options)) {
-    const bool is_busy =
-        block.reservation_time - previous_block.reservation_time < target_block_lifetime;
-    block.requested_count = std::min(
-        max_block_size, previous_block.requested_count * (is_busy ? block_growth_factor : 1));
-  }
-  while (true) {
-    Transaction transaction = transaction_manager_.begin();
-    transaction.require_certification();
-    block.next_value = compute_next_value(sequence, read_counter(transaction, options));
+  const bool is_busy =
+      block.reservation_time - previous_block.reservation_time < target_block_lifetime;
+  commit_separately(transaction_manager_, context, [&](Transaction& transaction) {
+    block.reset_count = read_reset(transaction, options).count;
+    const bool is_continuation = previous_block.matches_definition(options) &&
+                                 previous_block.reset_count == block.reset_count;
+    block.requested_count = is_continuation
+                                ? std::min(max_block_size, previous_block.requested_count *
+                                                               (is_busy ? block_growth_factor : 1))
+                                : 1;
+    block.next_value = compute_next_value(sequence, read_position(transaction, options));
     const __int128 limit = options.increment > 0 ? options.maximum : options.minimum;
     const __int128 available_count = (limit - block.next_value) / options.increment + 1;
     const __int128 count = std::clamp<__int128>(
@@ -254,16 +306,8 @@ SequenceAllocator::Block SequenceAllocator::reserve_block(const Relation& sequen
     transaction.put(
         make_sequence_counter_key(options),
         encode(static_cast<std::int64_t>(block.next_value + (count - 1) * options.increment)));
-    try {
-      transaction.commit();
-      return block;
-    } catch (const ConflictError&) {
-      check_interrupts_now(context);
-    } catch (const CommitOutcomeUnknownError&) {
-      // The block is abandoned either way, and the caller's transaction has written nothing.
-      throw NotPrimaryError();
-    }
-  }
+  });
+  return block;
 }
 
 }  // namespace quorate::sql

@@ -17,13 +17,21 @@ namespace quorate::sql {
 
 class FunctionRegistry;
 
-// The last value that any node has reserved or setval has set; nullopt if there is none.
-[[nodiscard]] std::optional<std::int64_t> read_last_sequence_value(const SequenceOptions& sequence,
-                                                                   StatementContext& context);
+struct SequencePosition {
+  std::int64_t value = 0;
+  // Whether the sequence continues after `value` instead of at it.
+  bool is_used = false;
+
+  void serialize(auto& archive) { archive(value, is_used); }
+};
+
+// The last value that any node has reserved or setval has set, regardless of the transaction.
+[[nodiscard]] SequencePosition read_sequence_position(const SequenceOptions& sequence,
+                                                      StatementContext& context);
 // Produces (last_value, log_cnt, is_called).
 [[nodiscard]] VirtualRowProducer make_sequence_row_producer(const SequenceOptions& sequence);
-// Makes every node abandon its block and continue at `value`, or after it if `is_used`.
-void restart_sequence(SequenceOptions& sequence, std::int64_t value, bool is_used);
+// Makes every node abandon its block and continue at `value`, once the descriptor commits.
+void restart_sequence(SequenceOptions& sequence, std::int64_t value);
 
 // Adds nextval, currval, lastval and setval.
 void register_sequence_functions(FunctionRegistry& registry);
@@ -35,8 +43,10 @@ class SequenceAllocator {
   explicit SequenceAllocator(TransactionManager& transaction_manager)
       : transaction_manager_(transaction_manager) {}
 
-  // Waits if the node's block is exhausted. Throws 2200H at the sequence's limit.
-  [[nodiscard]] std::int64_t allocate_value(const Relation& sequence, StatementContext& context);
+  // Waits if the node's block is exhausted, or older than setval call number `reset_count`. Throws
+  // 2200H at the sequence's limit.
+  [[nodiscard]] std::int64_t allocate_value(const Relation& sequence, std::uint64_t reset_count,
+                                            StatementContext& context);
 
  private:
   struct Block {
@@ -45,6 +55,7 @@ class SequenceAllocator {
     std::int64_t increment = 0;
     std::int64_t minimum = 0;
     std::int64_t maximum = 0;
+    std::uint64_t reset_count = 0;
 
     std::int64_t next_value = 0;
     std::uint64_t remaining_count = 0;

@@ -162,8 +162,26 @@ void scan_each_constraint(SystemScan& scan, const Relation& table) {
   }
 }
 
+// The standard regards NOT NULL as a CHECK constraint.
+template <void (*scan_constraint)(SystemScan&, const Relation&, const Constraint&)>
+void scan_with_not_null_constraints(SystemScan& scan, const Relation& table) {
+  scan_each_constraint<scan_constraint>(scan, table);
+  int position = 0;
+  for (const Column& column : table.columns) {
+    position += column.is_row_id ? 0 : 1;
+    if (column.is_not_null && column.is_visible() && table.kind == RelationKind::table &&
+        is_shown(scan, table)) {
+      scan_constraint(
+          scan, table,
+          {.name = fmt::format("{}_{}_{}_not_null", table.schema_oid, table.oid, position),
+           .kind = ConstraintKind::not_null,
+           .check_expression = column.name + " IS NOT NULL"});
+    }
+  }
+}
+
 void scan_table_constraint(SystemScan& scan, const Relation& table, const Constraint& constraint) {
-  constexpr const char* kind_names[] = {"PRIMARY KEY", "UNIQUE", "CHECK", "FOREIGN KEY"};
+  constexpr const char* kind_names[] = {"PRIMARY KEY", "UNIQUE", "CHECK", "FOREIGN KEY", "CHECK"};
   scan.emit_row({scan.get_schema_name(table), constraint.name, scan.get_schema_name(table),
                  table.name, kind_names[static_cast<int>(constraint.kind)],
                  format_yes_no(constraint.is_deferrable),
@@ -214,6 +232,8 @@ void scan_check(SystemScan& scan, const Relation& table, const Constraint& const
     scan.emit_row(
         {scan.get_schema_name(table), constraint.name,
          fmt::format("({})", format_expression(constraint.check_expression, scan.context))});
+  } else if (constraint.kind == ConstraintKind::not_null) {
+    scan.emit_row({scan.get_schema_name(table), constraint.name, constraint.check_expression});
   }
 }
 
@@ -255,7 +275,7 @@ std::vector<SystemTable> list_information_schema_tables() {
        "constraint_catalog name=quorate, constraint_schema name, constraint_name name, "
        "table_catalog name=quorate, table_schema name, table_name name, constraint_type varchar, "
        "is_deferrable varchar, initially_deferred varchar, enforced varchar=YES",
-       nullptr, scan_each_constraint<scan_table_constraint>},
+       nullptr, scan_with_not_null_constraints<scan_table_constraint>},
       {0, "key_column_usage",
        "constraint_catalog name=quorate, constraint_schema name, constraint_name name, "
        "table_catalog name=quorate, table_schema name, table_name name, column_name name, "
@@ -274,7 +294,7 @@ std::vector<SystemTable> list_information_schema_tables() {
       {0, "check_constraints",
        "constraint_catalog name=quorate, constraint_schema name, constraint_name name, "
        "check_clause varchar",
-       nullptr, scan_each_constraint<scan_check>},
+       nullptr, scan_with_not_null_constraints<scan_check>},
       {0, "routines",
        "specific_name name, routine_catalog name, routine_schema name, routine_name name, "
        "routine_type varchar"},

@@ -282,11 +282,13 @@ void scan_sequence_summaries(SystemScan& scan, const Relation& relation) {
   if (const std::optional<SequenceOptions>& sequence = relation.sequence) {
     const bool is_readable =
         has_privilege(scan.catalog, scan.context.role_oid, relation.access, Privilege::select);
+    const SequencePosition position =
+        is_readable ? read_sequence_position(*sequence, scan.context) : SequencePosition{};
     scan.emit_row({scan.get_schema_name(relation), relation.name,
                    scan.get_role_name(relation.access.owner), sequence->type.oid, sequence->start,
                    sequence->minimum, sequence->maximum, sequence->increment, sequence->is_cyclic,
                    sequence->cache_size,
-                   is_readable ? read_last_sequence_value(*sequence, scan.context) : std::nullopt});
+                   position.is_used ? std::optional(position.value) : std::nullopt});
   }
 }
 
