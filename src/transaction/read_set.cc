@@ -107,8 +107,10 @@ void ReadSet::add(const CertifiedRead& read) {
       }
     }
   }
+  last_read_offset_ = reads_.size();
   append_read(reads_, shorten_bounds(read));
   if (reads_.size() > max_read_set_size) {
+    last_read_offset_ = std::string::npos;
     reads_ = compact_reads(
         reads_, [this](const CertifiedRead& earlier) { return is_covered_by_write(earlier); });
   }
@@ -126,7 +128,19 @@ bool ReadSet::has_early_read_at(std::string_view key) const {
   return false;
 }
 
+void ReadSet::drop_last_read(std::string_view key) {
+  if (last_read_offset_ == std::string::npos) {
+    return;
+  }
+  Decoder decoder(std::string_view(reads_).substr(last_read_offset_));
+  if (const CertifiedRead read = decode_read(decoder);
+      read.kind != ReadKind::range && read.key == key) {
+    reads_.resize(std::exchange(last_read_offset_, std::string::npos));
+  }
+}
+
 void ReadSet::remove_key(std::string_view key) {
+  last_read_offset_ = std::string::npos;
   const std::string reads = std::exchange(reads_, {});
   for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
     if (const CertifiedRead read = decode_read(decoder);

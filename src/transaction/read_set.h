@@ -18,6 +18,9 @@ class ReadSet {
   explicit ReadSet(const WriteBuffer& writes) : writes_(writes) {}
 
   void add(const CertifiedRead& read);
+  // Call when `key` has been written and is not merged, which covers its reads. Cheap, and keeps
+  // the checks of a bulk insert from filling the set.
+  void drop_last_read(std::string_view key);
   // Has no effect on a read that has been merged into a range.
   void remove_key(std::string_view key);
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
@@ -49,6 +52,8 @@ class ReadSet {
 
   const WriteBuffer& writes_;
   std::string reads_;
+  // The offset of the last read in reads_, or npos if it is not known.
+  std::size_t last_read_offset_ = std::string::npos;
   WallTime earliest_expiry_ = no_expiry;
 };
 

@@ -21,6 +21,8 @@ namespace {
 constexpr int max_submission_count = 50;
 // Larger transactions are not worth running on the sequencer before they have lost.
 constexpr std::size_t max_hot_transaction_key_count = 32;
+// Every point read tests each of them.
+constexpr std::size_t max_empty_range_count = 8;
 
 RowVersion read_visible_row(Transaction::State& state, std::string_view key, std::string* value,
                             ReadMode mode) {
@@ -35,7 +37,10 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     }
     return row.version.is_live_at(state.snapshot->get_timestamp()) ? row.version : RowVersion{};
   }
-  const RowVersion version = read_row(*state.snapshot, key, value);
+  const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
+    return KeyRange{range.first, range.second}.contains(key);
+  });
+  const RowVersion version = is_absent ? RowVersion{} : read_row(*state.snapshot, key, value);
   if (state.is_certified(mode.intent)) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
     state.reads.add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
@@ -49,6 +54,9 @@ void add_write(Transaction::State& state, const Mutation& mutation,
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   state.count_operation();
   state.writes.add(mutation, increment);
+  if (increment.empty() && mutation.kind != MutationKind::discard_range) {
+    state.reads.drop_last_read(mutation.key);
+  }
   // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
   state.write_memory.grow_to(state.writes.get_allocated_size() + state.writes.get_encoded_size(),
                              state.client);
@@ -56,6 +64,9 @@ void add_write(Transaction::State& state, const Mutation& mutation,
 
 // Returns the sequence number at which the transaction's reads still hold.
 SequenceNumber revalidate_at_latest_snapshot(Transaction::State& state) {
+  if (!state.allows_revalidation) {
+    throw ConflictError({}, {}, state.snapshot->get_sequence_number());
+  }
   const std::shared_ptr<const Snapshot> latest = state.manager.storage.get_snapshot();
   // A node that discarded its data for a state transfer is behind its own earlier snapshots.
   if (latest->get_sequence_number() < state.snapshot->get_sequence_number()) {
@@ -212,6 +223,26 @@ std::uint64_t Transaction::estimate_range_size(KeyRange range) const {
       writes.scan(range, ScanDirection::forward, writes.get_position()) != nullptr;
   return state_->snapshot->estimate_size(range) +
          (has_written_rows ? writes.get_encoded_size() : 0);
+}
+
+void Transaction::find_empty_range(KeyRange range, std::string_view start_key) {
+  const auto find_first_key = [&] {
+    const auto rows = state_->snapshot->scan(range, ScanDirection::forward);
+    const StoredRow* row = read_next_row(*rows);
+    return std::string(row != nullptr ? row->key : range.end);
+  };
+  std::string end_key = find_first_key();
+  if (end_key != range.end) {
+    if (start_key.empty()) {
+      return;
+    }
+    range.begin = start_key;
+    end_key = find_first_key();
+  }
+  if (state_->empty_ranges.size() == max_empty_range_count) {
+    state_->empty_ranges.erase(state_->empty_ranges.begin());
+  }
+  state_->empty_ranges.emplace_back(range.begin, std::move(end_key));
 }
 
 void Transaction::certify_key(std::string_view key) {

@@ -101,6 +101,10 @@ class Transaction {
                                    ReadMode mode = {});
   // The approximate bytes of the rows in `range`, for planning. Not certified.
   [[nodiscard]] std::uint64_t estimate_range_size(KeyRange range) const;
+  // Spares later point reads their storage access where the snapshot has no rows: in all of `range`
+  // if it is empty, otherwise from `start_key`, unless that is empty, up to the next row. It
+  // changes no result and no certification.
+  void find_empty_range(KeyRange range, std::string_view start_key);
   // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);

@@ -69,6 +69,7 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
   auto transaction =
       std::make_unique<Transaction::State>(*state_, std::move(snapshot), options.isolation_level);
   transaction->client = options.client;
+  transaction->allows_revalidation = options.allows_revalidation;
   if (options.is_retried_by_client) {
     transaction->is_retried_by_client = true;
     transaction->start_time = SystemClock().get_monotonic_time();

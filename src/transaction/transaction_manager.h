@@ -26,6 +26,10 @@ struct TransactionOptions {
   bool allows_stale_reads = false;
   // Outside the primary component, begin() then throws NotPrimaryError instead of NotSyncedError.
   bool starts_with_write = false;
+  // A snapshot that is too old for the conflict index is normally validated against the stored
+  // rows, in which the removal of an absent key leaves no trace. A transaction that must lose to
+  // such a removal clears this, and then gets ConflictError instead.
+  bool allows_revalidation = true;
   // Ends the waits of begin() and of the transaction if it is interrupted. May be null; otherwise
   // it must outlive them.
   TransactionClient* client = nullptr;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include <absl/container/inlined_vector.h>
 
@@ -81,8 +82,11 @@ struct Transaction::State {
   WriteBuffer writes;
   WriteMemoryCharge write_memory{manager.write_memory};
   ReadSet reads{writes};
+  // The bounds of ranges in which `snapshot` has no row.
+  std::vector<std::pair<std::string, std::string>> empty_ranges;
   WritePosition statement_start;
   absl::InlinedVector<Cursor::State*, 4> cursors;
+  bool allows_revalidation = true;
   bool requires_certification = false;
   bool is_finished = false;
   bool is_forwarded = false;

@@ -82,6 +82,17 @@ std::string_view WriteBuffer::copy_bytes(std::string_view bytes) {
   return {copy, bytes.size()};
 }
 
+WriteBuffer::LatestWrites::iterator WriteBuffer::seek_key(std::string_view key) const {
+  const bool is_unchanged =
+      (last_position_ == latest_writes_.end() || !is_key_less(last_position_->first, key)) &&
+      (last_position_ == latest_writes_.begin() ||
+       is_key_less(std::prev(last_position_)->first, key));
+  if (!is_unchanged) {
+    last_position_ = latest_writes_.lower_bound(key);
+  }
+  return last_position_;
+}
+
 void WriteBuffer::count_write(const Write& write, int sign) {
   std::size_t growth = get_max_encoded_size(write.mutation);
   if (write.previous_version != nullptr) {
@@ -117,7 +128,11 @@ void WriteBuffer::add(Mutation mutation, std::string_view increment) {
                                                                  .position = next_position_++,
                                                                  .previous_write = last_write_};
   if (mutation.kind != MutationKind::discard_range) {
-    const auto [latest, is_new_key] = latest_writes_.try_emplace(mutation.key);
+    auto latest = seek_key(mutation.key);
+    const bool is_new_key = latest == latest_writes_.end() || latest->first != mutation.key;
+    if (is_new_key) {
+      latest = latest_writes_.emplace_hint(latest, mutation.key, nullptr);
+    }
     write->previous_version = std::exchange(latest->second, write);
     if (increment.empty()) {
       std::erase(merged_keys_, mutation.key);
@@ -140,8 +155,10 @@ void WriteBuffer::roll_back_to(WritePosition position) {
 }
 
 const Write* WriteBuffer::find(std::string_view key, WritePosition position) const {
-  const auto found = latest_writes_.find(key);
-  return found == latest_writes_.end() ? nullptr : find_version(found->second, position);
+  const auto found = seek_key(key);
+  return found == latest_writes_.end() || found->first != key
+             ? nullptr
+             : find_version(found->second, position);
 }
 
 std::unique_ptr<RowIterator> WriteBuffer::scan(KeyRange range, ScanDirection direction,

@@ -71,6 +71,9 @@ class WriteBuffer {
 
  private:
   std::string_view copy_bytes(std::string_view bytes);
+  // The first key that is not less than `key`. Takes constant time after the same key or its
+  // predecessor.
+  [[nodiscard]] LatestWrites::iterator seek_key(std::string_view key) const;
   void count_write(const Write& write, int sign);
 
   // Most transactions need no other memory.
@@ -78,6 +81,8 @@ class WriteBuffer {
   std::pmr::monotonic_buffer_resource arena_{initial_block_.data(), initial_block_.size()};
   // Lives in the arena and is never destroyed, which would visit every node.
   LatestWrites& latest_writes_;
+  // The last result of seek_key().
+  mutable LatestWrites::iterator last_position_ = latest_writes_.end();
   std::vector<std::string_view> merged_keys_;
   const Write* last_write_ = nullptr;
   std::uint32_t next_position_ = 0;

@@ -30,8 +30,11 @@ def create_unprivileged_directory() -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def run_postgres() -> Iterator[str]:
-    """Yields the connection string of an empty server whose defaults match Quorate's."""
+def run_postgres(**settings: object) -> Iterator[str]:
+    """Yields the connection string of an empty server whose defaults match Quorate's.
+
+    `settings` override server settings. fsync is off by default.
+    """
     host, reservation = reserve_loopback_address()
     with reservation, create_unprivileged_directory() as directory:
         options = {"cwd": directory, **UNPRIVILEGED_USER}
@@ -41,6 +44,7 @@ def run_postgres() -> Iterator[str]:
         command = [POSTGRES_BINARY_DIRECTORY / "postgres", "-D", "data", "-F", "-k", ""]
         command += ["-h", host, "-p", str(_PORT), "--TimeZone=UTC", "--log_min_messages=panic"]
         command += ["--default_transaction_isolation=serializable"]
+        command += [f"--{name}={value}" for name, value in settings.items()]
         process = subprocess.Popen(command, **options)
         try:
             address = f"host={host} port={_PORT} user=admin"

@@ -101,7 +101,7 @@ def test_index_build_survives_a_node_failure(cluster: Cluster, killed_role: str)
     load_parcels(origin, 200_000)
     with run_load([observer], reroute_parcel), ThreadPoolExecutor() as pool:
         # The expression is slow, so that the failure comes in the middle of the build.
-        statement = "CREATE INDEX by_route ON parcels (route, md5(repeat('x', 6000) || id::text))"
+        statement = "CREATE INDEX by_route ON parcels (route, md5(repeat('x', 24000) || id::text))"
         build = pool.submit(origin.execute_sql, statement)
         states = wait_until(lambda: list_index_states(observer, "by_route"), "the build starts")
         killed.kill_process()
@@ -117,7 +117,7 @@ def test_cancelled_build_leaves_no_index(cluster: Cluster) -> None:
     node = cluster.nodes[0]
     load_parcels(node, 100_000)
     with node.open_connection() as connection, ThreadPoolExecutor() as pool:
-        statement = "CREATE INDEX slow ON parcels (md5(repeat('x', 100000) || id::text))"
+        statement = "CREATE INDEX slow ON parcels (md5(repeat('x', 1000000) || id::text))"
         build = pool.submit(connection.execute, statement)
         wait_until(lambda: list_index_states(node, "slow"), "the build starts")
         connection.cancel()

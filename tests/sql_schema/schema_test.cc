@@ -5,7 +5,9 @@
 #include <gmock/gmock.h>
 
 #include "sql/catalog/schema_service.h"
+#include "sql/catalog/standalone_context.h"
 #include "sql/ddl/copy_format.h"
+#include "sql/ddl/utility.h"
 #include "sql/table/row_codec.h"
 #include "test_client.h"
 #include "transaction/transaction_manager.h"
@@ -19,8 +21,48 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
+// Runs schema changes without a connection, so that a test decides when their online scans start.
+class ManualSession final : private UtilityClient {
+ public:
+  explicit ManualSession(SchemaService& service)
+      : transaction_(service.get_transaction_manager().begin()), standalone_(service, {}) {
+    standalone_.context.transaction = &transaction_;
+    standalone_.evaluation.time_zone = *TimeZone::find_by_setting("Asia/Tokyo");
+  }
+
+  void run_statement(const std::string& text) {
+    standalone_.session.refresh_catalog();
+    std::ignore = execute_utility_statement(parse_statements(text).at(0), standalone_.context,
+                                            *this, {.is_only_statement = true});
+  }
+  void commit_statement() { transaction_.commit(); }
+  void run_online_scan() { standalone_.session.finish_commit(); }
+  // Calls `action` once, after the first step has read some of its rows.
+  void run_interrupted_scan(std::function<void()> action) {
+    standalone_.evaluation.check_interrupts = [this, &action] {
+      if (standalone_.context.transaction != &transaction_ && action) {
+        std::exchange(action, nullptr)();
+      }
+    };
+    run_online_scan();
+  }
+
+ private:
+  void send_notice(const SqlError&) override {}
+  void begin_copy_in(std::size_t, bool) override {}
+  std::optional<std::string_view> read_copy_data() override { return std::nullopt; }
+  void begin_copy_out(std::size_t, bool) override {}
+  void write_copy_data(std::string_view) override {}
+  void finish_copy_out() override {}
+
+  Transaction transaction_;
+  StandaloneContext standalone_;
+};
+
 class SchemaTest : public testing::Test {
  protected:
+  SchemaTest() { node.engine.get_schema_service().stop_change_supervisor(); }
+
   static void run_sql(TestClient& client, const std::string& text) {
     ASSERT_THAT(client.run_query(text), Not(HasSubstr("E("))) << text;
   }
@@ -237,18 +279,19 @@ TEST_F(SchemaTest, PendingReclusteringFollowsOtherSchemaChanges) {
 
 TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
   constexpr int row_count = 3000;
-  run_sql(client, fmt::format("CREATE TABLE t (id int, u int, v int, w int UNIQUE);"
-                              "INSERT INTO t SELECT i, i, i % 7, i FROM generate_series(1, {}) i; "
-                              "CREATE INDEX by_id ON t (id)",
+  // The padding makes the table large enough for several scan partitions.
+  run_sql(client, fmt::format("CREATE TABLE t (id int, u int, v int, w int UNIQUE, padding text);"
+                              "INSERT INTO t SELECT i, i, i % 7, i, repeat('x', 600)"
+                              "FROM generate_series(1, {}) i; CREATE INDEX by_id ON t (id)",
                               row_count));
-  std::atomic<bool> is_finished = false;
   std::atomic<int> deleted_count = 0;
   const int initial_sum = std::stoi(query_value("SELECT sum(v) FROM t"));
   std::atomic<int> increment_count = 0;
-  const auto write_rows = [&](unsigned seed) {
+  // The bound keeps the writers from prolonging a change on a slow machine.
+  const auto write_rows = [&](const std::stop_token& stop_token, unsigned seed) {
     TestClient writer(node.engine);
     std::mt19937 generator(seed);
-    while (!is_finished) {
+    for (int count = 0; count < 300 && !stop_token.stop_requested(); ++count) {
       const unsigned id = generator() % row_count + 1;
       switch (generator() % 4) {
         case 0:
@@ -260,8 +303,10 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
           writer.run_query(fmt::format("UPDATE t SET id = -id WHERE id IN ({0}, -{0})", id));
           break;
         case 2:
-          writer.run_query(fmt::format(
-              "WITH d AS (DELETE FROM t WHERE id = {} RETURNING *) INSERT INTO t TABLE d", id));
+          writer.run_query(
+              fmt::format("WITH d AS (DELETE FROM t WHERE id = {} RETURNING id, u, v, w, padding)"
+                          "INSERT INTO t TABLE d",
+                          id));
           break;
         default:
           if (writer.run_query(fmt::format("DELETE FROM t WHERE id = {} AND v = 0", id))
@@ -271,18 +316,24 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
       }
     }
   };
-  {
-    const std::jthread first_writer(write_rows, 1);
-    const std::jthread second_writer(write_rows, 2);
-    for (const char* statement :
-         {"CREATE UNIQUE INDEX ON t (u)", "CREATE INDEX ON t (v) WHERE u > 0",
-          "ALTER TABLE t ADD PRIMARY KEY (id)", "ALTER TABLE t ALTER v SET NOT NULL",
-          "ALTER TABLE t ADD CHECK (v >= 0)", "CREATE INDEX ON t ((u + v))"}) {
-      run_sql(client, statement);
-    }
-    EXPECT_EQ(query_value("CREATE UNIQUE INDEX ON t (v)"), "23505");
-    is_finished = true;
+  unsigned seed = 0;
+  const auto run_under_writes = [&](const char* statement) {
+    const std::jthread first_writer(write_rows, ++seed);
+    const std::jthread second_writer(write_rows, ++seed);
+    return query_value(statement);
+  };
+  for (const char* statement :
+       {"CREATE UNIQUE INDEX ON t (u)", "CREATE INDEX ON t (v) WHERE u > 0",
+        "ALTER TABLE t ALTER v TYPE numeric", "ALTER TABLE t ADD PRIMARY KEY (id)",
+        "ALTER TABLE t ALTER v SET NOT NULL", "ALTER TABLE t ADD CHECK (v >= 0)",
+        "ALTER TABLE t ALTER v TYPE smallint",
+        "ALTER TABLE t ADD token uuid NOT NULL DEFAULT gen_random_uuid()",
+        "ALTER TABLE t ADD total int GENERATED ALWAYS AS (u + v) STORED",
+        "CREATE INDEX ON t ((u + v))"}) {
+    EXPECT_THAT(run_under_writes(statement), testing::AnyOf("CREATE INDEX", "ALTER TABLE"))
+        << statement;
   }
+  EXPECT_EQ(run_under_writes("CREATE UNIQUE INDEX ON t (v)"), "23505");
   EXPECT_THAT(check_indexes(), IsEmpty());
   EXPECT_EQ(query_value("SELECT count(DISTINCT abs(id)), count(*) FROM t"),
             fmt::format("{0},{0}", row_count - deleted_count));
@@ -291,6 +342,133 @@ TEST_F(SchemaTest, OnlineChangesStayConsistentUnderWrites) {
   const auto catalog = node.engine.get_schema_service().get_catalog(transaction);
   EXPECT_EQ(catalog->resolve_relation({"public", "t"}, {}).get_clustered_index().name, "t_pkey");
   EXPECT_EQ(query_value("SELECT sum(v) FROM t"), std::to_string(initial_sum + increment_count));
+  EXPECT_EQ(query_value("SELECT count(DISTINCT token), bool_and(total = u + v) FROM t"),
+            fmt::format("{},t", row_count - deleted_count));
+}
+
+TEST_F(SchemaTest, WritersConvertWithTheSettingsOfTheRewrite) {
+  run_sql(client,
+          "CREATE TABLE t (id int PRIMARY KEY, seen timestamp DEFAULT '2025-01-01 09:00');"
+          "CREATE INDEX ON t (seen); INSERT INTO t SELECT generate_series(1, 4)");
+  ManualSession session(node.engine.get_schema_service());
+  session.run_statement("ALTER TABLE public.t ALTER seen TYPE timestamptz");
+  session.commit_statement();
+  run_sql(client,
+          "INSERT INTO t (id) VALUES (5), (6); UPDATE t SET id = 10 * id WHERE id IN (1, 5)");
+  run_sql(client, "DELETE FROM t WHERE id IN (2, 6)");
+  session.run_online_scan();
+  EXPECT_EQ(query_value("SELECT pg_typeof(min(seen)), count(DISTINCT seen), sum(id) FROM t"),
+            "timestamp with time zone,1,67");
+  EXPECT_EQ(query_value("SELECT count(*) FROM t WHERE seen = '2025-01-01 00:00+00'"), "4");
+  EXPECT_EQ(list_data_keys().size(), 8);
+  EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
+TEST_F(SchemaTest, ColumnRewriteExcludesOtherChanges) {
+  run_sql(client, "CREATE TABLE t AS SELECT 1 AS n");
+  {
+    ManualSession session(node.engine.get_schema_service());
+    session.run_statement("ALTER TABLE public.t ALTER n TYPE text");
+    EXPECT_THAT([&] { session.run_statement("TRUNCATE public.t"); },
+                testing::Throws<SqlError>(
+                    testing::Field(&SqlError::sqlstate, SqlState::lock_not_available)));
+  }
+  ManualSession session(node.engine.get_schema_service());
+  session.run_statement("ALTER TABLE public.t ALTER n TYPE text");
+  session.run_statement("CREATE VIEW public.v AS SELECT n FROM public.t");
+  session.commit_statement();
+  EXPECT_THROW(session.run_online_scan(), SqlError);
+  EXPECT_EQ(query_value("SELECT n + 1 FROM v"), "2");
+  EXPECT_EQ(list_data_keys().size(), 1);
+}
+
+TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
+  run_sql(client, "CREATE TABLE t AS SELECT n % 3 AS id, n FROM generate_series(1, 4) n");
+  ManualSession session(node.engine.get_schema_service());
+  session.run_statement("ALTER TABLE public.t ADD PRIMARY KEY (id)");
+  session.commit_statement();
+  // This copies one of the two rows with id 1.
+  run_sql(client, "UPDATE t SET n = 10 WHERE n = 1");
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5)"), "23505");
+  run_sql(client, "DELETE FROM t WHERE n = 4");
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5)"), "23505");
+  session.run_online_scan();
+  EXPECT_EQ(query_value("SELECT count(*), sum(n) FROM t"), "3,15");
+}
+
+TEST_F(SchemaTest, PendingPrimaryKeySurvivesANewIndex) {
+  run_sql(client, "CREATE TABLE t AS SELECT generate_series(1, 3) AS id");
+  ManualSession session(node.engine.get_schema_service());
+  session.run_statement("ALTER TABLE public.t ADD PRIMARY KEY (id)");
+  session.commit_statement();
+  run_sql(client, "INSERT INTO t VALUES (4)");
+  run_sql(client, "CREATE INDEX ON t ((-id))");
+  session.run_online_scan();
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (1)"), "23505");
+  EXPECT_EQ(list_data_keys().size(), 8);
+  EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
+TEST_F(SchemaTest, StepOlderThanTheConflictIndexRestoresNoDeletedRow) {
+  for (const char* statement :
+       {"CREATE INDEX ON public.t (id)", "ALTER TABLE public.t ADD PRIMARY KEY (id)"}) {
+    run_sql(client,
+            "CREATE TABLE t AS SELECT generate_series(1, 600) AS id;"
+            "CREATE TABLE long_keys (k text PRIMARY KEY)");
+    ManualSession session(node.engine.get_schema_service());
+    session.run_statement(statement);
+    session.commit_statement();
+    session.run_interrupted_scan([&] {
+      run_sql(client, "DELETE FROM t WHERE id = 1");
+      // These keys displace the deletion from the conflict index.
+      for (int count = 0; count < 12; ++count) {
+        run_sql(client,
+                "INSERT INTO long_keys SELECT repeat(gen_random_uuid()::text, 200) FROM "
+                "generate_series(1, 100)");
+      }
+    });
+    EXPECT_EQ(query_value("SELECT count(*) FROM t"), "599");
+    EXPECT_THAT(check_indexes(), IsEmpty());
+    run_sql(client, "DROP TABLE t, long_keys");
+  }
+}
+
+TEST_F(SchemaTest, ViolationsAreFoundAcrossScanPartitions) {
+  run_sql(client,
+          "CREATE TABLE t (id int, code text CHECK (code::int > 0), padding text);"
+          "INSERT INTO t SELECT i, i, repeat('x', 600) FROM generate_series(1, 4000) i;"
+          "INSERT INTO t VALUES (1, '40000')");
+  EXPECT_EQ(query_value("ALTER TABLE t ADD PRIMARY KEY (id)"), "23505");
+  EXPECT_EQ(query_value("CREATE UNIQUE INDEX ON t (id)"), "23505");
+  EXPECT_EQ(query_value("ALTER TABLE t ALTER code TYPE smallint USING code::smallint"), "22003");
+  EXPECT_EQ(query_value("ALTER TABLE t ALTER code TYPE int USING 5000 - code::int"), "23514");
+  EXPECT_EQ(
+      query_value("ALTER TABLE t ADD n int NOT NULL GENERATED ALWAYS AS (length(padding)) STORED"),
+      "23502");
+  run_sql(client, "UPDATE t SET id = NULL WHERE code = '40000'");
+  EXPECT_EQ(query_value("ALTER TABLE t ADD PRIMARY KEY (id)"), "23502");
+  EXPECT_EQ(list_data_keys().size(), 4001);
+  run_sql(client, "DELETE FROM t WHERE id IS NULL");
+  run_sql(client, "ALTER TABLE t ADD PRIMARY KEY (id)");
+  EXPECT_EQ(list_data_keys().size(), 4000);
+  EXPECT_EQ(query_value("SELECT count(*), sum(id) FROM t WHERE code = id::text"), "4000,8002000");
+}
+
+TEST_F(SchemaTest, BulkInsertFindsDuplicatesAroundEmptyRanges) {
+  run_sql(client, "CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE)");
+  const auto insert_range = [&](std::string_view bounds, std::string_view last_row) {
+    return query_value(
+        fmt::format("INSERT INTO t SELECT i, i FROM generate_series({}) i UNION ALL SELECT {}",
+                    bounds, last_row));
+  };
+  EXPECT_EQ(insert_range("1, 600", "1, 0"), "23505");
+  EXPECT_EQ(insert_range("1, 600", "0, 300"), "23505");
+  EXPECT_EQ(insert_range("1, 600", "2000, 2000"), "INSERT 0 601");
+  EXPECT_EQ(insert_range("1001, 1600", "2000, 0"), "23505");
+  EXPECT_EQ(insert_range("1001, 1600", "600, 0"), "23505");
+  EXPECT_EQ(insert_range("1001, 1600", "0, 2000"), "23505");
+  EXPECT_FALSE(does_second_commit("INSERT INTO t VALUES (3500)",
+                                  "INSERT INTO t SELECT generate_series(3001, 3600)"));
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ std::vector<StorageId> list_storage_ids(const Relation& relation) {
 // The copy stays valid while the same indexes are on the same storage: a change of the stored
 // rows assigns new storage. Otherwise it is abandoned, and the table keeps its row identifier.
 void cancel_invalid_reclustering(const Relation& old_table, Relation& new_table) {
-  if (old_table.is_reclustering() && list_storage_ids(old_table) != list_storage_ids(new_table)) {
+  if (old_table.has_next_storage() && list_storage_ids(old_table) != list_storage_ids(new_table)) {
     for (Index& index : new_table.indexes) {
       index.next_storage_id = {};
     }
@@ -91,6 +91,12 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
                       relation->name, max_table_element_count);
     }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
+      if (old_relation->column_rewrite && relation->column_rewrite) {
+        throw SqlError(SqlState::lock_not_available,
+                       fmt::format("could not obtain lock on relation \"{}\"", relation->name))
+            .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
+                                     old_relation->column_rewrite->column.name));
+      }
       cancel_invalid_reclustering(*old_relation, *relation);
     }
   }

@@ -48,9 +48,16 @@ const Constraint* Relation::find_constraint_of_index(Oid index_oid) const {
   });
 }
 
+bool Relation::has_pending_primary_key() const {
+  const Constraint* primary_key = find_primary_key();
+  return primary_key != nullptr && !find_index(primary_key->index_oid)->is_ready;
+}
+
 std::vector<Oid> Relation::list_pending_oids() const {
   std::vector<Oid> oids;
-  if (is_reclustering()) {
+  if (column_rewrite) {
+    oids.push_back(column_rewrite->oid);
+  } else if (has_next_storage() && !has_pending_primary_key()) {
     oids.push_back(oid);
   }
   for (const Index& index : indexes) {

@@ -128,7 +128,7 @@ struct Index {
   Oid oid = 0;
   std::string name;
   StorageId storage_id;
-  // Nonzero while the table is being reclustered (sql/table/reclustering.h).
+  // Nonzero while the table is being rewritten online (sql/table/row_mirror.h).
   StorageId next_storage_id;
   std::vector<IndexKey> keys;
   // Empty unless the index is partial.
@@ -190,6 +190,24 @@ struct RowExpiry {
   void serialize(auto& archive) { archive(duration, column); }
 };
 
+// A column that an online rewrite retypes or adds. No other change of the table may overlap it.
+struct ColumnRewrite {
+  // Identifies the pending change.
+  Oid oid = 0;
+  ColumnIndex position = 0;
+  Column column;
+  // The new value, from the current columns. It calls built-in functions only.
+  std::string expression;
+  // Every writer evaluates `expression` with these settings of the statement.
+  std::string time_zone_name;
+  WallTime statement_time;
+  int extra_float_digits = 1;
+
+  void serialize(auto& archive) {
+    archive(oid, position, column, expression, time_zone_name, statement_time, extra_float_digits);
+  }
+};
+
 struct SequenceOptions {
   Type type;
   std::int64_t start = 1;
@@ -244,6 +262,9 @@ struct Relation {
   // The tables that have a foreign key to this one, possibly itself.
   std::vector<Oid> referencing_table_oids;
   std::optional<RowExpiry> expiry;
+  std::optional<ColumnRewrite> column_rewrite;
+  // The last one that succeeded. Its statement learns the outcome from this.
+  Oid completed_rewrite_oid = 0;
   // Options of WITH (...), as pg_class.reloptions shows them.
   std::map<std::string, std::string> options;
 
@@ -264,11 +285,13 @@ struct Relation {
   [[nodiscard]] const Constraint* find_primary_key() const;
   // The primary or unique constraint that the index enforces.
   [[nodiscard]] const Constraint* find_constraint_of_index(Oid index_oid) const;
-  [[nodiscard]] bool is_reclustering() const {
+  [[nodiscard]] bool has_next_storage() const {
     return !indexes.empty() && indexes.back().next_storage_id;
   }
-  // The indexes and constraints whose online build or validation has not finished, and the table
-  // itself while it is being reclustered.
+  // Whether the primary key is not yet known to hold for the existing rows.
+  [[nodiscard]] bool has_pending_primary_key() const;
+  // The indexes, constraints and column rewrite whose online scan has not finished, and the table
+  // itself while it is being reclustered by a complete primary key.
   [[nodiscard]] std::vector<Oid> list_pending_oids() const;
   // Whether this view reads the column of another relation.
   [[nodiscard]] bool reads_column(Oid relation_oid, ColumnIndex column) const;
@@ -278,7 +301,8 @@ struct Relation {
 
   void serialize(auto& archive) {
     archive(oid, schema_oid, name, kind, access, columns, comment, indexes, constraints,
-            referencing_table_oids, expiry, options, view_query, view_dependencies, sequence);
+            referencing_table_oids, expiry, column_rewrite, completed_rewrite_oid, options,
+            view_query, view_dependencies, sequence);
   }
 };
 

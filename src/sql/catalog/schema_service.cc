@@ -5,6 +5,7 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/catalog/system/system_tables.h"
 #include "sql/ddl/change_supervisor.h"
+#include "sql/ddl/change_workers.h"
 #include "sql/table/index_check.h"
 #include "sql/table/sequences.h"
 
@@ -58,12 +59,17 @@ SchemaService::SchemaService(TransactionManager& transaction_manager,
       catalog_cache_(
           std::make_unique<CatalogCache>(make_system_catalog(std::move(virtual_tables)))),
       sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)),
+      change_workers_(std::make_unique<ChangeWorkers>()),
       change_supervisor_(std::make_unique<ChangeSupervisor>(*this)) {}
 
 SchemaService::~SchemaService() = default;
 
 std::shared_ptr<const Catalog> SchemaService::get_catalog(Transaction& transaction) {
   return catalog_cache_->get_catalog(transaction);
+}
+
+void SchemaService::stop_change_supervisor() {
+  change_supervisor_.reset();
 }
 
 std::vector<std::string> SchemaService::check_all_indexes(std::function<void()> check_interrupts) {

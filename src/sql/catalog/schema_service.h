@@ -14,6 +14,7 @@ namespace quorate::sql {
 
 class CatalogCache;
 class ChangeSupervisor;
+class ChangeWorkers;
 class FunctionRegistry;
 class SequenceAllocator;
 
@@ -44,14 +45,19 @@ class SchemaService {
   [[nodiscard]] std::vector<std::string> check_all_indexes(
       std::function<void()> check_interrupts = {});
 
+  // For tests that decide when a pending change continues.
+  void stop_change_supervisor();
+
   [[nodiscard]] TransactionManager& get_transaction_manager() { return transaction_manager_; }
   [[nodiscard]] CatalogCache& get_catalog_cache() { return *catalog_cache_; }
   [[nodiscard]] SequenceAllocator& get_sequence_allocator() { return *sequence_allocator_; }
+  [[nodiscard]] ChangeWorkers& get_change_workers() { return *change_workers_; }
 
  private:
   TransactionManager& transaction_manager_;
   std::unique_ptr<CatalogCache> catalog_cache_;
   std::unique_ptr<SequenceAllocator> sequence_allocator_;
+  std::unique_ptr<ChangeWorkers> change_workers_;
   std::unique_ptr<ChangeSupervisor> change_supervisor_;
 };
 

@@ -11,17 +11,24 @@ namespace quorate::sql {
 struct StandaloneContext {
   // `check_interrupts` is called periodically and may throw.
   StandaloneContext(SchemaService& service, std::function<void()> check_interrupts)
-      : functions(make_builtin_registry()),
-        context{
-            .functions = &functions, .evaluation = &evaluation, .role_oid = administrator_role_oid},
+      : context{.functions = &get_functions(),
+                .evaluation = &evaluation,
+                .role_oid = administrator_role_oid},
         session(service, context) {
-    register_catalog_functions(functions);
     evaluation.transaction_time = SystemClock().get_wall_time();
     evaluation.statement_time = evaluation.transaction_time;
     evaluation.check_interrupts = std::move(check_interrupts);
   }
 
-  FunctionRegistry functions;
+  [[nodiscard]] static const FunctionRegistry& get_functions() {
+    static const FunctionRegistry functions = [] {
+      FunctionRegistry registry = make_builtin_registry();
+      register_catalog_functions(registry);
+      return registry;
+    }();
+    return functions;
+  }
+
   EvaluationContext evaluation;
   StatementContext context;
   SchemaSession session;

@@ -4,7 +4,9 @@
 
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/online_change.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/column_defaults.h"
 #include "sql/types/storage_encoding.h"
@@ -29,6 +31,9 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
         column.default_expression, ddl.context, {.table = &table, .target_type = column.type});
     if (expression.volatility == Volatility::volatile_call ||
         !expression.column_positions.empty()) {
+      if (try_rewrite_column_online(ddl, old_table, index, column, column.default_expression)) {
+        return;
+      }
       const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
       rewrite_table(ddl.editor, ddl.context, old_table, table, [&](std::span<Value> row) {
         defaults.complete_row(row, *ddl.context.evaluation);
@@ -42,6 +47,8 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
       append_stored_value(edited.columns[index].missing_value.emplace(), value);
     });
   } else if (column.is_not_null) {
+    // A failed online validation could not take the column back.
+    ddl.allows_online_change = false;
     add_checked_constraint(ddl, table.oid, {.kind = ConstraintKind::not_null, .columns = {index}},
                            false);
   }
@@ -147,8 +154,6 @@ void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTabl
                                           definition.colname, table.name));
     return;
   }
-  // A failed online validation could not take the column back.
-  ddl.allows_online_change = false;
   ColumnIndex index = 0;
   ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
     index = append_column(
@@ -156,10 +161,11 @@ void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTabl
   });
   const std::vector<ConstraintClause> clauses =
       define_columns(ddl, table.oid, NodeList(&command.def, 1));
+  ddl.allows_online_change &= clauses.empty();
   fill_new_column(ddl, table, index);
-  const bool is_always_null =
-      ddl.catalog.get_relation(table.oid).columns[index].default_expression.empty();
   for (ConstraintClause clause : clauses) {
+    const bool is_always_null =
+        ddl.catalog.get_relation(table.oid).columns[index].default_expression.empty();
     clause.holds_for_existing_rows =
         is_always_null && clause.syntax->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN;
     add_constraint(ddl, table.oid, clause);
@@ -201,6 +207,14 @@ void alter_column_type(DdlContext& ddl, const Relation& table,
   const bool is_in_index_expression = rebind_expressions(ddl, new_table, index);
   const bool needs_rewrite = is_in_index_expression || is_present(definition.raw_default) ||
                              !preserves_stored_values(column.type, type);
+  ddl.allows_online_change &= !is_in_index_expression && !column.is_identity();
+  if (needs_rewrite && ddl.allows_online_change &&
+      try_rewrite_column_online(ddl, table, index, new_table.columns[index],
+                                is_present(definition.raw_default)
+                                    ? make_stored_text(*definition.raw_default, ddl.context)
+                                    : quote_identifier(column.name))) {
+    return;
+  }
   if (needs_rewrite) {
     rewrite_table(ddl.editor, ddl.context, table, std::move(new_table), [&](std::span<Value> row) {
       row[index] = conversion.evaluate(row, *ddl.context.evaluation);

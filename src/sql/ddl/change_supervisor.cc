@@ -55,8 +55,11 @@ void ChangeSupervisor::resume_stalled_changes(std::map<Oid, std::string>& positi
     const std::shared_ptr<const Catalog> catalog = service_.get_catalog(transaction);
     for (const auto& [table_oid, table] : catalog->get_relations()) {
       for (const Oid oid : table->list_pending_oids()) {
-        std::ignore = transaction.get(make_progress_key(oid), positions[oid]);
-        if (previous_positions.contains(oid) && previous_positions.at(oid) == positions[oid]) {
+        std::string& position = positions[oid];
+        for (Cursor cursor = transaction.scan_prefix(make_progress_key(oid)); cursor.next();) {
+          position += cursor.get_value();
+        }
+        if (previous_positions.contains(oid) && previous_positions.at(oid) == position) {
           table_oids_by_stalled_oid[oid] = table_oid;
         }
       }

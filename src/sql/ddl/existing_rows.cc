@@ -6,7 +6,7 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
-#include "sql/table/reclustering.h"
+#include "sql/table/row_mirror.h"
 #include "sql/table/row_writer.h"
 #include "sql/table/violations.h"
 
@@ -19,22 +19,23 @@ constexpr std::size_t max_online_step_size = std::size_t{2} << 20U;
 using RowVisitor = absl::FunctionRef<void(Row& row, const Cursor& cursor)>;
 
 ReadMode get_read_mode(const ScanStep& step) {
-  return {step.is_online ? ReadIntent::uncertified : ReadIntent::certified, Visibility::latest};
+  return {step.online_range ? ReadIntent::uncertified : ReadIntent::certified, Visibility::latest};
 }
 
 std::optional<std::string> scan_rows(StatementContext& context, const Relation& table,
                                      std::span<const ColumnIndex> needed_columns,
                                      const ScanStep& step, RowVisitor visitor) {
   const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
-  // A start key from before a TRUNCATE or rewrite has another prefix.
-  const std::string& start_key = step.start_key.starts_with(prefix) ? step.start_key : prefix;
-  Cursor cursor = context.transaction->scan({start_key, get_prefix_end(prefix)},
-                                            ScanDirection::forward, get_read_mode(step));
+  const std::string prefix_end = get_prefix_end(prefix);
+  Cursor cursor =
+      context.transaction->scan(step.online_range.value_or(KeyRange{prefix, prefix_end}),
+                                ScanDirection::forward, get_read_mode(step));
   const RowDecoder decoder(table, needed_columns);
   Row row(table.columns.size());
   std::size_t byte_count = 0;
   for (std::size_t row_count = 0; cursor.next(); ++row_count) {
-    if (row_count == step.max_row_count || (step.is_online && byte_count > max_online_step_size)) {
+    if (row_count == step.max_row_count ||
+        (step.online_range && byte_count > max_online_step_size)) {
       return std::string(cursor.get_key());
     }
     context.check_interrupts();
@@ -45,19 +46,16 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
   return std::nullopt;
 }
 
-void require_not_null(StatementContext& context, const Relation& table,
-                      std::span<const ColumnIndex> columns, const Row& row) {
-  for (const ColumnIndex column : columns) {
-    if (row[column].is_null()) {
-      const std::string& name = table.columns[column].name;
-      throw_violation(
-          context, table,
-          {.sqlstate = SqlState::not_null_violation,
-           .message = fmt::format(R"(column "{}" of relation "{}" contains null values)", name,
-                                  table.name),
-           .column_name = name});
-    }
-  }
+[[noreturn]] void throw_duplicated_key(StatementContext& context, const Relation& table,
+                                       const Index& index, const Row& row) {
+  throw_violation(
+      context, table,
+      {.sqlstate = SqlState::unique_violation,
+       .message = fmt::format("could not create unique index \"{}\"", index.name),
+       .detail = fmt::format(
+           "Key {} is duplicated.",
+           IndexEntryEncoder(table, index, context).describe_key(row, *context.evaluation)),
+       .constraint_name = index.name});
 }
 
 std::optional<std::string> build_index(StatementContext& context, const Relation& table,
@@ -70,7 +68,7 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
   return scan_rows(
       context, table, encoder.get_columns(), step, [&](Row& row, const Cursor& cursor) {
         if (is_primary) {
-          require_not_null(context, table, primary_key->columns, row);
+          require_existing_values(context, table, primary_key->columns, row);
         }
         const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
         const EntryKind kind =
@@ -85,13 +83,7 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
           context.transaction->put(entry_key, get_entry_value(kind, clustered_key),
                                    cursor.get_expiry());
         } else if (entry_value != get_entry_value(kind, clustered_key)) {
-          throw_violation(
-              context, table,
-              {.sqlstate = SqlState::unique_violation,
-               .message = fmt::format("could not create unique index \"{}\"", index.name),
-               .detail = fmt::format("Key {} is duplicated.",
-                                     encoder.describe_key(row, *context.evaluation)),
-               .constraint_name = index.name});
+          throw_duplicated_key(context, table, index, row);
         }
       });
 }
@@ -99,10 +91,19 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
 std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table,
                                                 const ScanStep& step) {
   const RowMirror mirror(table, context);
+  const Constraint* pending_key =
+      table.has_pending_primary_key() ? table.find_primary_key() : nullptr;
   return scan_rows(
       context, table, list_all_columns(table), step, [&](Row& row, const Cursor& cursor) {
-        if (!step.skips_existing_entries || !mirror.contains_row(row, *context.transaction)) {
-          mirror.put_row(row, cursor.get_expiry(), context);
+        if (pending_key != nullptr) {
+          require_existing_values(context, table, pending_key->columns, row);
+        }
+        if (step.skips_existing_entries && mirror.contains_row(row, *context.transaction)) {
+          return;
+        }
+        if (!mirror.put_row(row, cursor.get_expiry(), context)) {
+          throw_duplicated_key(context, table,
+                               *table.find_index(table.find_primary_key()->index_oid), row);
         }
       });
 }
@@ -111,12 +112,12 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
                                                const Constraint& constraint, const ScanStep& step) {
   if (constraint.kind == ConstraintKind::not_null) {
     return scan_rows(context, table, constraint.columns, step, [&](Row& row, const Cursor&) {
-      require_not_null(context, table, constraint.columns, row);
+      require_existing_values(context, table, constraint.columns, row);
     });
   }
   if (constraint.kind == ConstraintKind::foreign_key) {
     const ForeignKey foreign_key(*context.catalog, table, constraint);
-    const ReadIntent intent = step.is_online ? ReadIntent::uncertified : ReadIntent::existence;
+    const ReadIntent intent = step.online_range ? ReadIntent::uncertified : ReadIntent::existence;
     return scan_rows(context, table, constraint.columns, step, [&](Row& row, const Cursor&) {
       if (!is_reference_satisfied(foreign_key, row, *context.transaction, intent)) {
         throw_missing_parent(foreign_key, row, context);
@@ -126,23 +127,23 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
   const StandaloneExpression check = bind_standalone_expression(
       constraint.check_expression, context, {.table = &table, .target_type = types::boolean});
   return scan_rows(context, table, check.column_positions, step, [&](Row& row, const Cursor&) {
-    const Value result = check.evaluate(row, *context.evaluation);
-    if (!result.is_null() && !result.get_bool()) {
-      throw_violation(context, table,
-                      {.sqlstate = SqlState::check_violation,
-                       .message = fmt::format(
-                           R"(check constraint "{}" of relation "{}" is violated by some row)",
-                           constraint.name, table.name),
-                       .constraint_name = constraint.name});
-    }
+    require_existing_check(context, table, constraint, check.evaluate(row, *context.evaluation));
   });
 }
 
 }  // namespace
 
+bool is_online_rewrite(const Relation& table, Oid pending_oid) {
+  if (table.column_rewrite) {
+    return pending_oid == table.column_rewrite->oid;
+  }
+  return table.has_next_storage() &&
+         (pending_oid == table.oid || pending_oid == table.find_primary_key()->index_oid);
+}
+
 std::optional<std::string> process_existing_rows(StatementContext& context, const Relation& table,
                                                  Oid pending_oid, const ScanStep& step) {
-  if (pending_oid == table.oid) {
+  if (is_online_rewrite(table, pending_oid)) {
     return copy_to_next_storage(context, table, step);
   }
   const Index* index = table.find_index(pending_oid);
@@ -152,8 +153,8 @@ std::optional<std::string> process_existing_rows(StatementContext& context, cons
 }
 
 void mark_complete(Relation& table, Oid pending_oid) {
-  if (pending_oid == table.oid) {
-    table = make_reclustered_table(table);
+  if (is_online_rewrite(table, pending_oid)) {
+    table = make_rewritten_table(table);
   }
   for (Index& index : table.indexes) {
     index.is_ready |= index.oid == pending_oid;
@@ -220,7 +221,7 @@ void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,
                             const Relation& table) {
   Relation new_table = table;
   mark_complete(new_table, table.find_primary_key()->index_oid);
-  rewrite_table(editor, context, table, make_reclustered_table(new_table), [](std::span<Value>) {});
+  rewrite_table(editor, context, table, make_rewritten_table(new_table), [](std::span<Value>) {});
 }
 
 void add_row_id(Relation& table) {

@@ -17,17 +17,19 @@
 namespace quorate::sql {
 
 struct ScanStep {
-  // The first row key to process; empty for the start of the table.
-  std::string start_key;
+  // The rows of an online step, which certifies no read: it conflicts only on the keys that it
+  // writes. Nullopt for a certified scan of the whole table.
+  std::optional<KeyRange> online_range;
   std::size_t max_row_count = SIZE_MAX;
-  // An online step certifies no read: it conflicts only on the index entries that it writes.
-  bool is_online = false;
   // Reads each entry before writing it, which avoids conflicts on rows that writers have indexed.
   bool skips_existing_entries = false;
 };
 
-// Builds the pending index, checks the pending constraint or reclusters the table, for the rows of
-// `step`. Returns the key at which to continue, or nullopt at the end of the table. Throws SqlError
+// Whether the change copies the table to its next storage.
+[[nodiscard]] bool is_online_rewrite(const Relation& table, Oid pending_oid);
+
+// Builds the pending index, checks the pending constraint or rewrites the table, for the rows of
+// `step`. Returns the key at which to continue, or nullopt at the end of the range. Throws SqlError
 // on a violation.
 [[nodiscard]] std::optional<std::string> process_existing_rows(StatementContext& context,
                                                                const Relation& table,

@@ -6,8 +6,12 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/catalog/standalone_context.h"
+#include "sql/ddl/change_workers.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/scan_partitions.h"
+#include "sql/planner/standalone_expression.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -29,14 +33,55 @@ bool needs_reclustering(const Relation& table) {
          table.list_pending_oids().empty();
 }
 
+void allocate_next_storage(CatalogEditor& editor, Relation& table) {
+  for (Index& index : table.indexes) {
+    index.next_storage_id = editor.allocate_storage_id();
+  }
+}
+
+// Whether the expression calls no function that needs the session or the catalog.
+bool is_self_contained(std::string_view expression, const Relation& table,
+                       StatementContext context) {
+  static const FunctionRegistry builtin_functions = make_builtin_registry();
+  context.functions = &builtin_functions;
+  try {
+    std::ignore = bind_standalone_expression(expression, context, {.table = &table});
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
+bool is_self_contained(const Constraint& constraint, const Relation& table,
+                       const StatementContext& context) {
+  return constraint.kind != ConstraintKind::check ||
+         is_self_contained(constraint.check_expression, table, context);
+}
+
+// Neither a new view nor a dropped type changes the table's descriptor, so neither was refused.
+void require_valid_rewrite(const Catalog& catalog, const Relation& table) {
+  const ColumnRewrite& rewrite = *table.column_rewrite;
+  for (const auto& [oid, relation] : catalog.get_relations()) {
+    if (relation->reads_column(table.oid, rewrite.position)) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a view or rule");
+    }
+  }
+  const Oid type_oid = rewrite.column.type.oid;
+  if (type_oid >= first_user_oid && catalog.find_enum(type_oid & ~1U) == nullptr) {
+    throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", type_oid);
+  }
+}
+
 // Also starts a reclustering if the table needs one.
 void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oid) {
   editor.edit_relation(table_oid, [&](Relation& table) {
+    if (table.column_rewrite) {
+      require_valid_rewrite(editor.get_catalog(), table);
+    }
     mark_complete(table, pending_oid);
     if (needs_reclustering(table)) {
-      for (Index& index : table.indexes) {
-        index.next_storage_id = editor.allocate_storage_id();
-      }
+      allocate_next_storage(editor, table);
     }
   });
 }
@@ -59,17 +104,16 @@ class OnlineChange {
 
   void run_to_completion() {
     try {
-      std::size_t row_count = max_build_step_row_count / 16;
-      bool has_conflicted = false;
+      bool prefers_workers = true;
       while (state_ == State::pending) {
-        if (context_.evaluation->check_interrupts) {
-          context_.evaluation->check_interrupts();
+        std::vector<std::size_t> indexes;
+        if (try_step(
+                [&](const Relation& table) { indexes = advance_change(table, prefers_workers); }) &&
+            !indexes.empty()) {
+          prefers_workers = try_run_workers(indexes);
+        } else {
+          prefers_workers = true;
         }
-        const bool is_committed = try_transaction(
-            [&](const Relation& table) { run_step(table, row_count, has_conflicted); });
-        has_conflicted |= !is_committed;
-        row_count = is_committed ? std::min(row_count * 2, max_validation_step_row_count)
-                                 : std::max<std::size_t>(row_count / 4, 1);
       }
     } catch (const SqlError&) {
       remove_change();
@@ -82,7 +126,7 @@ class OnlineChange {
     }
     if (state_ == State::removed) {
       throw_sql_error(SqlState::object_not_in_prerequisite_state,
-                      "the index or constraint was dropped, or failed on another node, before it "
+                      "the schema change was dropped, or failed on another node, before it "
                       "was complete");
     }
   }
@@ -100,6 +144,7 @@ class OnlineChange {
     const Constraint* constraint = table->find_constraint(pending_oid_);
     // A reclustering changes no result, so one that was cancelled has not failed.
     const bool is_complete = pending_oid_ == table_oid_ ||
+                             table->completed_rewrite_oid == pending_oid_ ||
                              table->find_index(pending_oid_) != nullptr ||
                              (constraint != nullptr && constraint->is_validated) ||
                              (not_null_column_ && table->columns[*not_null_column_].is_not_null);
@@ -108,7 +153,9 @@ class OnlineChange {
 
   // Runs `body` and commits, if the change is still pending. Returns false after a conflict.
   bool try_transaction(absl::FunctionRef<void(const Relation&)> body) {
-    Transaction transaction = session_.get_service().get_transaction_manager().begin();
+    // A step must lose to the removal of an entry that it has not yet written.
+    Transaction transaction =
+        session_.get_service().get_transaction_manager().begin({.allows_revalidation = false});
     Transaction* const outer_transaction = std::exchange(context_.transaction, &transaction);
     const absl::Cleanup restore_context = [&] { context_.transaction = outer_transaction; };
     session_.refresh_catalog();
@@ -131,29 +178,93 @@ class OnlineChange {
     }
   }
 
-  void run_step(const Relation& table, std::size_t row_count, bool skips_existing_entries) {
-    const std::string progress_key = make_progress_key(pending_oid_);
-    const bool is_build = table.find_constraint(pending_oid_) == nullptr;
-    ScanStep step{
-        .max_row_count = is_build ? std::min(row_count, max_build_step_row_count) : row_count,
-        .is_online = true,
-        .skips_existing_entries = skips_existing_entries};
-    std::ignore = context_.transaction->get(progress_key, step.start_key, {ReadIntent::certified});
-    if (const auto next_key = process_existing_rows(context_, table, pending_oid_, step)) {
-      context_.transaction->put(progress_key, *next_key);
-      return;
+  // As try_transaction(), and adapts the size of the next step to the outcome.
+  bool try_step(absl::FunctionRef<void(const Relation&)> body) {
+    if (context_.evaluation->check_interrupts) {
+      context_.evaluation->check_interrupts();
     }
-    CatalogEditor editor(context_);
-    store_completed_change(editor, table_oid_, pending_oid_);
-    editor.finish();
+    const bool is_committed = try_transaction(body);
+    has_conflicted_ |= !is_committed;
+    step_row_count_ = is_committed ? std::min(step_row_count_ * 2, max_validation_step_row_count)
+                                   : std::max<std::size_t>(step_row_count_ / 4, 1);
+    return is_committed;
+  }
+
+  // Returns the unfinished partitions if workers should scan them. Otherwise runs one step, and
+  // completes the change if it was the last.
+  std::vector<std::size_t> advance_change(const Relation& table, bool prefers_workers) {
+    const Constraint* constraint = table.find_constraint(pending_oid_);
+    std::vector<ScanPartition> partitions = load_scan_partitions(
+        *context_.transaction, table, pending_oid_,
+        constraint == nullptr || is_self_contained(*constraint, table, context_));
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < partitions.size(); ++index) {
+      if (!partitions[index].is_finished()) {
+        indexes.push_back(index);
+      }
+    }
+    if (prefers_workers && indexes.size() > 1) {
+      return indexes;
+    }
+    if (!indexes.empty()) {
+      scan_next_rows(table, indexes[0], partitions[indexes[0]]);
+    }
+    if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
+      CatalogEditor editor(context_);
+      store_completed_change(editor, table_oid_, pending_oid_);
+      editor.finish();
+    }
+    return {};
+  }
+
+  bool try_run_workers(std::span<const std::size_t> indexes) {
+    SchemaService& service = session_.get_service();
+    const EvaluationContext settings = *context_.evaluation;
+    const auto run_worker = [&](std::size_t index, std::function<void()> check_interrupts) {
+      StandaloneContext worker(service, std::move(check_interrupts));
+      worker.context.role_oid = context_.role_oid;
+      worker.evaluation.time_zone = settings.time_zone;
+      worker.evaluation.transaction_time = settings.transaction_time;
+      worker.evaluation.statement_time = settings.statement_time;
+      worker.evaluation.extra_float_digits = settings.extra_float_digits;
+      OnlineChange(worker.context, table_oid_, pending_oid_).scan_partition(index);
+    };
+    return service.get_change_workers().try_run_tasks(indexes, run_worker,
+                                                      settings.check_interrupts);
+  }
+
+  // Returns once the partition is finished or outdated, or the change is no longer pending.
+  void scan_partition(std::size_t index) {
+    for (bool has_rows = true; has_rows && state_ == State::pending;) {
+      try_step([&](const Relation& table) {
+        auto partition = read_scan_partition(*context_.transaction, table, pending_oid_, index);
+        has_rows = partition && !partition->is_finished();
+        if (has_rows) {
+          scan_next_rows(table, index, *partition);
+        }
+      });
+    }
+  }
+
+  void scan_next_rows(const Relation& table, std::size_t index, ScanPartition& partition) {
+    const bool is_build = table.find_constraint(pending_oid_) == nullptr;
+    const ScanStep step{.online_range = KeyRange{partition.next_key, partition.end_key},
+                        .max_row_count = is_build
+                                             ? std::min(step_row_count_, max_build_step_row_count)
+                                             : step_row_count_,
+                        .skips_existing_entries = has_conflicted_};
+    partition.next_key =
+        process_existing_rows(context_, table, pending_oid_, step).value_or(partition.end_key);
+    write_scan_partition(*context_.transaction, pending_oid_, index, partition);
   }
 
   void remove_change() {
     const auto remove_from = [&](const Relation& table) {
       CatalogEditor editor(context_);
       const Constraint* constraint = table.find_constraint(pending_oid_);
-      if (pending_oid_ == table_oid_) {
+      if (pending_oid_ == table_oid_ || table.column_rewrite) {
         editor.edit_relation(table_oid_, [](Relation& edited) {
+          edited.column_rewrite.reset();
           for (Index& index : edited.indexes) {
             index.next_storage_id = {};
           }
@@ -180,25 +291,78 @@ class OnlineChange {
   Oid table_oid_;
   Oid pending_oid_;
   State state_ = State::pending;
+  std::size_t step_row_count_ = max_build_step_row_count / 4;
+  bool has_conflicted_ = false;
   // A completed NOT NULL constraint leaves only its column's flag.
   std::optional<ColumnIndex> not_null_column_;
 };
 
+bool can_change_online(DdlContext& ddl, const Relation& table) {
+  return ddl.allows_online_change && measure_table(ddl.context, table, 0) > 0;
+}
+
+void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
+  SchemaSession::from_context(ddl.context).add_post_commit_task([=](StatementContext& context) {
+    try {
+      run_online_change(context, table_oid, pending_oid);
+    } catch (const TransactionLimitError&) {
+      throw;
+    } catch (const TransactionError&) {
+      // The statement has committed, so no error may claim that nothing was written.
+      throw CommitOutcomeUnknownError();
+    }
+  });
+}
+
+// Whether the mirror can maintain and check everything that involves the column.
+bool can_mirror_column(StatementContext& context, const Relation& table, ColumnIndex position) {
+  const auto prevents_by_index = [&](const Index& index) {
+    return index.is_unique && std::ranges::count(index.keys, position, &IndexKey::column) != 0;
+  };
+  const auto prevents_by_constraint = [&](const Constraint& constraint) {
+    return std::ranges::count(constraint.columns, position) != 0 &&
+           (constraint.kind == ConstraintKind::foreign_key ||
+            !is_self_contained(constraint, table, context));
+  };
+  return std::ranges::none_of(table.indexes, prevents_by_index) &&
+         std::ranges::none_of(table.constraints, prevents_by_constraint) &&
+         !(table.expiry && table.expiry->column == position);
+}
+
 }  // namespace
+
+bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnIndex position,
+                               const Column& column, const std::string& expression) {
+  if (!can_change_online(ddl, table) || !table.list_pending_oids().empty() ||
+      !can_mirror_column(ddl.context, table, position) ||
+      !is_self_contained(expression, table, ddl.context)) {
+    return false;
+  }
+  const EvaluationContext& evaluation = *ddl.context.evaluation;
+  const Oid oid = ddl.editor.allocate_oid();
+  Relation new_table = table;
+  new_table.column_rewrite = {.oid = oid,
+                              .position = position,
+                              .column = column,
+                              .expression = expression,
+                              .time_zone_name = evaluation.time_zone.get_name(),
+                              .statement_time = evaluation.statement_time,
+                              .extra_float_digits = evaluation.extra_float_digits};
+  allocate_next_storage(ddl.editor, new_table);
+  ddl.editor.put_descriptor(std::move(new_table));
+  schedule_online_change(ddl, table.oid, oid);
+  return true;
+}
 
 void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
   const Relation& table = ddl.catalog.get_relation(table_oid);
-  if (ddl.allows_online_change && measure_table(ddl.context, table, 0) > 0) {
-    SchemaSession::from_context(ddl.context).add_post_commit_task([=](StatementContext& context) {
-      try {
-        run_online_change(context, table_oid, pending_oid);
-      } catch (const TransactionLimitError&) {
-        throw;
-      } catch (const TransactionError&) {
-        // The statement has committed, so no error may claim that nothing was written.
-        throw CommitOutcomeUnknownError();
-      }
-    });
+  if (can_change_online(ddl, table)) {
+    // One copy then both checks a primary key and clusters the table by it.
+    if (table.has_pending_primary_key() && table.list_pending_oids().size() == 1) {
+      ddl.editor.edit_relation(
+          table_oid, [&](Relation& edited) { allocate_next_storage(ddl.editor, edited); });
+    }
+    schedule_online_change(ddl, table_oid, pending_oid);
   } else if (can_rewrite_for_index(ddl.context, table, pending_oid)) {
     cluster_by_primary_key(ddl.editor, ddl.context, table);
   } else {
@@ -211,7 +375,7 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
 void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid) {
   OnlineChange(context, table_oid, pending_oid).run_to_completion();
   const Relation* table = context.catalog->find_relation(table_oid);
-  if (table != nullptr && table->is_reclustering()) {
+  if (table != nullptr && is_pending(*table, table_oid)) {
     // The statement has succeeded however this ends: a reclustering changes no result.
     try {
       OnlineChange(context, table_oid, table_oid).run_to_completion();

@@ -1,7 +1,7 @@
 #pragma once
 
-// Completes pending indexes and constraints in small transactions, beside live writes. Each step
-// stores its position, so any node can continue, and several nodes may run steps at once.
+// Completes pending indexes, constraints and rewrites in small transactions, beside live writes.
+// Each step stores its position, so any node can continue, and several nodes may run steps at once.
 
 #include "sql/catalog/descriptors.h"
 #include "sql/ddl/ddl_context.h"
@@ -10,6 +10,13 @@ namespace quorate::sql {
 
 // Completes the change now, in the statement's transaction, or schedules it for after the commit.
 void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid);
+
+// Schedules an online rewrite after which `column` is at `position`, with the value of the stored
+// text `expression`. `table` replaces the current descriptor meanwhile. Returns false, having
+// changed nothing, if the rewrite must run in the statement's transaction instead.
+[[nodiscard]] bool try_rewrite_column_online(DdlContext& ddl, const Relation& table,
+                                             ColumnIndex position, const Column& column,
+                                             const std::string& expression);
 
 // Waits until the change is complete. On SqlError, removes it and rethrows. After a
 // TransactionError it stays pending. Overwrites context.catalog.

@@ -157,6 +157,10 @@ void visit_expression_texts(Relation& table, absl::FunctionRef<void(std::string&
   for (Column& column : table.columns) {
     visit_text(column.default_expression);
   }
+  if (table.column_rewrite) {
+    visit_text(table.column_rewrite->expression);
+    visit_text(table.column_rewrite->column.default_expression);
+  }
   for (Constraint& constraint : table.constraints) {
     visit_text(constraint.check_expression);
   }

@@ -32,8 +32,9 @@ class UtilityClient {
 };
 
 struct UtilityOptions {
-  // True outside a transaction block, if the query text has no other statement. An index build or
-  // validation on a large table then continues online, in SchemaSession::finish_commit().
+  // True outside a transaction block, if the query text has no other statement. An index build,
+  // validation or rewrite on a large table then continues online, in
+  // SchemaSession::finish_commit().
   bool is_only_statement = false;
 };
 

@@ -63,7 +63,7 @@ bool is_independent(const Relation& table, ColumnIndex column) {
     return constraint.kind == ConstraintKind::check ||
            std::ranges::find(constraint.columns, column) != constraint.columns.end();
   };
-  return !table.expiry && !table.is_reclustering() &&
+  return !table.expiry && !table.has_next_storage() &&
          std::ranges::none_of(table.indexes, is_index_affected) &&
          std::ranges::none_of(table.constraints, is_constraint_affected);
 }

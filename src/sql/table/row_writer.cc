@@ -8,7 +8,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
-#include "sql/table/reclustering.h"
+#include "sql/table/row_mirror.h"
 #include "sql/table/violations.h"
 
 namespace quorate::sql {
@@ -34,6 +34,8 @@ struct WritePlan {
 };
 
 namespace {
+
+constexpr std::size_t min_bulk_insert_count = 256;
 
 // Ascending within a process and roughly across nodes, so scans return rows in insertion order.
 // The low bits differ between processes; the caller handles the rare collision.
@@ -101,7 +103,7 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
   for (const Index& index : std::span(table.indexes).subspan(1)) {
     plan.secondary_indexes.emplace_back(table, index, context);
   }
-  if (table.is_reclustering()) {
+  if (table.has_next_storage()) {
     plan.mirror = std::make_unique<const RowMirror>(table, context);
   }
   return std::make_shared<const WritePlan>(std::move(plan));
@@ -191,7 +193,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
   }
   if (plan_->mirror != nullptr) [[unlikely]] {
     plan_->mirror->remove_row(old_row, *context_);
-    plan_->mirror->put_row(new_row, expiry, *context_);
+    put_mirrored_row(new_row, expiry);
   }
   for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
     record_parent_change(foreign_key, old_row, new_row, foreign_key_events_);
@@ -261,9 +263,27 @@ void RowWriter::check_row(std::span<const Value> row) {
   }
 }
 
+// A bulk load usually fills an empty index or appends to one. Knowing where the stored keys end
+// saves a storage read for each check of uniqueness.
+void RowWriter::find_unused_key_ranges() {
+  const auto probe_index = [&](const Index& index, std::string_view start_key) {
+    const std::string prefix = make_storage_prefix(index.storage_id);
+    context_->transaction->find_empty_range({prefix, get_prefix_end(prefix)}, start_key);
+  };
+  probe_index(plan_->table->get_clustered_index(), row_key_);
+  for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
+    if (index.get_index().is_unique) {
+      probe_index(index.get_index(), {});
+    }
+  }
+}
+
 // Assigns row_key_. With a row identifier, that key is unused.
 void RowWriter::prepare_insert(std::span<Value> row) {
   check_row(row);
+  if (++insert_count_ == min_bulk_insert_count) [[unlikely]] {
+    find_unused_key_ranges();
+  }
   if (!plan_->row_id_column) {
     encode_row_key(row_key_, *plan_->table, row);
     return;
@@ -286,7 +306,7 @@ void RowWriter::write_new_row(std::span<const Value> row,
         are_all_indexes_checked || std::ranges::count(checked_indexes, &index.get_index()) != 0);
   }
   if (plan_->mirror != nullptr) [[unlikely]] {
-    plan_->mirror->put_row(row, expiry, *context_);
+    put_mirrored_row(row, expiry);
   }
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
     record_child_change(foreign_key, {}, row, row_key_, *context_->transaction,
@@ -314,6 +334,14 @@ void RowWriter::put_row(std::span<const Value> row, WallTime expiry) {
   std::string& value = buffer.bytes;
   plan_->encoder.encode_value(value, row);
   context_->transaction->put(row_key_, value, expiry);
+}
+
+void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
+  if (!plan_->mirror->put_row(row, expiry, *context_)) {
+    const Relation& table = *plan_->table;
+    throw_duplicate_key(table, *table.find_index(table.find_primary_key()->index_oid), row,
+                        *context_);
+  }
 }
 
 void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row) {

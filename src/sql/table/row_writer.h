@@ -54,12 +54,14 @@ class RowWriter {
 
  private:
   void check_row(std::span<const Value> row);
+  void find_unused_key_ranges();
   void prepare_insert(std::span<Value> row);
   void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
                      bool are_all_indexes_checked);
   void encode_old_row_key(std::span<const Value> old_row);
   void require_unused_row_key(std::span<const Value> row);
   void put_row(std::span<const Value> row, WallTime expiry);
+  void put_mirrored_row(std::span<const Value> row, WallTime expiry);
   void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
   void put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row, WallTime expiry,
                        bool is_known_unique);
@@ -67,6 +69,7 @@ class RowWriter {
 
   const WritePlan* plan_;
   StatementContext* context_;
+  std::size_t insert_count_ = 0;
   std::string row_key_;
   std::string old_row_key_;
   std::string entry_key_;

@@ -24,6 +24,33 @@ void throw_violation(StatementContext& context, const Relation& table, Violation
   throw std::move(error);
 }
 
+void require_existing_values(StatementContext& context, const Relation& table,
+                             std::span<const ColumnIndex> columns, std::span<const Value> row) {
+  for (const ColumnIndex column : columns) {
+    if (row[column].is_null()) {
+      const std::string& name = table.columns[column].name;
+      throw_violation(
+          context, table,
+          {.sqlstate = SqlState::not_null_violation,
+           .message = fmt::format(R"(column "{}" of relation "{}" contains null values)", name,
+                                  table.name),
+           .column_name = name});
+    }
+  }
+}
+
+void require_existing_check(StatementContext& context, const Relation& table,
+                            const Constraint& constraint, const Value& result) {
+  if (!result.is_null() && !result.get_bool()) {
+    throw_violation(
+        context, table,
+        {.sqlstate = SqlState::check_violation,
+         .message = fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)",
+                                constraint.name, table.name),
+         .constraint_name = constraint.name});
+  }
+}
+
 std::string describe_columns(const Relation& table, std::span<const ColumnIndex> columns,
                              std::span<const Value> values, const EvaluationContext& context) {
   std::vector<std::string_view> names;

@@ -25,6 +25,13 @@ struct Violation {
 [[noreturn]] void throw_violation(StatementContext& context, const Relation& table,
                                   Violation violation);
 
+// Both report the violations of a row that a schema change finds. The first requires that
+// `columns` are not NULL, the second that the `result` of a CHECK is not false.
+void require_existing_values(StatementContext& context, const Relation& table,
+                             std::span<const ColumnIndex> columns, std::span<const Value> row);
+void require_existing_check(StatementContext& context, const Relation& table,
+                            const Constraint& constraint, const Value& result);
+
 // "(a, b)=(1, 2)". `values` has one element per element of `columns`.
 [[nodiscard]] std::string describe_columns(const Relation& table,
                                            std::span<const ColumnIndex> columns,

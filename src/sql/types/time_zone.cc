@@ -174,6 +174,20 @@ std::int32_t TimeZone::get_offset_at_local(std::int64_t local_timestamp) const {
   return static_cast<std::int32_t>(absl::ToInt64Seconds(local_as_utc - time));
 }
 
+std::vector<TimeZone> TimeZone::list_named_zones() {
+  std::vector<TimeZone> zones;
+  for (const auto& [lower_case_name, name] : get_zone_names()) {
+    if (std::optional<TimeZone> zone = find_in_database(name)) {
+      zones.push_back(std::move(*zone));
+    }
+  }
+  return zones;
+}
+
+bool TimeZone::is_daylight_saving_time(std::int64_t utc_timestamp) const {
+  return rules_ && rules_->At(convert_to_absolute_time(utc_timestamp)).is_dst;
+}
+
 std::string TimeZone::get_abbreviation(std::int64_t utc_timestamp) const {
   if (rules_) {
     return rules_->At(convert_to_absolute_time(utc_timestamp)).zone_abbr;

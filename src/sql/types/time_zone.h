@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/time/time.h>
 
@@ -19,6 +20,8 @@ class TimeZone {
   [[nodiscard]] static std::optional<TimeZone> find_by_setting(std::string_view setting);
   // Accepts the zones of AT TIME ZONE and of timestamp input: abbreviations, names, POSIX offsets.
   [[nodiscard]] static std::optional<TimeZone> find_by_name(std::string_view name);
+  // The zones of the tz database.
+  [[nodiscard]] static std::vector<TimeZone> list_named_zones();
   // Positive is east of Greenwich.
   [[nodiscard]] static TimeZone from_offset(std::int32_t offset_seconds);
 
@@ -29,6 +32,7 @@ class TimeZone {
   // A skipped local time takes the offset before the transition, a repeated one the offset after.
   [[nodiscard]] std::int32_t get_offset_at_local(std::int64_t local_timestamp) const;
   [[nodiscard]] std::string get_abbreviation(std::int64_t utc_timestamp) const;
+  [[nodiscard]] bool is_daylight_saving_time(std::int64_t utc_timestamp) const;
 
  private:
   [[nodiscard]] static std::optional<TimeZone> find_in_database(std::string_view name);

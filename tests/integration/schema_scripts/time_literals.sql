@@ -30,3 +30,4 @@ SELECT constraint_type, count(*) FROM information_schema.table_constraints
     WHERE table_schema = 'time_literals' AND table_name = 't' GROUP BY 1;
 SELECT check_clause FROM information_schema.check_constraints
     WHERE constraint_schema = 'time_literals' AND constraint_name LIKE '%not_null';
+SELECT * FROM pg_timezone_names WHERE name IN ('UTC', 'Asia/Kolkata', 'America/Phoenix');

@@ -6,6 +6,16 @@
 namespace quorate::sql {
 namespace {
 
+void scan_time_zones(SystemScan& scan) {
+  const std::int64_t timestamp = convert_to_timestamp(scan.context.evaluation->transaction_time);
+  for (const TimeZone& zone : TimeZone::list_named_zones()) {
+    const Duration offset = std::chrono::seconds(zone.get_offset_at_utc(timestamp));
+    scan.emit_row({zone.get_name(), zone.get_abbreviation(timestamp),
+                   Value::from_interval({.microseconds = offset.count()}),
+                   zone.is_daylight_saving_time(timestamp)});
+  }
+}
+
 void scan_schemas(SystemScan& scan) {
   for (const auto& [oid, schema] : scan.catalog.get_schemas()) {
     // pg_dump would emit the grants of a system schema.
@@ -140,6 +150,10 @@ std::vector<SystemTable> list_object_tables() {
          scan.emit_row({950, "C"});
          scan.emit_row({951, "POSIX"});
        }},
+      {0, "pg_timezone_names", "name text, abbrev text, utc_offset interval, is_dst bool",
+       scan_time_zones},
+      {0, "pg_timezone_abbrevs", "abbrev text, utc_offset interval, is_dst bool",
+       [](SystemScan&) { throw_unsupported("pg_timezone_abbrevs"); }},
       {pg_extension_oid, "pg_extension",
        "oid oid, extname name=quorate, extowner oid=10, extnamespace oid=11, "
        "extrelocatable bool=f, extversion text=1, extconfig _oid=, extcondition _text=",

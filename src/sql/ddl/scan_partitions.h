@@ -1,0 +1,43 @@
+#pragma once
+
+// The stored progress of an online change. A large table is scanned in several key ranges at once,
+// so that the encoding, certification and application of their steps overlap, as do their round
+// trips.
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+inline constexpr std::size_t max_scan_partition_count = 4;
+
+struct ScanPartition {
+  // The clustered index's. If either has changed since, the scan starts again.
+  StorageId storage_id;
+  StorageId next_storage_id;
+  // The row keys that remain.
+  std::string next_key;
+  std::string end_key;
+
+  [[nodiscard]] bool is_finished() const { return next_key >= end_key; }
+  void serialize(auto& archive) { archive(storage_id, next_storage_id, next_key, end_key); }
+};
+
+// A certified read. Nullopt if the partition is absent or belongs to earlier storage of `table`.
+[[nodiscard]] std::optional<ScanPartition> read_scan_partition(Transaction& transaction,
+                                                               const Relation& table,
+                                                               Oid pending_oid, std::size_t index);
+void write_scan_partition(Transaction& transaction, Oid pending_oid, std::size_t index,
+                          const ScanPartition& partition);
+// Returns max_scan_partition_count partitions, after storing new ones if there are none. A table
+// that is small, or not `is_divisible`, is entirely in the first.
+[[nodiscard]] std::vector<ScanPartition> load_scan_partitions(Transaction& transaction,
+                                                              const Relation& table,
+                                                              Oid pending_oid, bool is_divisible);
+
+}  // namespace quorate::sql

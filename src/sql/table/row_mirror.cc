@@ -1,0 +1,177 @@
+#include "sql/table/row_mirror.h"
+
+#include <algorithm>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/table/violations.h"
+
+namespace quorate::sql {
+namespace {
+
+std::optional<ColumnIndex> find_distinguishing_column(const Relation& table) {
+  return table.has_pending_primary_key() ? table.get_clustered_index().keys[0].column
+                                         : std::nullopt;
+}
+
+Relation make_mirrored_table(const Relation& table) {
+  Relation mirrored_table = make_rewritten_table(table);
+  if (const std::optional<ColumnIndex> column = find_distinguishing_column(table)) {
+    mirrored_table.columns[*column].is_dropped = false;
+  }
+  return mirrored_table;
+}
+
+}  // namespace
+
+Relation make_rewritten_table(const Relation& table) {
+  Relation new_table = table;
+  if (const std::optional<ColumnRewrite> rewrite = std::exchange(new_table.column_rewrite, {})) {
+    new_table.completed_rewrite_oid = rewrite->oid;
+    new_table.columns.resize(std::max<std::size_t>(table.columns.size(), rewrite->position + 1));
+    new_table.columns[rewrite->position] = rewrite->column;
+    new_table.columns[rewrite->position].missing_value.reset();
+    for (Index& index : new_table.indexes) {
+      for (IndexKey& key : index.keys) {
+        key.type = key.column == rewrite->position ? rewrite->column.type : key.type;
+      }
+    }
+  } else {
+    const ColumnIndex row_id_column = *table.get_clustered_index().keys[0].column;
+    new_table.columns[row_id_column] = {.type = types::int8, .is_dropped = true};
+    const auto primary_index =
+        std::ranges::find(new_table.indexes, table.find_primary_key()->index_oid, &Index::oid);
+    new_table.indexes.front() = *primary_index;
+    new_table.indexes.erase(primary_index);
+  }
+  for (Index& index : new_table.indexes) {
+    index.storage_id = std::exchange(index.next_storage_id, {});
+  }
+  return new_table;
+}
+
+RowMirror::RowMirror(const Relation& table, StatementContext& context)
+    : table_(make_mirrored_table(table)),
+      encoder_(table_),
+      decoder_(table_, list_all_columns(table_)),
+      row_id_column_(find_distinguishing_column(table)) {
+  for (const Index& index : std::span(table_.indexes).subspan(1)) {
+    secondary_indexes_.emplace_back(table_, index, context);
+  }
+  const std::optional<ColumnRewrite>& rewrite = table.column_rewrite;
+  if (!rewrite) {
+    return;
+  }
+  Conversion& conversion = conversion_.emplace(Conversion{});
+  conversion.column = rewrite->position;
+  conversion.expression = bind_standalone_expression(
+      rewrite->expression, context, {.table = &table, .target_type = rewrite->column.type});
+  const std::optional<TimeZone> time_zone = TimeZone::find_by_setting(rewrite->time_zone_name);
+  if (!time_zone) {
+    throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
+                    rewrite->time_zone_name);
+  }
+  conversion.evaluation.time_zone = *time_zone;
+  conversion.evaluation.transaction_time = rewrite->statement_time;
+  conversion.evaluation.statement_time = rewrite->statement_time;
+  conversion.evaluation.extra_float_digits = rewrite->extra_float_digits;
+  for (const Constraint& constraint : table_.constraints) {
+    if (constraint.kind == ConstraintKind::check && constraint.is_validated &&
+        std::ranges::count(constraint.columns, rewrite->position) != 0) {
+      conversion.checks.emplace_back(
+          &constraint,
+          bind_standalone_expression(constraint.check_expression, context,
+                                     {.table = &table_, .target_type = types::boolean}));
+    }
+  }
+}
+
+bool RowMirror::put_row(std::span<const Value> row, WallTime expiry,
+                        StatementContext& context) const {
+  std::string row_key;
+  encode_row_key(row_key, table_, row);
+  Row copy;
+  if (row_id_column_ &&
+      read_copy(row_key, row, *context.transaction, copy) == KeyState::other_row) {
+    return false;
+  }
+  if (conversion_) {
+    copy = convert_row(row, context);
+    row = copy;
+  }
+  ValueBuffer buffer;
+  encoder_.encode_value(buffer.bytes, row);
+  context.transaction->put(row_key, buffer.bytes, expiry);
+  const std::string_view clustered_key = strip_storage_prefix(row_key);
+  for (const IndexEntryEncoder& index : secondary_indexes_) {
+    const EntryKind kind = index.encode_key(buffer.bytes, row, clustered_key, *context.evaluation);
+    if (kind != EntryKind::absent) {
+      context.transaction->put(buffer.bytes, get_entry_value(kind, clustered_key), expiry);
+    }
+  }
+  return true;
+}
+
+// The entries are those of the stored copy: converting `row` again may fail or give another value.
+void RowMirror::remove_row(std::span<const Value> row, StatementContext& context) const {
+  std::string row_key;
+  encode_row_key(row_key, table_, row);
+  Row copy;
+  const KeyState state = read_copy(row_key, row, *context.transaction, copy);
+  if (state != KeyState::other_row) {
+    context.transaction->remove(row_key);
+  }
+  if (state != KeyState::own_copy) {
+    return;
+  }
+  std::string entry_key;
+  for (const IndexEntryEncoder& index : secondary_indexes_) {
+    if (index.encode_key(entry_key, copy, strip_storage_prefix(row_key), *context.evaluation) !=
+        EntryKind::absent) {
+      context.transaction->remove(entry_key);
+    }
+  }
+}
+
+bool RowMirror::contains_row(std::span<const Value> row, Transaction& transaction) const {
+  std::string row_key;
+  encode_row_key(row_key, table_, row);
+  Row copy;
+  return read_copy(row_key, row, transaction, copy) == KeyState::own_copy;
+}
+
+RowMirror::KeyState RowMirror::read_copy(std::string_view row_key, std::span<const Value> row,
+                                         Transaction& transaction, Row& copy) const {
+  ValueBuffer buffer;
+  if (!transaction.get(row_key, buffer.bytes, {ReadIntent::uncertified, Visibility::latest})) {
+    return KeyState::unused;
+  }
+  copy.resize(table_.columns.size());
+  decoder_.decode_row(row_key, buffer.bytes, copy);
+  if (!row_id_column_ ||
+      copy[*row_id_column_].get_integer() == row[*row_id_column_].get_integer()) {
+    return KeyState::own_copy;
+  }
+  // The caller does not write this key, and yet depends on its owner.
+  transaction.certify_key(row_key);
+  return KeyState::other_row;
+}
+
+Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context) const {
+  EvaluationContext evaluation = conversion_->evaluation;
+  evaluation.catalog = context.evaluation->catalog;
+  evaluation.check_interrupts = context.evaluation->check_interrupts;
+  evaluation.random_state = {generate_random_id(), generate_random_id()};
+  Row new_row(table_.columns.size());
+  std::ranges::copy(row, new_row.begin());
+  const ColumnIndex column = conversion_->column;
+  new_row[column] = conversion_->expression.evaluate(row, evaluation);
+  if (table_.columns[column].is_not_null) {
+    require_existing_values(context, table_, std::span(&column, 1), new_row);
+  }
+  for (const auto& [constraint, check] : conversion_->checks) {
+    require_existing_check(context, table_, *constraint, check.evaluate(new_row, evaluation));
+  }
+  return new_row;
+}
+
+}  // namespace quorate::sql
