@@ -59,6 +59,8 @@ Fairness costs 40% of a contended row's throughput, because a turn includes the 
 and it makes others wait for the long transaction, as a lock would. That is why it starts only at the
 fourth loss in a row.
 
+[starvation.md](starvation.md) has what these reservations missed.
+
 ## Merged increments
 
 The same ten clients with `quorate.merge_increments = on` committed 4,902 transactions without an

@@ -36,5 +36,11 @@ Parse and Close messages were skipped, so those are undone too.
   updating one row and inserting into a serial table, on one node of a busy machine: 31 transactions
   a second before, 8,162 after, one run each.
 
+- **A resend cost two round trips.** One that reaches a node before the original is applied there
+  loses certification, and was then forwarded only to fail with 23505: 0.4% of all writes, which is
+  enough to set the far site's p99. The rejection is itself an entry submitted after the request
+  arrived, so it serves as the barrier of a local rerun. Only a rerun that still writes is forwarded.
+  A `snapshot_too_old` from a change of epoch has no entry of its own, and is no barrier.
+
 Parse trees are not sent, and the sequencer declines if its catalog version differs. That one
 comparison guarantees that its result types are those the client was told.

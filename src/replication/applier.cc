@@ -10,7 +10,7 @@ namespace quorate {
 Applier::Applier(ReplicaContext& context, Origin& origin, MarkerHandler handle_marker)
     : context_(context),
       origin_(origin),
-      hooks_{.handle_marker = std::move(handle_marker)},
+      handle_marker_(std::move(handle_marker)),
       state_(context.environment.storage.get_applied_state()),
       view_(decode_applied_view(state_)),
       last_progress_time_(context.current_time) {}
@@ -45,7 +45,7 @@ void Applier::apply_stable_batches() {
             return bytes.status();
           }
         }
-        return apply_batches(batches, std::move(state), boot, environment.storage, hooks_);
+        return apply_batches(batches, std::move(state), boot, environment.storage, handle_marker_);
       },
       [this](absl::StatusOr<ReplayResult> result) { complete_apply(std::move(result)); });
 }
@@ -57,7 +57,6 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
   }
   is_busy_ = false;
   last_progress_time_ = context_.current_time;
-  hooks_.staged_byte_count = 0;
   state_ = std::move(result->state);
   context_.counters.applied_commit_count += result->commit_count;
   context_.counters.applied_conflict_count += result->conflict_count;
@@ -86,6 +85,7 @@ void Applier::start_installation() {
     return;
   }
   is_busy_ = true;
+  installed_sequence_number_ = installation.position.sequence_number;
   Storage& storage = context_.environment.storage;
   context_.run_async(
       context_.environment.apply_executor,
@@ -112,10 +112,17 @@ std::uint64_t Applier::get_lag_entry_count() const {
 }
 
 bool Applier::is_stalled() const {
-  constexpr std::uint64_t bytes_per_timeout = std::uint64_t{64} << 20U;
-  return context_.current_time - last_progress_time_ >
-         scale_timeout(context_.options.apply_stall_timeout, hooks_.staged_byte_count,
-                       bytes_per_timeout);
+  return context_.current_time - last_progress_time_ > context_.options.apply_stall_timeout;
+}
+
+std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,
+                                                         SequenceNumber through) const {
+  if (after < installed_sequence_number_.load()) {
+    return std::nullopt;
+  }
+  absl::StatusOr<SharedBytes> bytes =
+      context_.environment.log.read(after + 1, context_.options.max_apply_byte_count);
+  return bytes.ok() ? extract_commits(parse_batches(*std::move(bytes), through)) : std::nullopt;
 }
 
 }  // namespace quorate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "replication/batch_replay.h"
@@ -19,6 +20,9 @@ class Applier {
   // Replaces the storage with the staged checkpoint, which is at `position`, unless the log has
   // carried the storage past it meanwhile.
   void install_checkpoint(LogPosition position, absl::AnyInvocable<void(absl::Status)> callback);
+  // See Replica. Thread-safe.
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
+                                                                SequenceNumber through) const;
 
   [[nodiscard]] const StorageState& get_state() const { return state_; }
   [[nodiscard]] SequenceNumber get_sequence_number() const {
@@ -40,7 +44,9 @@ class Applier {
 
   ReplicaContext& context_;
   Origin& origin_;
-  ReplayHooks hooks_;
+  MarkerHandler handle_marker_;
+  // The log may hold entries through this one that were never committed.
+  std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;
   View view_;
   bool is_busy_ = false;

@@ -1,10 +1,8 @@
 #include "replication/batch_replay.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "replication/entry.h"
-#include "replication/staged_mutations.h"
 
 namespace quorate {
 namespace {
@@ -26,8 +24,8 @@ Outcome make_outcome(const Entry& entry, SequenceNumber sequence_number) {
 struct PendingEntries {
   std::vector<CommittedMutations> commits;
   std::vector<std::string_view> markers;
-  // By index into `commits`, whose mutations are still empty.
-  std::vector<std::pair<std::size_t, StagedMutations>> staged_commits;
+  // The entry of the latest batch, if that is a staged commit.
+  std::optional<StagedMutations> staged_commit;
 };
 
 void collect_entries(const Batch& batch, BootId local_boot, PendingEntries& pending,
@@ -39,9 +37,10 @@ void collect_entries(const Batch& batch, BootId local_boot, PendingEntries& pend
     if (!entry.mutations.empty()) {
       pending.commits.push_back({sequence_number, entry.mutations});
     } else if (entry.kind == EntryKind::staged_commit) {
-      pending.staged_commits.emplace_back(pending.commits.size(),
-                                          decode<StagedMutations>(entry.detail));
-      pending.commits.push_back({sequence_number});
+      if (batch.get_header().entry_count != 1) {
+        throw DecodeError("a staged commit is not the only entry of its batch");
+      }
+      pending.staged_commit = decode<StagedMutations>(entry.detail);
     } else if (entry.kind == EntryKind::marker) {
       pending.markers.push_back(entry.detail);
     }
@@ -55,35 +54,11 @@ void collect_entries(const Batch& batch, BootId local_boot, PendingEntries& pend
   decoder.require_end();
 }
 
-// A staged commit's fragments were stable before it was submitted, so they are in earlier batches.
-// Applies those, and keeps what the latest batch added from first_commit_index on.
-absl::Status resolve_staged_commits(const StorageState& previous_state,
-                                    std::size_t first_commit_index, PendingEntries& pending,
-                                    std::deque<std::string>& buffers, Storage& storage,
-                                    ReplayHooks& hooks) {
-  const std::span<const CommittedMutations> commits = pending.commits;
-  if (absl::Status status = storage.apply(commits.first(first_commit_index), previous_state);
-      !status.ok()) {
-    return status;
-  }
-  for (const auto& [commit_index, staged] : pending.staged_commits) {
-    hooks.staged_byte_count += staged.byte_count;
-    absl::StatusOr<std::string> mutations = read_staged_mutations(staged, *storage.get_snapshot());
-    if (!mutations.ok()) {
-      return mutations.status();
-    }
-    pending.commits[commit_index].mutations = buffers.emplace_back(*std::move(mutations));
-  }
-  pending.commits.erase(pending.commits.begin(),
-                        pending.commits.begin() + static_cast<std::ptrdiff_t>(first_commit_index));
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, StorageState state,
                                            BootId local_boot, Storage& storage,
-                                           ReplayHooks& hooks) {
+                                           MarkerHandler& handle_marker) {
   ReplayResult result;
   PendingEntries pending;
   for (const Batch& batch : batches) {
@@ -93,7 +68,6 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
           fmt::format("batch at sequence_number={} does not continue applied position {}",
                       header.first_sequence_number, state.position));
     }
-    const std::size_t first_commit_index = pending.commits.size();
     try {
       if (header.kind == BatchKind::view) {
         result.views.push_back(decode_view_batch(batch));
@@ -105,31 +79,53 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
       return absl::DataLossError(fmt::format("batch at sequence_number={} is malformed: {}",
                                              header.first_sequence_number, error.what()));
     }
-    std::deque<std::string> staged_buffers;
-    if (!pending.staged_commits.empty()) {
-      if (absl::Status status = resolve_staged_commits(state, first_commit_index, pending,
-                                                       staged_buffers, storage, hooks);
-          !status.ok()) {
+    // Its fragments may be among the pending commits.
+    if (pending.staged_commit && !pending.commits.empty()) {
+      if (absl::Status status = storage.apply(pending.commits, state); !status.ok()) {
         return status;
       }
     }
     state.position = batch.get_last_position();
     state.timestamp = std::max(state.timestamp, header.timestamp);
-    if (pending.markers.empty() && staged_buffers.empty() && &batch != &batches.back()) {
+    if (pending.markers.empty() && !pending.staged_commit && &batch != &batches.back()) {
       continue;
     }
-    if (absl::Status status = storage.apply(pending.commits, state); !status.ok()) {
+    if (absl::Status status = pending.staged_commit ? storage.apply_staged_mutations(
+                                                          *std::move(pending.staged_commit), state)
+                                                    : storage.apply(pending.commits, state);
+        !status.ok()) {
       return status;
     }
     for (const std::string_view marker : pending.markers) {
-      if (hooks.handle_marker) {
-        hooks.handle_marker(marker, storage.get_snapshot());
+      if (handle_marker) {
+        handle_marker(marker, storage.get_snapshot());
       }
     }
     pending = {};
   }
   result.state = std::move(state);
   return result;
+}
+
+std::optional<OrderedTail> extract_commits(std::span<const Batch> batches) {
+  OrderedTail tail;
+  for (const Batch& batch : batches) {
+    const BatchHeader& header = batch.get_header();
+    tail.last_sequence_number = batch.get_last_position().sequence_number;
+    Decoder decoder(batch.get_payload());
+    for (std::uint32_t index = 0; header.kind == BatchKind::data && index < header.entry_count;
+         ++index) {
+      const Entry entry = read_entry(decoder);
+      if (entry.kind == EntryKind::staged_commit) {
+        return std::nullopt;
+      }
+      if (!entry.mutations.empty()) {
+        tail.commits.push_back({header.first_sequence_number + index,
+                                batch.get_bytes().share_subview(entry.mutations)});
+      }
+    }
+  }
+  return tail;
 }
 
 View decode_applied_view(const StorageState& state) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <span>
 #include <utility>
@@ -23,16 +22,14 @@ struct ReplayResult {
   std::uint64_t conflict_count = 0;
 };
 
-struct ReplayHooks {
-  // May be empty.
-  MarkerHandler handle_marker;
-  // Grows before staged mutations are applied, which takes long.
-  std::atomic<std::uint64_t> staged_byte_count = 0;
-};
-
-// Applies stable batches that continue `state`, the storage's applied state.
+// Applies stable batches that continue `state`, the storage's applied state. `handle_marker` may be
+// empty.
 absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, StorageState state,
-                                           BootId local_boot, Storage& storage, ReplayHooks& hooks);
+                                           BootId local_boot, Storage& storage,
+                                           MarkerHandler& handle_marker);
+
+// Returns the commits with mutations, or nullopt if one of them is staged. Throws DecodeError.
+std::optional<OrderedTail> extract_commits(std::span<const Batch> batches);
 
 // The storage's metadata is the payload of the last view entry applied. Throws DecodeError.
 View decode_applied_view(const StorageState& state);

@@ -98,10 +98,12 @@ void EntryOrderer::append_commit(SubmissionId id, const SharedBytes& mutations,
 }
 
 void EntryOrderer::append(const Entry& entry) {
-  if (open_batches_.empty() ||
+  // A staged commit has a batch of its own, so that the storage can be flushed right after it.
+  const bool is_staged_commit = entry.kind == EntryKind::staged_commit;
+  if (open_batches_.empty() || is_staged_commit || open_batches_.back().is_staged_commit ||
       open_batches_.back().payload.size() + entry.mutations.size() + entry.detail.size() >
           target_batch_size_) {
-    open_batches_.emplace_back();
+    open_batches_.push_back({.is_staged_commit = is_staged_commit});
   }
   append_entry(open_batches_.back().payload, entry);
   ++open_batches_.back().entry_count;

@@ -49,6 +49,7 @@ class EntryOrderer final : public OrderingService {
   struct OpenBatch {
     std::uint32_t entry_count = 0;
     std::string payload;
+    bool is_staged_commit = false;
   };
 
   // These require mutex_.

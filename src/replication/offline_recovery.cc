@@ -7,8 +7,9 @@
 namespace quorate {
 
 absl::Status replay_batches(std::span<const Batch> batches, Storage& storage) {
-  ReplayHooks hooks;
-  return apply_batches(batches, storage.get_applied_state(), BootId{}, storage, hooks).status();
+  MarkerHandler handle_marker;
+  return apply_batches(batches, storage.get_applied_state(), BootId{}, storage, handle_marker)
+      .status();
 }
 
 absl::Status replay_log(const Log& log, Storage& storage) {

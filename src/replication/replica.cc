@@ -326,6 +326,11 @@ void Replica::submit_barrier(OutcomeCallback callback) {
   implementation_->submit({.kind = SubmissionKind::barrier}, std::move(callback));
 }
 
+std::optional<OrderedTail> Replica::read_applied_commits(SequenceNumber after,
+                                                         SequenceNumber through) const {
+  return implementation_->applier_.read_applied_commits(after, through);
+}
+
 void Replica::initialize_cluster(StatusCallback callback) {
   implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
     implementation_->administration_.initialize_cluster(

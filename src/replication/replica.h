@@ -49,8 +49,9 @@ struct ReplicaHooks {
   MarkerHandler handle_marker;
 };
 
-// One node of the replicated state machine. Every method is thread-safe and does not block.
-// Callbacks run on the protocol thread. Stop the executors before destroying the replica.
+// One node of the replicated state machine. Every method is thread-safe and, unless it says so,
+// does not block. Callbacks run on the protocol thread. Stop the executors before destroying the
+// replica.
 class Replica {
  public:
   using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
@@ -82,6 +83,11 @@ class Replica {
   // After `committed`, the storage holds every commit acknowledged anywhere before this call.
   // The other outcomes are not_primary and not_synced. Concurrent barriers share one entry.
   void submit_barrier(OutcomeCallback callback);
+  // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and
+  // at most through `through`. Both are the sequence numbers of snapshots of the storage, and
+  // differ. Nullopt if the log does not have those commits, or if one of them is staged.
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
+                                                                SequenceNumber through) const;
 
   // Creates the cluster from options.nodes. AlreadyExists if any node has data, Unavailable naming
   // a node that is absent. OK once this node is synced.

@@ -120,12 +120,12 @@ void Node::start_services() {
   const NodeSettings& settings = node_.settings;
   transaction_manager_ =
       std::make_unique<TransactionManager>(*replica_, data_directory_.get_storage());
-  transaction_manager_->set_write_memory_limit(resources_.get_write_memory());
-  sql::EngineOptions engine_options{
-      .slow_query_threshold = settings.slow_query_threshold,
-      .query_memory_size = resources_.get_query_memory(),
-      .temporary_directory = data_directory_.reset_temporary_directory(),
-      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
+  const std::filesystem::path temporary_directory = data_directory_.reset_temporary_directory();
+  transaction_manager_->set_write_memory_limit(resources_.get_write_memory(), temporary_directory);
+  sql::EngineOptions engine_options{.slow_query_threshold = settings.slow_query_threshold,
+                                    .query_memory_size = resources_.get_query_memory(),
+                                    .temporary_directory = temporary_directory,
+                                    .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
   engine_options.plan_cache_size =
       std::min(engine_options.plan_cache_size, resources_.get_buffer_limit());
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));

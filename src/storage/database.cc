@@ -168,6 +168,11 @@ rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator
       status = writer.Delete(row->key);
     }
   }
+  if (const absl::Status read_status = rows.get_status(); status.ok() && !read_status.ok()) {
+    const std::string message(read_status.message());
+    status = absl::IsDataLoss(read_status) ? rocksdb::Status::Corruption(message)
+                                           : rocksdb::Status::IOError(message);
+  }
   if (status.ok()) {
     status = writer.Put(state_key, encode(storage_format_version, state));
   }

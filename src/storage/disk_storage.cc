@@ -20,6 +20,7 @@
 #include "storage/database_directory.h"
 #include "storage/database_options.h"
 #include "storage/layered_snapshot.h"
+#include "storage/overlay_iterator.h"
 #include "storage/retired_tables.h"
 #include "storage/row_cache.h"
 #include "storage/row_cache_loader.h"
@@ -31,6 +32,8 @@ using SteadyClock = std::chrono::steady_clock;
 
 // apply() waits while this many sealed tables are unflushed.
 constexpr std::size_t max_sealed_table_count = 2;
+// A staged commit seals its table early. More of those may wait, within the memory of the above.
+constexpr std::size_t max_staged_table_count = 8;
 // A table has address space for one apply() of this size beyond its nominal size.
 constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
 // A flush has seconds to spare, unlike the clients and the applier that may share its processor.
@@ -40,6 +43,8 @@ constexpr std::chrono::milliseconds full_disk_retry_interval{2000};
 
 struct UnflushedTable {
   std::shared_ptr<RecentTable> rows;
+  // A staged commit, which is the table's last.
+  std::shared_ptr<const StagedRows> staged_rows;
   DiscardedRanges discarded_ranges;
   // After the table's last commit.
   StorageState state;
@@ -55,7 +60,10 @@ class DiskStorage final : public Storage {
   absl::Status open();
 
   absl::Status apply(std::span<const CommittedMutations> commits,
-                     const StorageState& state) override;
+                     const StorageState& state) override {
+    return apply_commits(commits, nullptr, state);
+  }
+  absl::Status apply_staged_mutations(StagedMutations staged, const StorageState& state) override;
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {
     const std::scoped_lock lock(snapshot_mutex_);
     return snapshot_;
@@ -90,6 +98,9 @@ class DiskStorage final : public Storage {
 
  private:
   absl::Status switch_database(absl::StatusOr<std::shared_ptr<Database>> database);
+  absl::Status apply_commits(std::span<const CommittedMutations> commits,
+                             std::shared_ptr<const StagedRows> staged_rows,
+                             const StorageState& state);
   void run_flush_thread();
   absl::Status flush_oldest_table();
   bool continue_loading_cache();
@@ -106,8 +117,10 @@ class DiskStorage final : public Storage {
 
   // These require mutex_.
   void begin_active_table(std::size_t apply_size);
+  [[nodiscard]] bool can_seal_staged_table() const;
   void seal_if_due();
   void adjust_flush_rate();
+  void seal_active_table();
   void rebuild_layers();
   void publish_snapshot();
 
@@ -233,16 +246,16 @@ void DiskStorage::seal_if_due() {
   }
   is_flush_requested_ = false;
   if (has_active_changes_) {
-    sealed_.push_back(active_);
-    ++sealed_count_;
-    begin_active_table(0);
+    seal_active_table();
   }
   changed_.notify_all();
 }
 
 // A flush starts slowly, to keep the log's syncs fast, and speeds up as the next table fills.
 void DiskStorage::adjust_flush_rate() {
-  constexpr double min_bytes_per_second = 32 << 20U;
+  // A staged commit is larger than a table, and reading its rows is slow until it is flushed.
+  const double min_bytes_per_second =
+      !sealed_.empty() && sealed_.front().staged_rows != nullptr ? 128 << 20U : 32 << 20U;
   constexpr double doublings_per_table = 4;
   const double backlog =
       sealed_.size() > 1 || flush_waiter_count_ > 0
@@ -254,10 +267,26 @@ void DiskStorage::adjust_flush_rate() {
                                                      std::exp2(backlog * doublings_per_table));
 }
 
+void DiskStorage::seal_active_table() {
+  sealed_.push_back(active_);
+  ++sealed_count_;
+  begin_active_table(0);
+}
+
+bool DiskStorage::can_seal_staged_table() const {
+  std::size_t used_size = active_.used_size;
+  for (const UnflushedTable& table : sealed_) {
+    used_size += table.used_size;
+  }
+  return sealed_.size() < max_sealed_table_count ||
+         (sealed_.size() < max_staged_table_count &&
+          used_size <= max_sealed_table_count * table_size_);
+}
+
 void DiskStorage::rebuild_layers() {
   auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_, .cache = cache_});
   const auto add_table = [&](const UnflushedTable& table) {
-    layers->tables.push_back(table.rows);
+    layers->tables.push_back({table.rows, table.staged_rows});
     layers->discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
   };
   std::ranges::for_each(sealed_, add_table);
@@ -272,8 +301,19 @@ void DiskStorage::publish_snapshot() {
   snapshot_.swap(snapshot);
 }
 
-absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
-                                const StorageState& state) {
+// Readers find the rows in the fragments until the flush thread has copied them to the database.
+absl::Status DiskStorage::apply_staged_mutations(StagedMutations staged,
+                                                 const StorageState& state) {
+  const SequenceNumber sequence_number = state.position.sequence_number;
+  const std::string mutations = staged.encode_all_discards();
+  return apply_commits(
+      {{{sequence_number, mutations}}},
+      std::make_shared<StagedRows>(std::move(staged), get_snapshot(), sequence_number), state);
+}
+
+absl::Status DiskStorage::apply_commits(std::span<const CommittedMutations> commits,
+                                        std::shared_ptr<const StagedRows> staged_rows,
+                                        const StorageState& state) {
   std::size_t apply_size = 0;
   for (const CommittedMutations& commit : commits) {
     apply_size += commit.mutations.size();
@@ -286,8 +326,9 @@ absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
                  "commits through position={} do not follow applied position={}", state.position,
                  active_.state.position);
   while (failure_.ok() &&
-         (active_.used_size >= flush_threshold_ || !active_.rows->has_room_for(apply_size))) {
-    if (!has_active_changes_) {
+         (active_.used_size >= flush_threshold_ || !active_.rows->has_room_for(apply_size) ||
+          (staged_rows != nullptr && !can_seal_staged_table()))) {
+    if (!has_active_changes_ && !active_.rows->has_room_for(apply_size)) {
       begin_active_table(apply_size);
     } else if (sealed_.size() < max_sealed_table_count) {
       is_flush_requested_ = true;
@@ -316,6 +357,14 @@ absl::Status DiskStorage::apply(std::span<const CommittedMutations> commits,
   if (!summary.discarded_ranges.empty()) {
     active_.discarded_ranges.add_ranges(summary.discarded_ranges);
     rebuild_layers();
+  }
+  if (staged_rows != nullptr) {
+    if (staged_rows->has_catalog_rows()) {
+      catalog_version_ = state.position.sequence_number;
+    }
+    active_.staged_rows = std::move(staged_rows);
+    seal_active_table();
+    changed_.notify_all();
   }
   seal_if_due();
   adjust_flush_rate();
@@ -382,10 +431,14 @@ absl::Status DiskStorage::flush_oldest_table() {
   lock.unlock();
 
   cache_->begin_flush(table.state, table.discarded_ranges);
-  const auto rows =
-      write_through_cache(table.rows->scan({}, ScanDirection::forward,
-                                           {.through = table.state.position.sequence_number}),
-                          *cache_, table.discarded_ranges);
+  std::unique_ptr<RowIterator> rows = table.rows->scan(
+      {}, ScanDirection::forward, {.through = table.state.position.sequence_number});
+  if (table.staged_rows != nullptr) {
+    rows = make_overlay_iterator(table.staged_rows->scan({}, ScanDirection::forward),
+                                 std::move(rows), ScanDirection::forward, std::nullopt);
+  }
+  rows = write_through_cache(std::move(rows), *cache_, table.discarded_ranges,
+                             /*has_stable_views=*/table.staged_rows == nullptr);
   if (absl::Status status = database->ingest(*rows, table.discarded_ranges, table.state);
       !status.ok()) {
     spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,

@@ -49,7 +49,16 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::strin
     cache->prefetch_bucket(hash);
   }
   for (auto table = layers_->tables.rbegin(); table != layers_->tables.rend(); ++table) {
-    if (const std::optional<StoredRow> row = (*table)->find(key, hash, interval_)) {
+    if (table->staged_rows != nullptr) [[unlikely]] {
+      const absl::StatusOr<std::optional<RowVersion>> staged = table->staged_rows->find(key, value);
+      if (!staged.ok()) {
+        return staged.status();
+      }
+      if (const std::optional<RowVersion>& version = *staged) {
+        return is_visible({.key = key, .version = *version}) ? *version : RowVersion{};
+      }
+    }
+    if (const std::optional<StoredRow> row = table->rows->find(key, hash, interval_)) {
       if (!is_visible(*row)) {
         return RowVersion{};
       }
@@ -74,8 +83,12 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::strin
 std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection direction) const {
   std::unique_ptr<RowIterator> rows = layers_->base->scan(range, direction);
   for (const auto& table : layers_->tables) {
-    rows = make_overlay_iterator(table->scan(range, direction, interval_), std::move(rows),
+    rows = make_overlay_iterator(table.rows->scan(range, direction, interval_), std::move(rows),
                                  direction, timestamp_);
+    if (table.staged_rows != nullptr) {
+      rows = make_overlay_iterator(table.staged_rows->scan(range, direction), std::move(rows),
+                                   direction, timestamp_);
+    }
   }
   if (!layers_->discarded_ranges.is_empty()) {
     rows = std::make_unique<DiscardFilter>(std::move(rows), layers_->discarded_ranges);
@@ -86,7 +99,8 @@ std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection
 std::uint64_t LayeredSnapshot::estimate_size(KeyRange range) const {
   std::uint64_t size = layers_->base->estimate_size(range);
   for (const auto& table : layers_->tables) {
-    size += table->estimate_size(range);
+    size += table.rows->estimate_size(range) +
+            (table.staged_rows != nullptr ? table.staged_rows->estimate_size(range) : 0);
   }
   return size;
 }

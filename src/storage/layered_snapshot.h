@@ -6,16 +6,23 @@
 
 #include "storage/recent_table.h"
 #include "storage/snapshot.h"
+#include "storage/staged_rows.h"
 
 namespace quorate {
 
 class RowCache;
 
+// Consecutive commits: those of a table, and possibly a staged commit after them.
+struct Layer {
+  std::shared_ptr<const RecentTable> rows;
+  std::shared_ptr<const StagedRows> staged_rows;
+};
+
 // A snapshot, and tables that hold the commits after it. Immutable once shared.
 struct Layers {
   std::shared_ptr<const Snapshot> base;
   // At least one, oldest first. Versions at or before the base's sequence number are ignored.
-  std::vector<std::shared_ptr<const RecentTable>> tables;
+  std::vector<Layer> tables;
   DiscardedRanges discarded_ranges;
   // Optional. Holds no row older than the base's.
   std::shared_ptr<RowCache> cache;

@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include "common/assert.h"
+#include "storage/staged_rows.h"
 
 namespace quorate {
 namespace {
@@ -216,6 +217,14 @@ class MemoryStorageImplementation final : public MemoryStorage {
                    state.position, previous);
     applied_ = std::make_shared<MemorySnapshot>(table, state, catalog_version);
     return absl::OkStatus();
+  }
+
+  // Unlike DiskStorage, it copies the rows at once.
+  absl::Status apply_staged_mutations(StagedMutations staged, const StorageState& state) override {
+    const SequenceNumber sequence_number = state.position.sequence_number;
+    const absl::StatusOr<std::string> mutations =
+        StagedRows(std::move(staged), get_snapshot(), sequence_number).read_all_mutations();
+    return mutations.ok() ? apply({{{sequence_number, *mutations}}}, state) : mutations.status();
   }
 
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {

@@ -35,7 +35,7 @@ class PeekingIterator {
 class OverlayIterator final : public RowIterator {
  public:
   OverlayIterator(std::unique_ptr<RowIterator> upper, std::unique_ptr<RowIterator> lower,
-                  ScanDirection direction, WallTime timestamp)
+                  ScanDirection direction, std::optional<WallTime> timestamp)
       : upper_(std::move(upper)),
         lower_(std::move(lower)),
         direction_(direction),
@@ -44,7 +44,7 @@ class OverlayIterator final : public RowIterator {
   const StoredRow* read_next() override {
     is_paused_ = false;
     for (int skipped_count = 0; const StoredRow* row = merge_next(); ++skipped_count) {
-      if (row->version.is_live_at(timestamp_)) {
+      if (!timestamp_ || row->version.is_live_at(*timestamp_)) {
         return row;
       }
       if (skipped_count == NonblockingScope::max_skipped_row_count &&
@@ -87,7 +87,7 @@ class OverlayIterator final : public RowIterator {
   PeekingIterator upper_;
   PeekingIterator lower_;
   ScanDirection direction_;
-  WallTime timestamp_;
+  std::optional<WallTime> timestamp_;
   bool is_paused_ = false;
 };
 
@@ -95,7 +95,8 @@ class OverlayIterator final : public RowIterator {
 
 std::unique_ptr<RowIterator> make_overlay_iterator(std::unique_ptr<RowIterator> upper,
                                                    std::unique_ptr<RowIterator> lower,
-                                                   ScanDirection direction, WallTime timestamp) {
+                                                   ScanDirection direction,
+                                                   std::optional<WallTime> timestamp) {
   return std::make_unique<OverlayIterator>(std::move(upper), std::move(lower), direction,
                                            timestamp);
 }

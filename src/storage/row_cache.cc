@@ -28,15 +28,18 @@ std::size_t get_row_size(const StoredRow& row) {
 class WriteThroughIterator final : public RowIterator {
  public:
   WriteThroughIterator(std::unique_ptr<RowIterator> rows, RowCache& cache,
-                       const DiscardedRanges& discarded_ranges)
-      : rows_(std::move(rows)), cache_(cache), discarded_ranges_(discarded_ranges) {}
+                       const DiscardedRanges& discarded_ranges, std::size_t group_size)
+      : rows_(std::move(rows)),
+        cache_(cache),
+        discarded_ranges_(discarded_ranges),
+        group_size_(group_size) {}
 
   const StoredRow* read_next() override {
     const StoredRow* row = rows_->read_next();
     if (row != nullptr && !discarded_ranges_.hides_row(*row)) {
       pending_rows_.push_back(*row);
     }
-    if (row == nullptr || pending_rows_.size() == write_group_size) {
+    if (row == nullptr || pending_rows_.size() == group_size_) {
       cache_.write_rows(pending_rows_);
       pending_rows_.clear();
     }
@@ -48,6 +51,7 @@ class WriteThroughIterator final : public RowIterator {
   std::unique_ptr<RowIterator> rows_;
   RowCache& cache_;
   const DiscardedRanges& discarded_ranges_;
+  std::size_t group_size_;
   std::vector<StoredRow> pending_rows_;
 };
 
@@ -319,8 +323,10 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
 }
 
 std::unique_ptr<RowIterator> write_through_cache(std::unique_ptr<RowIterator> rows, RowCache& cache,
-                                                 const DiscardedRanges& discarded_ranges) {
-  return std::make_unique<WriteThroughIterator>(std::move(rows), cache, discarded_ranges);
+                                                 const DiscardedRanges& discarded_ranges,
+                                                 bool has_stable_views) {
+  return std::make_unique<WriteThroughIterator>(std::move(rows), cache, discarded_ranges,
+                                                has_stable_views ? write_group_size : 1);
 }
 
 }  // namespace quorate

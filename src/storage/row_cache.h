@@ -76,8 +76,10 @@ class RowCache {
 };
 
 // Passes `rows` through, and writes those not discarded to `cache` by the time it returns null.
-// The views of `rows` must stay valid. `cache` and `discarded_ranges` must outlive the result.
+// It is faster with has_stable_views, if the views of `rows` stay valid. `cache` and
+// `discarded_ranges` must outlive the result.
 std::unique_ptr<RowIterator> write_through_cache(std::unique_ptr<RowIterator> rows, RowCache& cache,
-                                                 const DiscardedRanges& discarded_ranges);
+                                                 const DiscardedRanges& discarded_ranges,
+                                                 bool has_stable_views);
 
 }  // namespace quorate

@@ -14,6 +14,7 @@
 #include "common/mutation.h"
 #include "common/time.h"
 #include "storage/snapshot.h"
+#include "storage/staged_mutations.h"
 
 namespace quorate {
 
@@ -81,10 +82,10 @@ struct StorageStatistics {
 
 // The replicated key-value state. Every method is synchronous.
 //
-// apply(), install_staged_checkpoint() and discard_all() belong to one thread at a time, the
-// applier. The staging methods also belong to one thread at a time, which may be another one, and
-// do not overlap install_staged_checkpoint(). Everything else is thread-safe. After an error from
-// an applier method, the node must stop.
+// The apply methods, install_staged_checkpoint() and discard_all() belong to one thread at a time,
+// the applier. The staging methods also belong to one thread at a time, which may be another one,
+// and do not overlap install_staged_checkpoint(). Everything else is thread-safe. After an error
+// from an applier method, the node must stop.
 class Storage {
  public:
   virtual ~Storage() = default;
@@ -94,6 +95,10 @@ class Storage {
   // spans cost less per commit.
   virtual absl::Status apply(std::span<const CommittedMutations> commits,
                              const StorageState& state) = 0;
+  // As apply(), for one commit at state.position whose fragments have been applied. Its cost does
+  // not depend on their size.
+  virtual absl::Status apply_staged_mutations(StagedMutations staged,
+                                              const StorageState& state) = 0;
 
   // The latest published snapshot. Never null, and cheap.
   [[nodiscard]] virtual std::shared_ptr<const Snapshot> get_snapshot() const = 0;

@@ -18,6 +18,8 @@ class CommitChannel {
   virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
   virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;
   virtual void submit_barrier(OutcomeCallback callback) = 0;
+  [[nodiscard]] virtual std::optional<OrderedTail> read_applied_commits(
+      SequenceNumber after, SequenceNumber through) const = 0;
   virtual void set_forwarded_request_handler(ForwardedRequestHandler handler) = 0;
 };
 

@@ -36,6 +36,9 @@ class ConflictError : public TransactionError {
   // Zero if unknown.
   SequenceNumber winning_sequence_number;
   SequenceNumber snapshot_sequence_number;
+  // An applied entry that was submitted by the call that threw, and so can serve as a barrier. Zero
+  // if there is none.
+  SequenceNumber barrier_sequence_number;
 };
 
 class NotPrimaryError : public TransactionError {

@@ -1,5 +1,8 @@
 #include "transaction/interruptible_wait.h"
 
+#include <atomic>
+#include <memory>
+
 #include <boost/intrusive/list.hpp>
 
 #include "runtime/fiber.h"
@@ -44,6 +47,33 @@ struct WaitList {
   }
 };
 
+// Shared by a waiter and a callback, either of which may end first.
+struct PendingOutcome {
+  // By the callback to deliver the outcome, or by the waiter to abandon it.
+  std::atomic<bool> is_claimed = false;
+  // The waiting fiber's, or null.
+  Executor* executor = nullptr;
+  OneShotEvent completion;
+  std::optional<Outcome> outcome;
+};
+
+// The protocol thread runs the callbacks of all commits, so it touches one cache line of each.
+void deliver_outcome(std::shared_ptr<PendingOutcome> pending, Outcome outcome) {
+  if (pending->is_claimed.exchange(true)) {
+    return;
+  }
+  Executor* const executor = pending->executor;
+  auto deliver = [pending = std::move(pending), outcome = std::move(outcome)]() mutable {
+    pending->outcome = std::move(outcome);
+    pending->completion.signal();
+  };
+  if (executor != nullptr) {
+    executor->post(std::move(deliver));
+  } else {
+    deliver();
+  }
+}
+
 }  // namespace
 
 bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* client,
@@ -65,6 +95,27 @@ bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* clien
     }
   }
   return !wait.is_interrupted;
+}
+
+std::optional<Outcome> wait_for_outcome(const TransactionClient* client, Duration grace_period,
+                                        absl::FunctionRef<void(OutcomeCallback)> submit) {
+  const auto pending = std::make_shared<PendingOutcome>();
+  if (Fiber* fiber = get_current_fiber()) {
+    pending->executor = &get_fiber_executor(*fiber);
+  }
+  submit([pending = std::shared_ptr(pending)](Outcome outcome) mutable {
+    deliver_outcome(std::move(pending), std::move(outcome));
+  });
+  if (wait_unless_interrupted(pending->completion, client, grace_period)) {
+    return std::move(pending->outcome);
+  }
+  // The executor may be destroyed once its fibers have ended, so a callback must be done with it.
+  if (pending->is_claimed.exchange(true) && pending->executor != nullptr) {
+    while (!pending->outcome) {
+      yield_fiber();
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace quorate

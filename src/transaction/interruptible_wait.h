@@ -3,9 +3,10 @@
 // Waits that a client's cancellation or timeout ends. Each function suspends the calling fiber, or
 // blocks the thread if there is none. A null `client` never interrupts.
 
-#include <memory>
 #include <optional>
 #include <utility>
+
+#include <absl/functional/function_ref.h>
 
 #include "replication/submission.h"
 #include "runtime/one_shot_event.h"
@@ -19,23 +20,9 @@ namespace quorate {
 [[nodiscard]] bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* client,
                                            Duration grace_period);
 
-// Calls `submit` with an OutcomeCallback. Returns nullopt if interrupted.
+// Calls `submit` with the callback for its submission. Returns nullopt if interrupted.
 std::optional<Outcome> wait_for_outcome(const TransactionClient* client, Duration grace_period,
-                                        const auto& submit) {
-  struct PendingOutcome {
-    Outcome outcome;
-    OneShotEvent completion;
-  };
-  const auto pending = std::make_shared<PendingOutcome>();
-  submit([pending](Outcome outcome) {
-    pending->outcome = std::move(outcome);
-    pending->completion.signal();
-  });
-  if (!wait_unless_interrupted(pending->completion, client, grace_period)) {
-    return std::nullopt;
-  }
-  return std::move(pending->outcome);
-}
+                                        absl::FunctionRef<void(OutcomeCallback)> submit);
 
 // For a submission that cannot commit the transaction. Throws the client's error if interrupted.
 Outcome wait_for_auxiliary_outcome(TransactionClient* client, const auto& submit) {

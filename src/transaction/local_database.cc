@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "common/assert.h"
-#include "replication/staged_mutations.h"
 #include "storage/memory_storage.h"
 #include "transaction/commit_channel.h"
 
@@ -16,7 +15,9 @@ namespace {
 class LocalSequencer final : public OrderingService {
  public:
   LocalSequencer(Storage& storage, std::size_t conflict_index_size)
-      : storage_(storage), index_({}, conflict_index_size) {
+      : storage_(storage),
+        conflict_index_size_(conflict_index_size),
+        index_({}, conflict_index_size) {
     advance_clock({});
   }
 
@@ -42,18 +43,15 @@ class LocalSequencer final : public OrderingService {
   }
   void decline(SubmissionId id) override { take_callback(id)({.kind = OutcomeKind::declined}); }
 
-  Outcome order_write_set(WriteSet write_set) {
+  Outcome order_write_set(const WriteSet& write_set) {
     const std::scoped_lock lock(mutex_);
     update_timestamp();
-    if (write_set.is_staged) {
-      write_set.mutations = read_staged_mutations(decode<StagedMutations>(write_set.mutations),
-                                                  *storage_.get_snapshot())
-                                .value();
-    }
-    const Verdict verdict =
-        index_.certify(write_set.read_set, write_set.mutations, state_.timestamp);
+    const Verdict verdict = index_.certify(
+        write_set.read_set, write_set.is_staged ? std::string_view() : write_set.mutations,
+        state_.timestamp);
     if (verdict.kind == VerdictKind::commit) {
-      return {OutcomeKind::committed, append_entry(write_set.mutations)};
+      return {OutcomeKind::committed, write_set.is_staged ? append_staged_entry(write_set.mutations)
+                                                          : append_entry(write_set.mutations)};
     }
     return {to_outcome_kind(verdict.kind), append_entry({}), verdict};
   }
@@ -81,12 +79,21 @@ class LocalSequencer final : public OrderingService {
     QUORATE_ASSERT(status.ok(), "apply failed: {}", status.ToString());
     return commit.sequence_number;
   }
+  SequenceNumber append_staged_entry(std::string_view staged) {
+    state_.position = {get_epoch(), state_.position.sequence_number + 1};
+    index_ = ConflictIndex(state_.position.sequence_number, conflict_index_size_);
+    const absl::Status status =
+        storage_.apply_staged_mutations(decode<StagedMutations>(staged), state_);
+    QUORATE_ASSERT(status.ok(), "apply failed: {}", status.ToString());
+    return state_.position.sequence_number;
+  }
   OutcomeCallback take_callback(SubmissionId id) {
     const std::scoped_lock lock(mutex_);
     return std::move(callbacks_.extract(id.counter).mapped());
   }
 
   Storage& storage_;
+  const std::size_t conflict_index_size_;
   mutable std::mutex mutex_;
   ConflictIndex index_;
   StorageState state_;
@@ -116,6 +123,10 @@ class LocalChannel final : public CommitChannel {
   }
   void submit_barrier(OutcomeCallback callback) override {
     callback({OutcomeKind::committed, sequencer_->advance_clock({})});
+  }
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber,
+                                                                SequenceNumber) const override {
+    return std::nullopt;
   }
   void set_forwarded_request_handler(ForwardedRequestHandler handler) override {
     handler_ = std::move(handler);

@@ -26,13 +26,17 @@ class ReadSet {
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
   [[nodiscard]] WallTime get_earliest_expiry() const { return earliest_expiry_; }
 
-  // Calls `visit` with each read that no mutation covers.
-  void visit_reads(const auto& visit) const {
+  // Calls `visit` with each read of a key that is not in the write buffer.
+  void visit_recorded_reads(const auto& visit) const {
     for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
       if (const CertifiedRead read = decode_read(decoder); !is_covered_by_write(read)) {
         visit(read);
       }
     }
+  }
+  // Calls `visit` with each read that no mutation covers.
+  void visit_reads(const auto& visit) const {
+    visit_recorded_reads(visit);
     for (const auto& [key, write] : writes_.get_latest_writes()) {
       if (write == nullptr) {
         visit(CertifiedRead{.key = key});

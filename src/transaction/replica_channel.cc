@@ -27,6 +27,10 @@ class ReplicaChannel final : public CommitChannel {
   void submit_barrier(OutcomeCallback callback) override {
     replica_.submit_barrier(std::move(callback));
   }
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(
+      SequenceNumber after, SequenceNumber through) const override {
+    return replica_.read_applied_commits(after, through);
+  }
   void set_forwarded_request_handler(ForwardedRequestHandler handler) override {
     replica_.set_forwarded_request_handler(std::move(handler));
   }

@@ -38,7 +38,7 @@ void wait_if_deferred(TransactionClient* client, const auto& defer) {
 KeyInterval find_certified_interval(const Transaction::State& transaction, std::string_view key) {
   std::optional<CertifiedRead> found;
   if (!transaction.writes.get_latest_writes().contains(key)) {
-    transaction.reads.visit_reads([&](const CertifiedRead& read) {
+    transaction.reads.visit_recorded_reads([&](const CertifiedRead& read) {
       if (read.kind == ReadKind::range ? !found && KeyRange{read.key, read.range_end}.contains(key)
                                        : read.key == key) {
         found = read;
@@ -95,6 +95,11 @@ void CommitReservation::wait_for_reserved_keys() {
 }
 
 void CommitReservation::reserve_keys(Reservation reservation) {
+  is_reservation_for_one_attempt_ = true;
+  replace_reservation(std::move(reservation));
+}
+
+void CommitReservation::replace_reservation(Reservation reservation) {
   TransactionManager::State& manager = transaction_.manager;
   release_keys();
   std::random_device random;
@@ -122,11 +127,15 @@ void CommitReservation::reserve_for_retry() {
   if (!std::ranges::all_of(history_.intervals, &KeyInterval::is_single_key)) {
     reservation.max_delayed_commit_count = max_commits_delayed_by_range;
   }
-  reserve_keys(std::move(reservation));
+  replace_reservation(std::move(reservation));
 }
 
 void CommitReservation::record_loss(std::string_view conflicting_key) {
   std::vector<KeyInterval>& intervals = history_.intervals;
+  // A staged commit's own reservation is too wide to keep for a retry.
+  if (is_reservation_for_one_attempt_) {
+    release_keys();
+  }
   // No reservation prevents the expiry of a row, which has no key.
   if (transaction_.is_retried_by_client && !conflicting_key.empty()) {
     KeyInterval interval = find_certified_interval(transaction_, conflicting_key);

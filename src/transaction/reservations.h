@@ -22,7 +22,7 @@ class CommitReservation {
 
   // Before the first submission. Waits for the end of at most one other reservation.
   void wait_for_reserved_keys();
-  // Replaces the transaction's reservation, and waits until the new one is active. Assigns its id.
+  // Reserves keys for this attempt only, and waits until that is active. Assigns the id.
   void reserve_keys(Reservation reservation);
   // Whether the transaction has a reservation that has not timed out.
   [[nodiscard]] bool is_held() const;
@@ -31,10 +31,12 @@ class CommitReservation {
 
  private:
   void release_keys();
+  void replace_reservation(Reservation reservation);
   void reserve_for_retry();
 
   Transaction::State& transaction_;
   LossHistory history_;
+  bool is_reservation_for_one_attempt_ = false;
 };
 
 // Returns false if `payload` is another module's.

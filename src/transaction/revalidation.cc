@@ -39,7 +39,8 @@ class Validator {
  public:
   Validator(const Snapshot& original, const Snapshot& later) : original_(original), later_(later) {}
 
-  void validate_read(const CertifiedRead& read) const {
+  void validate_read(const CertifiedRead& read) {
+    ++compared_count_;
     yield_if_time_slice_expired();
     if (read.kind == ReadKind::range) {
       validate_range({read.key, read.range_end});
@@ -56,10 +57,10 @@ class Validator {
     }
   }
 
-  void validate_writes(const WriteBuffer& writes) const {
+  void validate_writes(const WriteBuffer& writes) {
     std::vector<std::string_view> keys;
     for (const auto& [key, write] : writes.get_latest_writes()) {
-      if (!writes.is_merged(key)) {
+      if (write == nullptr || !writes.is_merged(key)) {
         keys.push_back(key);
       }
       if (keys.size() == key_group_size) {
@@ -70,20 +71,23 @@ class Validator {
     validate_keys(keys);
   }
 
+  [[nodiscard]] std::uint64_t get_compared_count() const { return compared_count_; }
+
+ private:
   [[noreturn]] void throw_conflict(std::string_view key, RowVersion later_version) const {
     throw ConflictError(std::string(key), later_version.sequence_number,
                         original_.get_sequence_number());
   }
 
- private:
-  void validate_keys(std::span<const std::string_view> keys) const {
+  void validate_keys(std::span<const std::string_view> keys) {
     for (const std::string_view key : keys) {
       validate_read({.key = key});
     }
   }
 
   // The later snapshot comes first: a scan of the original also steps over the newer rows.
-  void validate_key_group(std::span<const std::string_view> keys) const {
+  void validate_key_group(std::span<const std::string_view> keys) {
+    compared_count_ += keys.size();
     yield_fiber();
     const auto later_versions = scan_versions(later_, keys);
     if (!later_versions || later_versions != scan_versions(original_, keys)) {
@@ -91,10 +95,10 @@ class Validator {
     }
   }
 
-  void validate_range(KeyRange range) const {
+  void validate_range(KeyRange range) {
     const auto original_rows = original_.scan(range, ScanDirection::forward);
     const auto later_rows = later_.scan(range, ScanDirection::forward);
-    while (true) {
+    for (;; ++compared_count_) {
       yield_if_time_slice_expired();
       const StoredRow* original_row = read_next_row(*original_rows);
       const StoredRow* later_row = read_next_row(*later_rows);
@@ -113,18 +117,17 @@ class Validator {
 
   const Snapshot& original_;
   const Snapshot& later_;
+  std::uint64_t compared_count_ = 0;
 };
 
 }  // namespace
 
-void revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
-                const Snapshot& later) {
-  const Validator validator(original, later);
-  if (later.get_timestamp() >= reads.get_earliest_expiry()) {
-    validator.throw_conflict({}, {});
-  }
-  reads.visit_reads([&](const CertifiedRead& read) { validator.validate_read(read); });
+std::uint64_t revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
+                         const Snapshot& later) {
+  Validator validator(original, later);
+  reads.visit_recorded_reads([&](const CertifiedRead& read) { validator.validate_read(read); });
   validator.validate_writes(writes);
+  return validator.get_compared_count();
 }
 
 }  // namespace quorate

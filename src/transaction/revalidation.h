@@ -8,7 +8,8 @@ namespace quorate {
 
 // Throws ConflictError unless every certified read and written key has the same row versions in
 // both snapshots. If so, the transaction might as well have run on `later`. Yields to other fibers.
-void revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
-                const Snapshot& later);
+// Ignores expiry. Returns the number of keys and rows compared.
+std::uint64_t revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
+                         const Snapshot& later);
 
 }  // namespace quorate

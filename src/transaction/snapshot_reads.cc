@@ -4,7 +4,6 @@
 #include <array>
 #include <optional>
 
-#include <absl/functional/function_ref.h>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
@@ -23,18 +22,6 @@ constexpr std::size_t reader_thread_count = 32;
 constexpr Duration disk_read_delay{250};
 // Enough for a filter, an index and a data block, and one of them being slow.
 constexpr int max_retry_count = 4;
-
-absl::Status run_on_reader_thread(absl::FunctionRef<absl::Status()> read) {
-  static boost::asio::thread_pool pool(reader_thread_count);
-  absl::Status status;
-  run_offloaded([](auto task) { boost::asio::post(pool, std::move(task)); },
-                [&] {
-                  [[maybe_unused]] thread_local const bool is_named =
-                      (set_thread_name("storage-read"), true);
-                  status = read();
-                });
-  return status;
-}
 
 // Whether several other fibers of this thread have just waited for the disk. The event loop is then
 // busy enough to notice a short timer, and a reader thread's two wake-ups cost more than the read.
@@ -73,7 +60,7 @@ void run_read(const auto& read, const auto& repeat) {
   }
   if (!status.ok()) [[unlikely]] {
     if (absl::IsUnavailable(status)) {
-      status = run_on_reader_thread(repeat);
+      run_on_reader_thread([&] { status = repeat(); });
     }
     if (!status.ok()) {
       throw StorageReadError(std::string(status.message()));
@@ -82,6 +69,22 @@ void run_read(const auto& read, const auto& repeat) {
 }
 
 }  // namespace
+
+void post_to_reader_thread(Task task) {
+  static boost::asio::thread_pool pool(reader_thread_count);
+  boost::asio::post(pool, [task = std::move(task)]() mutable {
+    [[maybe_unused]] thread_local const bool is_named = (set_thread_name("storage-read"), true);
+    task();
+  });
+}
+
+void run_on_reader_thread(absl::FunctionRef<void()> work) {
+  if (get_current_fiber() == nullptr) {
+    work();
+  } else {
+    run_offloaded(post_to_reader_thread, work);
+  }
+}
 
 RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value) {
   absl::StatusOr<RowVersion> version = RowVersion{};

@@ -1,16 +1,25 @@
 #pragma once
 
 // Reads that do not hold up the other fibers of a thread: one that would block is repeated on a
-// thread pool while its fiber is suspended. Both functions throw StorageReadError.
+// thread pool while its fiber is suspended.
 
 #include <string>
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
+
+#include "common/executor.h"
 #include "storage/snapshot.h"
 
 namespace quorate {
 
+// Both throw StorageReadError.
 RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value);
 const StoredRow* read_next_row(RowIterator& rows);
+
+// Runs `work`, which may block, on that pool, or directly outside a fiber. Rethrows its exception.
+void run_on_reader_thread(absl::FunctionRef<void()> work);
+// Does not wait. `task` must not throw.
+void post_to_reader_thread(Task task);
 
 }  // namespace quorate

@@ -2,15 +2,17 @@
 
 #include <random>
 
-#include "runtime/fiber.h"
 #include "transaction/interruptible_wait.h"
+#include "transaction/key_cover.h"
+#include "transaction/limits.h"
+#include "transaction/snapshot_reads.h"
 
 namespace quorate {
 namespace {
 
-// One fragment is in flight at a time, so other commits queue behind at most this much.
-constexpr std::size_t fragment_size = std::size_t{1} << 20U;
-constexpr Duration fragment_lifetime = std::chrono::hours(1);
+// One write-set of fragments is in flight at a time, so other commits queue behind at most this.
+constexpr std::size_t fragment_write_set_size = std::size_t{1} << 20U;
+constexpr std::chrono::hours fragment_lifetime{1};
 
 }  // namespace
 
@@ -19,28 +21,46 @@ StagedCommit::StagedCommit(Transaction::State& state)
       expiry_(state.manager.storage.get_snapshot()->get_timestamp() + fragment_lifetime) {
   state.record_cursor_ranges();
   state.writes.stop_merging();
-  const std::string mutations = state.writes.encode_mutations();
   std::random_device entropy;
-  staged_ = {std::uniform_int_distribution<std::uint64_t>()(entropy), mutations.size()};
-  for (std::size_t offset = 0; offset < mutations.size(); offset += fragment_size) {
-    commit_fragment(offset, std::string_view(mutations).substr(offset, fragment_size));
+  StagedMutationsBuilder builder(std::uniform_int_distribution<std::uint64_t>()(entropy), expiry_,
+                                 {});
+  state.writes.visit_discards([&](const Mutation& discard) { builder.add_mutation(discard); });
+  KeyCover cover(max_read_set_size / 2);
+  const WriteBuffer::LatestWrites& writes = state.writes.get_latest_writes();
+  for (auto next = writes.begin(); next != writes.end() || builder.get_pending_size() > 0;) {
+    std::string fragments;
+    // The values may have been spilled to a file.
+    run_on_reader_thread([&] {
+      for (; next != writes.end() && builder.get_pending_size() < fragment_write_set_size; ++next) {
+        cover.add_key(next->first);
+        if (next->second != nullptr) {
+          builder.add_mutation(next->second->mutation);
+        }
+      }
+      if (next == writes.end()) {
+        builder.finish_block();
+      }
+      fragments = builder.take_fragments(fragment_write_set_size);
+    });
+    commit_fragments(fragments);
   }
-  // The commit is ordered before the fragments expire, or not at all.
-  certified_keys_.add_expiry(std::min(expiry_, state.reads.get_earliest_expiry()));
-  state.reads.visit_reads([this](const CertifiedRead& read) { certified_keys_.add(read); });
-  for (const auto& [key, write] : state.writes.get_latest_writes()) {
-    certified_keys_.add({.key = key});
-    yield_if_time_slice_expired();
+  run_on_reader_thread([&] {
+    encoded_staged_mutations_ = encode(builder.get_staged_mutations());
+    state.reads.visit_recorded_reads([&](const CertifiedRead& read) { append_read(reads_, read); });
+    cover.append_reads(reads_);
+  });
+  if (encoded_staged_mutations_.size() > max_direct_mutations_size) {
+    throw TransactionLimitError(fmt::format("transaction's dropped key ranges exceed {} MiB",
+                                            max_direct_mutations_size >> 20U));
   }
 }
 
-void StagedCommit::commit_fragment(std::uint64_t offset, std::string_view bytes) {
+void StagedCommit::commit_fragments(const std::string& mutations) {
   OutcomeKind outcome = OutcomeKind::snapshot_too_old;
   while (outcome == OutcomeKind::snapshot_too_old) {
+    state_.throw_if_interrupted();
     WriteSet write_set{
-        begin_read_set({state_.manager.storage.get_snapshot()->get_sequence_number()})};
-    append_mutation(write_set.mutations,
-                    {MutationKind::put, staged_.make_fragment_key(offset), bytes, expiry_});
+        begin_read_set({state_.manager.storage.get_snapshot()->get_sequence_number()}), mutations};
     outcome = wait_for_auxiliary_outcome(state_.client, [&](OutcomeCallback callback) {
                 state_.manager.channel->submit_write_set(std::move(write_set), std::move(callback));
               }).kind;
@@ -55,7 +75,24 @@ void StagedCommit::commit_fragment(std::uint64_t offset, std::string_view bytes)
 }
 
 WriteSet StagedCommit::make_write_set(SequenceNumber snapshot_sequence_number) const {
-  return {certified_keys_.encode(snapshot_sequence_number), encode(staged_), /*is_staged=*/true};
+  if (state_.manager.storage.get_snapshot()->get_timestamp() >= expiry_) {
+    throw TransactionLimitError(
+        fmt::format("transaction's commit took more than {} hour", fragment_lifetime.count()));
+  }
+  // The commit is ordered before the fragments expire, or not at all.
+  const WallTime earliest_expiry = std::min(expiry_, state_.reads.get_earliest_expiry());
+  return {begin_read_set({snapshot_sequence_number, earliest_expiry}) + reads_,
+          encoded_staged_mutations_, /*is_staged=*/true};
+}
+
+KeyIntervalSet StagedCommit::get_certified_keys() const {
+  std::vector<KeyInterval> intervals;
+  for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder); read.kind != ReadKind::existence) {
+      intervals.push_back(KeyInterval::from_read(read));
+    }
+  }
+  return KeyIntervalSet(std::move(intervals));
 }
 
 }  // namespace quorate

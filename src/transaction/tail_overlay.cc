@@ -49,7 +49,7 @@ std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService&
     const std::optional<SequenceNumber> catalog_version =
         last_catalog_change_ > applied ? std::nullopt : base->get_catalog_version();
     return std::make_shared<LayeredSnapshot>(
-        std::make_shared<Layers>(Layers{.base = std::move(base), .tables = {table_}}),
+        std::make_shared<Layers>(Layers{.base = std::move(base), .tables = {{table_}}}),
         last_sequence_number_, timestamp, catalog_version);
   }
   return nullptr;

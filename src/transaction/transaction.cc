@@ -9,7 +9,7 @@
 #include "transaction/merge_request.h"
 #include "transaction/rerun_worker.h"
 #include "transaction/reservations.h"
-#include "transaction/revalidation.h"
+#include "transaction/revalidator.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/staged_commit.h"
 #include "transaction/transaction_state.h"
@@ -17,8 +17,10 @@
 namespace quorate {
 namespace {
 
-// Each attempt takes a round trip and is preceded by a successful revalidation.
-constexpr int max_submission_count = 50;
+// A staged commit that the sequencer rejects this often for writes between its keys reserves them.
+constexpr int max_false_conflict_count = 3;
+// A few round trips usually suffice. This much is lost if the origin dies.
+constexpr Duration staged_reservation_timeout = std::chrono::milliseconds(500);
 // Larger transactions are not worth running on the sequencer before they have lost.
 constexpr std::size_t max_hot_transaction_key_count = 32;
 // Every point read tests each of them.
@@ -58,23 +60,15 @@ void add_write(Transaction::State& state, const Mutation& mutation,
     state.reads.drop_last_read(mutation.key);
   }
   // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
-  state.write_memory.grow_to(state.writes.get_allocated_size() + state.writes.get_encoded_size(),
-                             state.client);
-}
-
-// Returns the sequence number at which the transaction's reads still hold.
-SequenceNumber revalidate_at_latest_snapshot(Transaction::State& state) {
-  if (!state.allows_revalidation) {
-    throw ConflictError({}, {}, state.snapshot->get_sequence_number());
+  WriteBuffer& writes = state.writes;
+  state.write_memory.grow_to(
+      writes.get_allocated_size() + std::min(writes.get_encoded_size(), max_direct_mutations_size),
+      state.client);
+  const std::filesystem::path& spill_directory = state.manager.write_memory.spill_directory;
+  if (state.write_memory.is_exempt() && !spill_directory.empty() &&
+      writes.get_value_arena().has_full_region()) [[unlikely]] {
+    run_on_reader_thread([&] { writes.get_value_arena().spill_full_regions(spill_directory); });
   }
-  const std::shared_ptr<const Snapshot> latest = state.manager.storage.get_snapshot();
-  // A node that discarded its data for a state transfer is behind its own earlier snapshots.
-  if (latest->get_sequence_number() < state.snapshot->get_sequence_number()) {
-    throw NotSyncedError();
-  }
-  ++state.manager.revalidation_count;
-  revalidate(state.reads, state.writes, *state.snapshot, *latest);
-  return latest->get_sequence_number();
 }
 
 Outcome submit_write_set(Transaction::State& state, WriteSet write_set) {
@@ -94,38 +88,58 @@ Outcome submit_write_set(Transaction::State& state, WriteSet write_set) {
   return outcome;
 }
 
-SequenceNumber submit_until_decided(Transaction::State& state) {
-  const SequenceNumber snapshot_sequence_number = state.snapshot->get_sequence_number();
-  std::optional<StagedCommit> staged;
-  if (state.writes.get_encoded_size() > max_direct_mutations_size) {
-    staged.emplace(state);
-  }
-  WriteSet write_set =
-      staged ? staged->make_write_set(snapshot_sequence_number) : state.make_write_set();
-  for (int submission_count = 0; submission_count < max_submission_count; ++submission_count) {
+// `last_entry` receives the sequence number of the entry that decided each submission.
+SequenceNumber commit_directly(Transaction::State& state, SequenceNumber& last_entry) {
+  Revalidator revalidator(state);
+  for (WriteSet write_set = state.make_write_set();;) {
     Outcome outcome = submit_write_set(state, std::move(write_set));
+    throw_if_unavailable(outcome.kind);
+    last_entry = outcome.sequence_number;
+    if (outcome.kind == OutcomeKind::committed) {
+      return outcome.sequence_number;
+    }
+    if (outcome.kind == OutcomeKind::conflict) {
+      throw ConflictError(std::move(outcome.verdict.conflicting_key),
+                          outcome.verdict.winning_sequence_number,
+                          state.snapshot->get_sequence_number());
+    }
+    state.throw_if_interrupted();
+    if (outcome.kind != OutcomeKind::declined) {
+      std::string mutations = state.writes.encode_mutations();
+      write_set = {state.reads.encode(revalidator.advance_snapshot()), std::move(mutations)};
+    } else if (!state.writes.get_merged_keys().empty()) {
+      state.writes.stop_merging();
+      // What it has validated so far excludes the merged keys.
+      revalidator.restart();
+      write_set = state.make_write_set();
+    } else {
+      throw std::logic_error("the sequencer declined the write-set as malformed");
+    }
+  }
+}
+
+// The sequencer certifies ranges that are wider than the keys, so only the origin confirms a
+// conflict.
+SequenceNumber commit_in_stages(Transaction::State& state, CommitReservation& reservation) {
+  const StagedCommit staged(state);
+  Revalidator revalidator(state);
+  int false_conflict_count = 0;
+  for (SequenceNumber snapshot = state.snapshot->get_sequence_number();;) {
+    state.throw_if_interrupted();
+    const Outcome outcome = submit_write_set(state, staged.make_write_set(snapshot));
     throw_if_unavailable(outcome.kind);
     if (outcome.kind == OutcomeKind::committed) {
       return outcome.sequence_number;
     }
-    if (staged) {
-      // Its ranges are wider than its keys, so only the stored versions confirm a conflict.
-      write_set = staged->make_write_set(revalidate_at_latest_snapshot(state));
-      continue;
-    }
-    if (outcome.kind == OutcomeKind::conflict) {
-      throw ConflictError(std::move(outcome.verdict.conflicting_key),
-                          outcome.verdict.winning_sequence_number, snapshot_sequence_number);
-    }
-    if (outcome.kind == OutcomeKind::declined) {
-      state.writes.stop_merging();
-      write_set = state.make_write_set();
-    } else {
-      write_set = {state.reads.encode(revalidate_at_latest_snapshot(state)),
-                   state.writes.encode_mutations()};
+    snapshot = revalidator.advance_snapshot();
+    if (outcome.kind == OutcomeKind::conflict &&
+        ++false_conflict_count >= max_false_conflict_count && !reservation.is_held()) {
+      Reservation request{.timeout = staged_reservation_timeout};
+      run_on_reader_thread([&] { request.keys = staged.get_certified_keys(); });
+      reservation.reserve_keys(std::move(request));
+      snapshot = revalidator.advance_snapshot();
     }
   }
-  throw ConflictError({}, {}, snapshot_sequence_number);
 }
 
 }  // namespace
@@ -309,6 +323,10 @@ void Transaction::require_certification() {
   state_->requires_certification = true;
 }
 
+void Transaction::waive_certification() {
+  state_->requires_certification = false;
+}
+
 void Transaction::confirm_reads() {
   // A forwarded transaction's outcome is certified and ordered even when it is an error.
   if (state_->is_forwarded) {
@@ -320,7 +338,12 @@ void Transaction::confirm_reads() {
       });
   throw_if_unavailable(outcome.kind);
   state_->record_cursor_ranges();
-  revalidate_at_latest_snapshot(*state_);
+  try {
+    Revalidator(*state_).advance_snapshot();
+  } catch (ConflictError& conflict) {
+    conflict.barrier_sequence_number = outcome.sequence_number;
+    throw;
+  }
 }
 
 SequenceNumber Transaction::commit() {
@@ -335,11 +358,16 @@ SequenceNumber Transaction::commit() {
   const MonotonicTime submission_time = SystemClock().get_monotonic_time();
   CommitReservation reservation(state, submission_time);
   reservation.wait_for_reserved_keys();
+  SequenceNumber last_entry;
   try {
-    const SequenceNumber sequence_number = submit_until_decided(state);
+    const SequenceNumber sequence_number =
+        state.writes.get_encoded_size() > max_direct_mutations_size
+            ? commit_in_stages(state, reservation)
+            : commit_directly(state, last_entry);
     state.manager.count_commit(submission_time);
     return sequence_number;
-  } catch (const ConflictError& conflict) {
+  } catch (ConflictError& conflict) {
+    conflict.barrier_sequence_number = last_entry;
     ++state.manager.conflict_count;
     state.manager.contention.record_conflict(conflict.key,
                                              state.manager.storage.get_snapshot()->get_timestamp());

@@ -137,6 +137,9 @@ class Transaction {
   // Call when a write statement or FOR UPDATE starts: commit() then certifies the reads even if
   // nothing was written. Throws NotPrimaryError outside the primary component.
   void require_certification();
+  // Reverses require_certification(), for a linearizable transaction whose client has seen nothing
+  // of it yet: without writes, it is then as good as a read-only one.
+  void waive_certification();
   // Waits. Call before reporting a constraint violation. Throws ConflictError if a certified read
   // is stale, which makes the violation doubtful.
   void confirm_reads();

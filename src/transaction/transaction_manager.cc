@@ -51,8 +51,8 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
       throw_refusal(node_state == NodeState::non_primary, options);
     }
   }
-  SequenceNumber barrier_sequence_number;
-  if (options.is_linearizable) {
+  SequenceNumber barrier_sequence_number = options.barrier_sequence_number;
+  if (options.is_linearizable && !barrier_sequence_number) {
     const Outcome outcome = wait_for_auxiliary_outcome(
         options.client,
         [&](OutcomeCallback callback) { channel.submit_barrier(std::move(callback)); });
@@ -96,9 +96,11 @@ void TransactionManager::set_forwarded_request_executor(ForwardedRequestExecutor
   state_->rerun_worker->set_executor(executor);
 }
 
-void TransactionManager::set_write_memory_limit(std::size_t byte_count) {
+void TransactionManager::set_write_memory_limit(std::size_t byte_count,
+                                                std::filesystem::path spill_directory) {
   const std::scoped_lock lock(state_->write_memory.mutex);
   state_->write_memory.capacity = byte_count;
+  state_->write_memory.spill_directory = std::move(spill_directory);
 }
 
 bool TransactionManager::handle_marker(std::string_view payload) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,9 @@ struct TransactionOptions {
   IsolationLevel isolation_level = IsolationLevel::serializable;
   // The snapshot includes every commit acknowledged, on any node, before begin() was called.
   bool is_linearizable = false;
+  // If not zero, an applied entry that serves as the barrier of a linearizable transaction, in
+  // place of a new one. The snapshot includes every commit acknowledged before its submission.
+  SequenceNumber barrier_sequence_number;
   // Permits reading the last consistent prefix outside the primary component.
   bool allows_stale_reads = false;
   // Outside the primary component, begin() then throws NotPrimaryError instead of NotSyncedError.
@@ -99,8 +103,8 @@ class TransactionManager {
   // Without an executor, every request is declined. Passing null waits for a running execute().
   void set_forwarded_request_executor(ForwardedRequestExecutor* executor);
 
-  // See WriteMemoryPool. Unlimited by default.
-  void set_write_memory_limit(std::size_t byte_count);
+  // See WriteMemoryPool. Unlimited by default. Call it before the first transaction.
+  void set_write_memory_limit(std::size_t byte_count, std::filesystem::path spill_directory = {});
   // Call from ReplicaHooks::handle_marker. Returns false if the marker is another module's.
   bool handle_marker(std::string_view payload);
 

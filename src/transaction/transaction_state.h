@@ -68,6 +68,12 @@ struct Transaction::State {
     }
   }
   [[noreturn]] void throw_operation_limit();
+  // Precondition: no submission that could commit the transaction is undecided.
+  void throw_if_interrupted() const {
+    if (client != nullptr && client->is_interrupted()) {
+      client->throw_interruption();
+    }
+  }
   // Adds the ranges that open cursors have passed to `reads`.
   void record_cursor_ranges();
   [[nodiscard]] WriteSet make_write_set();

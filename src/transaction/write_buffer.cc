@@ -20,6 +20,15 @@ std::size_t get_max_encoded_size(const Mutation& mutation) {
          (mutation.expiry != no_expiry ? sizeof(WallTime) : 0);
 }
 
+std::string_view copy_bytes(WriteArena& arena, std::string_view bytes) {
+  if (bytes.empty()) {
+    return {};
+  }
+  auto* copy = static_cast<char*>(arena.allocate(bytes.size(), 1));
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
+}
+
 const Write* find_version(const Write* write, WritePosition position) {
   while (write != nullptr && write->position >= position.write_count) {
     write = write->previous_version;
@@ -71,16 +80,7 @@ StoredRow WriteBuffer::Write::get_row() const {
 }
 
 WriteBuffer::WriteBuffer()
-    : latest_writes_(*new(arena_.allocate(sizeof(LatestWrites))) LatestWrites(&arena_)) {}
-
-std::string_view WriteBuffer::copy_bytes(std::string_view bytes) {
-  if (bytes.empty()) {
-    return {};
-  }
-  auto* copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
-  std::ranges::copy(bytes, copy);
-  return {copy, bytes.size()};
-}
+    : latest_writes_(*new(key_arena_.allocate(sizeof(LatestWrites))) LatestWrites(&key_arena_)) {}
 
 WriteBuffer::LatestWrites::iterator WriteBuffer::seek_key(std::string_view key) const {
   const bool is_unchanged =
@@ -120,13 +120,13 @@ void WriteBuffer::add(Mutation mutation, std::string_view increment) {
   }
   allocated_size_ += size + increment.size() + sizeof(Write) + map_node_size;
 
-  mutation.key = copy_bytes(mutation.key);
-  mutation.value = copy_bytes(mutation.value);
-  auto* write =
-      new (arena_.allocate(sizeof(Write), alignof(Write))) Write{.mutation = mutation,
-                                                                 .increment = copy_bytes(increment),
-                                                                 .position = next_position_++,
-                                                                 .previous_write = last_write_};
+  mutation.key = copy_bytes(key_arena_, mutation.key);
+  mutation.value = copy_bytes(value_arena_, mutation.value);
+  auto* write = new (value_arena_.allocate(sizeof(Write), alignof(Write)))
+      Write{.mutation = mutation,
+            .increment = copy_bytes(value_arena_, increment),
+            .position = next_position_++,
+            .previous_write = last_write_};
   if (mutation.kind != MutationKind::discard_range) {
     auto latest = seek_key(mutation.key);
     const bool is_new_key = latest == latest_writes_.end() || latest->first != mutation.key;
@@ -183,14 +183,7 @@ std::string WriteBuffer::encode_mutations() const {
     }
     yield_if_time_slice_expired();
   }
-  const Write* write = last_write_;
-  for (std::int64_t remaining_count = discard_count_; remaining_count > 0;
-       write = write->previous_write) {
-    if (write->mutation.kind == MutationKind::discard_range) {
-      append_mutation(mutations, write->mutation);
-      --remaining_count;
-    }
-  }
+  visit_discards([&](const Mutation& discard) { append_mutation(mutations, discard); });
   return mutations;
 }
 

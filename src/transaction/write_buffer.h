@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -13,6 +12,7 @@
 
 #include "storage/snapshot.h"
 #include "transaction/transaction.h"
+#include "transaction/write_arena.h"
 
 namespace quorate {
 
@@ -68,18 +68,29 @@ class WriteBuffer {
   [[nodiscard]] std::size_t get_encoded_size() const { return encoded_size_; }
   [[nodiscard]] std::size_t get_allocated_size() const { return allocated_size_; }
   [[nodiscard]] std::string encode_mutations() const;
+  // Calls `visit` with each discard_range mutation.
+  void visit_discards(const auto& visit) const {
+    const Write* write = last_write_;
+    for (std::int64_t remaining_count = discard_count_; remaining_count > 0;
+         write = write->previous_write) {
+      if (write->mutation.kind == MutationKind::discard_range) {
+        visit(write->mutation);
+        --remaining_count;
+      }
+    }
+  }
+  // Holds everything but the keys and their index, and never changes what it holds.
+  [[nodiscard]] WriteArena& get_value_arena() { return value_arena_; }
 
  private:
-  std::string_view copy_bytes(std::string_view bytes);
   // The first key that is not less than `key`. Takes constant time after the same key or its
   // predecessor.
   [[nodiscard]] LatestWrites::iterator seek_key(std::string_view key) const;
   void count_write(const Write& write, int sign);
 
-  // Most transactions need no other memory.
-  alignas(std::max_align_t) std::array<std::byte, 1536> initial_block_;
-  std::pmr::monotonic_buffer_resource arena_{initial_block_.data(), initial_block_.size()};
-  // Lives in the arena and is never destroyed, which would visit every node.
+  WriteArena key_arena_;
+  WriteArena value_arena_;
+  // Lives in key_arena_ and is never destroyed, which would visit every node.
   LatestWrites& latest_writes_;
   // The last result of seek_key().
   mutable LatestWrites::iterator last_position_ = latest_writes_.end();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 #include <limits>
 #include <mutex>
 
@@ -15,6 +16,8 @@ struct WriteMemoryPool {
   std::size_t capacity = std::numeric_limits<std::size_t>::max();
   std::size_t used_size = 0;
   bool has_exempt_transaction = false;
+  // For the values of the exempt transaction. If empty, they stay in memory.
+  std::filesystem::path spill_directory;
 };
 
 // One transaction's share of a pool, returned on destruction.
@@ -34,6 +37,7 @@ class WriteMemoryCharge {
       charge_pool(size, client);
     }
   }
+  [[nodiscard]] bool is_exempt() const { return is_exempt_; }
 
  private:
   void charge_pool(std::size_t size, TransactionClient* client);

@@ -83,7 +83,34 @@ TEST_F(RerunTest, StatementThatNeedsItsSessionRunsLocally) {
   client.exchange(make_statement(increment + ", pg_backend_pid() > 0"));
   commit_winner(increment);
   EXPECT_EQ(client.exchange(sync_message), "1 2 D(3,t) C(UPDATE 1) Z(I)");
-  EXPECT_EQ(node.engine.get_statistics().local_rerun_count, 1);
+  // Before it is forwarded, and after the sequencer has declined it.
+  EXPECT_EQ(node.engine.get_statistics().local_rerun_count, 2);
+  EXPECT_EQ(get_sequencer_rerun_count(), 0);
+}
+
+TEST_F(RerunTest, LoserThatFailsOrWritesNothingEndsAtItsRejection) {
+  TransactionManager& manager = node.database.get_transaction_manager();
+  const auto expect_outcome = [&](const std::string& statement, const std::string& expected) {
+    client.exchange(make_statement(statement));
+    commit_winner(statement);
+    const SequenceNumber winner_entry = manager.begin().get_snapshot_sequence_number();
+    EXPECT_EQ(client.exchange(sync_message), expected);
+    EXPECT_EQ(manager.begin().get_snapshot_sequence_number(), winner_entry + 1);
+  };
+  expect_outcome("INSERT INTO counters VALUES (3, 0)", "1 2 E(23505) Z(I)");
+  expect_outcome("INSERT INTO counters VALUES (4, 0) ON CONFLICT DO NOTHING",
+                 "1 2 C(INSERT 0 0) Z(I)");
+}
+
+TEST_F(RerunTest, ErrorOfTheSequencersRunIsReported) {
+  client.exchange(make_statement(increment));
+  commit_winner(increment);
+  client.exchange(sync_message);
+  // The key is hot now, unless the machine stalled, so this is forwarded without a local commit.
+  client.exchange(make_statement("UPDATE counters SET n = n - 1 WHERE id = 1") +
+                  make_statement("SELECT 2"));
+  commit_winner("UPDATE counters SET n = 0 WHERE id = 1");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 E(23514) Z(I)");
 }
 
 TEST_F(RerunTest, RerunSeesASchemaChange) {

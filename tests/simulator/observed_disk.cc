@@ -1,5 +1,8 @@
 #include "observed_disk.h"
 
+#include "storage/staged_rows.h"
+#include "violation.h"
+
 namespace quorate::simulation {
 namespace {
 
@@ -108,6 +111,17 @@ class ObservedStorage final : public Storage {
       request_flush();
     }
     return status;
+  }
+
+  absl::Status apply_staged_mutations(StagedMutations staged, const StorageState& state) override {
+    const SequenceNumber sequence_number = state.position.sequence_number;
+    const absl::StatusOr<std::string> mutations =
+        StagedRows(staged, storage_.get_snapshot(), sequence_number).read_all_mutations();
+    QUORATE_EXPECT(mutations.ok(), "staging", "n{} cannot apply entry {}: {}", node_index_,
+                   sequence_number, mutations.status().ToString());
+    model_.record_apply(node_index_, storage_.get_snapshot()->get_sequence_number(),
+                        {{{sequence_number, *mutations}}}, state);
+    return storage_.apply_staged_mutations(std::move(staged), state);
   }
 
   absl::Status install_staged_checkpoint() override {

@@ -21,8 +21,8 @@ void decode_batches(const SharedBytes& bytes) {
                        .first_sequence_number = SequenceNumber{1},
                        .entry_count = std::max<std::uint8_t>(1, view[30])},
                       view.substr(Batch::header_size));
-    ReplayHooks hooks;
-    apply_batches({&batch, 1}, {}, BootId{1}, *make_memory_storage(), hooks).IgnoreError();
+    MarkerHandler handle_marker;
+    apply_batches({&batch, 1}, {}, BootId{1}, *make_memory_storage(), handle_marker).IgnoreError();
   }
   (void)parse_batches(bytes);
 }

@@ -96,6 +96,36 @@ class DiskStorageTest : public testing::Test {
     ASSERT_OK(storage->apply(commits, state));
     ASSERT_OK(model->apply(commits, state));
   }
+  // Applies the fragments of one commit between other commits, and then that commit.
+  void apply_random_staged_commit() {
+    std::map<std::string, std::string> mutations_by_key;
+    StagedMutationsBuilder builder(
+        random(), no_expiry,
+        {.block_size = 400, .min_block_size_per_key_byte = 2, .max_fragment_size = 300});
+    for (auto count = random() % 100; count > 0; --count) {
+      const std::string mutations = make_random_mutations();
+      for (const Mutation& mutation : MutationReader(mutations)) {
+        if (mutation.kind == MutationKind::discard_range) {
+          builder.add_mutation(mutation);
+        } else {
+          append_mutation(mutations_by_key[std::string(mutation.key)] = {}, mutation);
+        }
+      }
+    }
+    std::string mutations;
+    for (const auto& [key, mutation] : mutations_by_key) {
+      builder.add_mutation(*MutationReader(mutation).begin());
+      mutations += mutation;
+    }
+    builder.finish_block();
+    while (builder.get_pending_size() > 0) {
+      apply({builder.take_fragments(2000), make_random_mutations()});
+    }
+    mutations += builder.get_staged_mutations().encode_all_discards();
+    state.position.sequence_number = state.position.sequence_number + 1;
+    ASSERT_OK(storage->apply_staged_mutations(builder.get_staged_mutations(), state));
+    ASSERT_OK(model->apply({{{state.position.sequence_number, mutations}}}, state));
+  }
   void apply_random_batches(int batch_count) {
     for (; batch_count > 0; --batch_count) {
       std::vector<std::string> transactions(random() % 20);
@@ -186,6 +216,32 @@ TEST_F(DiskStorageTest, OldAndNewSnapshotsMatchTheModel) {
   }
   ASSERT_OK(storage->flush());
   EXPECT_LT(storage->get_statistics().memory_byte_count, make_options("").memory_budget);
+}
+
+TEST_F(DiskStorageTest, StagedCommitsMatchTheModelBeforeAndAfterTheirFlush) {
+  for (int round = 0; round < 30; ++round) {
+    apply_random_batches(3);
+    apply_random_staged_commit();
+    const auto snapshot = storage->get_snapshot();
+    const auto expected = model->get_snapshot();
+    if (expected->get_catalog_version() == state.position.sequence_number) {
+      EXPECT_EQ(snapshot->get_catalog_version(), state.position.sequence_number);
+    }
+    apply_random_batches(3);
+    expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+    if (round % 3 == 0) {
+      ASSERT_OK(storage->flush());
+    }
+    expect_equal_snapshots(*snapshot, *expected);
+    for (int count = 0; count < 100; ++count) {
+      expect_equal_rows(*snapshot, *expected, make_key());
+      expect_equal_rows(*storage->get_snapshot(), *model->get_snapshot(), make_key());
+    }
+  }
+  ASSERT_OK(storage->flush());
+  storage.reset();
+  storage = open_storage("node");
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
 }
 
 TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {

@@ -45,6 +45,10 @@ class StalledChannel final : public CommitChannel {
   void submit_barrier(OutcomeCallback callback) override {
     callbacks_.push_back(std::move(callback));
   }
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber,
+                                                                SequenceNumber) const override {
+    return std::nullopt;
+  }
   void set_forwarded_request_handler(ForwardedRequestHandler) override {}
 
  private:

@@ -51,11 +51,16 @@ void replace_output(SessionState& session,
   channel.restore_output(std::string_view(old_output).substr(kept_offset));
 }
 
-// A constraint violation on a linearizable snapshot needs no confirmation.
-void rerun_locally(SessionState& session) {
+// A constraint violation on a linearizable snapshot needs no confirmation. The barrier is a new
+// one if barrier_sequence_number is zero.
+void rerun_locally(SessionState& session, SequenceNumber barrier_sequence_number) {
+  session.rerun_log.initial_interrupt_check_count = session.monitor.get_interrupt_check_count();
   session.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
   session.transaction.discard_snapshot();
-  session.transaction.open_snapshot({.is_for_write = true, .is_fresh = true, .is_rerun = true});
+  session.transaction.open_snapshot({.is_for_write = true,
+                                     .is_fresh = true,
+                                     .is_rerun = true,
+                                     .barrier_sequence_number = barrier_sequence_number});
   EvaluationContext& evaluation = session.environment.get_evaluation();
   evaluation.transaction_time = evaluation.statement_time = SystemClock().get_wall_time();
   if (session.rerun_log.entries.empty()) {
@@ -203,34 +208,47 @@ bool can_rerun(SessionState& session) {
          log.entries.front().output_begin >= session.channel.get_flushed_position();
 }
 
-void rerun_before_last_statement(SessionState& session) {
+void rerun_before_last_statement(SessionState& session, const ConflictError& conflict) {
   RerunLog& log = session.rerun_log;
   session.channel.retract_output(log.entries.back().output_begin);
   log.entries.pop_back();
-  rerun_locally(session);
+  rerun_locally(session, conflict.barrier_sequence_number);
 }
 
+// After a loss the transaction first runs again locally, because the rejection serves as a barrier:
+// if it now fails or writes nothing, as a resend does, it needs no second round trip.
 void commit_with_reruns(SessionState& session) {
+  SessionTransaction& transaction = session.transaction;
+  bool has_just_lost = false;
   for (int rerun_count = 0;; ++rerun_count) {
-    const Transaction* snapshot = session.transaction.find_snapshot();
-    if (snapshot == nullptr || !can_rerun(session) || rerun_count == max_rerun_count) {
-      session.transaction.commit_snapshot();
+    const Transaction* snapshot = transaction.find_snapshot();
+    if (snapshot == nullptr || !can_rerun(session) || rerun_count == max_rerun_count ||
+        (rerun_count > 0 && !snapshot->has_writes())) {
+      transaction.commit_snapshot();
       return;
     }
-    const bool is_forwardable = can_forward(session, *snapshot);
+    SequenceNumber barrier_sequence_number;
     // After a declined request only a local commit can make progress.
-    if (!is_forwardable || rerun_count > 0 || !snapshot->has_written_hot_key()) {
-      try {
-        session.transaction.commit_snapshot();
+    if (can_forward(session, *snapshot) &&
+        (std::exchange(has_just_lost, false) ||
+         (rerun_count == 0 && snapshot->has_written_hot_key()))) {
+      if (rerun_on_sequencer(session)) {
         return;
-      } catch (const ConflictError&) {
+      }
+    } else {
+      try {
+        transaction.commit_snapshot();
+        return;
+      } catch (const ConflictError& conflict) {
         session.monitor.throw_if_interrupted();
+        barrier_sequence_number = conflict.barrier_sequence_number;
+        has_just_lost = true;
       }
     }
-    if (is_forwardable && rerun_on_sequencer(session)) {
-      return;
+    rerun_locally(session, barrier_sequence_number);
+    if (Transaction* rerun = transaction.find_snapshot()) {
+      rerun->waive_certification();
     }
-    rerun_locally(session);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "sql/session/portal.h"
 #include "sql/session/prepared_statements.h"
 #include "sql/session/session.h"
+#include "transaction/errors.h"
 
 namespace quorate::sql {
 
@@ -61,7 +62,7 @@ struct RerunLog {
 
 // Forgets the last entry and its output, and runs the others again on a linearizable snapshot.
 // Precondition: can_rerun(), and no portal is suspended.
-void rerun_before_last_statement(Session::State& session);
+void rerun_before_last_statement(Session::State& session, const ConflictError& conflict);
 
 // Commits the snapshot of an implicit transaction. After a conflict, or in place of a likely one,
 // runs it again if can_rerun().

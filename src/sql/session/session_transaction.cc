@@ -37,6 +37,7 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
   return environment_.get_engine().transaction_manager.begin(
       {.isolation_level = is_serializable ? IsolationLevel::serializable : IsolationLevel::snapshot,
        .is_linearizable = request.is_fresh,
+       .barrier_sequence_number = request.barrier_sequence_number,
        .allows_stale_reads = settings.allows_stale_reads && !request.is_fresh,
        .starts_with_write = request.is_for_write,
        .client = &client_,

@@ -20,6 +20,8 @@ struct SnapshotRequest {
   // Linearizable, whatever quorate.read_consistency says.
   bool is_fresh = false;
   bool is_rerun = false;
+  // See TransactionOptions.
+  SequenceNumber barrier_sequence_number;
 };
 
 // A session's transaction as SQL sees it: its status, savepoints and transactional settings. The

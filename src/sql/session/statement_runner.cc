@@ -112,13 +112,13 @@ void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max
   portal.has_failed = true;
   try {
     run_and_confirm_violation(session, portal, max_row_count);
-  } catch (const ConflictError&) {
+  } catch (const ConflictError& conflict) {
     // A statement that did not reach its own log entry leaves the previous one, which is complete.
     const RerunLog& log = session.rerun_log;
     if (!can_rerun(session) || log.has_suspended_portal || log.entries.back().output_end != 0) {
       throw;
     }
-    rerun_before_last_statement(session);
+    rerun_before_last_statement(session, conflict);
     session.transaction.open_snapshot({});
     log_and_run_statement(session, portal, max_row_count);
   }

@@ -1,0 +1,71 @@
+#include "storage/staged_mutations.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace quorate {
+
+std::string StagedMutations::make_fragment_key(std::uint64_t offset) const {
+  return fmt::format("{}{:016x}{:016x}", '\xFE', stage_id, offset);
+}
+
+std::string StagedMutations::encode_all_discards() const {
+  std::string mutations = discards;
+  if (!blocks.empty()) {
+    append_mutation(mutations, {MutationKind::discard_range, make_fragment_key(0),
+                                make_fragment_key(blocks.back().end_offset)});
+  }
+  return mutations;
+}
+
+void StagedMutationsBuilder::add_mutation(const Mutation& mutation) {
+  if (mutation.kind == MutationKind::discard_range) {
+    append_mutation(staged_.discards, mutation);
+    return;
+  }
+  const std::size_t size = buffer_offset_ + buffer_.size() - block_offset_;
+  const std::size_t key_size = block_.first_key.size() + block_.last_key.size();
+  if (size + mutation.value.size() > sizes_.block_size &&
+      size >= sizes_.min_block_size_per_key_byte * key_size) {
+    finish_block();
+  }
+  if (block_.first_key.empty()) {
+    block_.first_key = mutation.key;
+  }
+  block_.last_key = mutation.key;
+  append_mutation(buffer_, mutation);
+}
+
+void StagedMutationsBuilder::finish_block() {
+  if (!block_.first_key.empty()) {
+    block_offset_ = block_.end_offset = buffer_offset_ + buffer_.size();
+    staged_.blocks.push_back(std::exchange(block_, {}));
+  }
+}
+
+std::string StagedMutationsBuilder::take_fragments(std::size_t max_size) {
+  std::string mutations;
+  for (const std::uint64_t first_offset = taken_offset_; taken_offset_ < block_offset_;) {
+    const auto block = std::ranges::upper_bound(staged_.blocks, taken_offset_, {},
+                                                &StagedMutations::Block::end_offset);
+    const std::size_t size =
+        std::min<std::size_t>(block->end_offset - taken_offset_, sizes_.max_fragment_size);
+    if (!mutations.empty() && taken_offset_ + size - first_offset > max_size) {
+      break;
+    }
+    append_mutation(
+        mutations,
+        {MutationKind::put, staged_.make_fragment_key(taken_offset_),
+         std::string_view(buffer_).substr(taken_offset_ - buffer_offset_, size), expiry_});
+    taken_offset_ += size;
+  }
+  // Erasing only the larger half keeps the cost linear for a huge mutation.
+  if (const std::size_t taken_size = taken_offset_ - buffer_offset_;
+      2 * taken_size >= buffer_.size()) {
+    buffer_.erase(0, taken_size);
+    buffer_offset_ = taken_offset_;
+  }
+  return mutations;
+}
+
+}  // namespace quorate

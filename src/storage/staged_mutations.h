@@ -1,0 +1,80 @@
+#pragma once
+
+// Mutations that are too large for one log entry are first committed in fragments, as expiring rows
+// of a key range that SQL does not use. Those commits interleave with others, and survive
+// failovers, restarts and snapshots like any row. A last entry then names the fragments, and every
+// node makes their contents visible at its sequence number. See journal/large-transactions.md.
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/mutation.h"
+
+namespace quorate {
+
+// Describes a stream of encoded puts and removes, in ascending key order.
+struct StagedMutations {
+  // Whole mutations, in one or more fragments.
+  struct Block {
+    // In the stream. The block starts where the previous one ends.
+    std::uint64_t end_offset = 0;
+    std::string first_key;
+    std::string last_key;
+
+    void serialize(auto& archive) { archive(end_offset, first_key, last_key); }
+  };
+
+  // Random.
+  std::uint64_t stage_id = 0;
+  std::vector<Block> blocks;
+  // The transaction's discard_range mutations, encoded.
+  std::string discards;
+
+  // The key of the fragment that starts at `offset`.
+  [[nodiscard]] std::string make_fragment_key(std::uint64_t offset) const;
+  // Returns `discards`, followed by a mutation that discards the fragments.
+  [[nodiscard]] std::string encode_all_discards() const;
+  void serialize(auto& archive) { archive(stage_id, blocks, discards); }
+};
+
+// Cuts mutations into blocks and fragments.
+class StagedMutationsBuilder {
+ public:
+  struct Sizes {
+    // A look-up reads one block. A block is larger if its mutation or its keys are large.
+    std::size_t block_size = std::size_t{32} << 10U;
+    // Keeps StagedMutations::blocks below this fraction of the stream.
+    std::size_t min_block_size_per_key_byte = 128;
+    std::size_t max_fragment_size = std::size_t{256} << 10U;
+  };
+
+  // The fragments expire at `expiry`. The commit must be ordered before that.
+  StagedMutationsBuilder(std::uint64_t stage_id, WallTime expiry, Sizes sizes)
+      : staged_{.stage_id = stage_id}, expiry_(expiry), sizes_(sizes) {}
+
+  // Precondition: puts and removes ascend by key.
+  void add_mutation(const Mutation& mutation);
+  // Call after the last mutation.
+  void finish_block();
+  // The bytes of finished blocks that take_fragments() has not returned.
+  [[nodiscard]] std::size_t get_pending_size() const { return block_offset_ - taken_offset_; }
+  // Returns the puts of the next fragments, which hold at most max_size bytes or are one fragment.
+  [[nodiscard]] std::string take_fragments(std::size_t max_size);
+  [[nodiscard]] const StagedMutations& get_staged_mutations() const { return staged_; }
+
+ private:
+  StagedMutations staged_;
+  WallTime expiry_;
+  Sizes sizes_;
+  // The stream from buffer_offset_ on.
+  std::string buffer_;
+  std::uint64_t buffer_offset_ = 0;
+  std::uint64_t taken_offset_ = 0;
+  // Of the open block.
+  std::uint64_t block_offset_ = 0;
+  StagedMutations::Block block_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <absl/status/statusor.h>
+
+#include "storage/snapshot.h"
+#include "storage/staged_mutations.h"
+
+namespace quorate {
+
+// The rows that a staged commit writes, read from its fragments on demand. A removal is a row whose
+// version is not present. Reads fail like those of a Snapshot. Immutable and thread-safe.
+class StagedRows {
+ public:
+  // `fragments` is a snapshot before the commit at `sequence_number`.
+  StagedRows(StagedMutations staged, std::shared_ptr<const Snapshot> fragments,
+             SequenceNumber sequence_number);
+
+  // Nullopt if the commit does not write `key`. Assigns to `*value` unless it is null.
+  [[nodiscard]] absl::StatusOr<std::optional<RowVersion>> find(std::string_view key,
+                                                               std::string* value) const;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction) const;
+  [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const;
+  [[nodiscard]] bool has_catalog_rows() const {
+    return !staged_.blocks.empty() && staged_.blocks[0].first_key.starts_with(catalog_key_prefix);
+  }
+  // All mutations at once, with StagedMutations::encode_all_discards().
+  [[nodiscard]] absl::StatusOr<std::string> read_all_mutations() const;
+
+ private:
+  class Iterator;
+  // A half-open interval of indexes.
+  struct BlockSpan {
+    std::size_t begin = 0;
+    std::size_t end = 0;
+  };
+
+  [[nodiscard]] BlockSpan find_blocks(KeyRange range) const;
+  [[nodiscard]] std::uint64_t get_block_offset(std::size_t index) const;
+  absl::Status read_block(std::size_t index, std::string& bytes) const;
+  [[nodiscard]] StoredRow make_row(const Mutation& mutation) const;
+
+  StagedMutations staged_;
+  std::shared_ptr<const Snapshot> fragments_;
+  SequenceNumber sequence_number_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,50 @@
+#include "transaction/write_arena.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "transaction/snapshot_reads.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t max_heap_size = std::size_t{4} << 20U;
+constexpr std::size_t region_size = std::size_t{4} << 20U;
+
+}  // namespace
+
+// Unmapping a gigabyte would hold up the thread's other fibers for a tenth of a second.
+WriteArena::~WriteArena() {
+  if (!regions_.empty()) {
+    post_to_reader_thread([regions = std::move(regions_)]() mutable { regions.clear(); });
+  }
+}
+
+void* WriteArena::do_allocate(std::size_t size, std::size_t alignment) {
+  requested_size_ += size;
+  if (requested_size_ <= max_heap_size) [[likely]] {
+    return heap_.allocate(size, alignment);
+  }
+  std::size_t offset =
+      regions_.empty() ? 0 : (regions_.back().used_size + alignment - 1) & ~(alignment - 1);
+  if (regions_.empty() || offset + size > regions_.back().memory->get_size()) {
+    regions_.push_back(
+        {std::make_unique<MemoryRegion>(std::max(size, region_size), /*uses_huge_pages=*/false)});
+    offset = 0;
+  }
+  regions_.back().used_size = offset + size;
+  return regions_.back().memory->get_data() + offset;
+}
+
+void WriteArena::spill_full_regions(const std::filesystem::path& directory) {
+  for (; has_full_region(); ++spilled_region_count_) {
+    Region& region = regions_[spilled_region_count_];
+    if (const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
+        !status.ok()) {
+      spdlog::warn("uncommitted writes stay in memory error={}", status.ToString());
+    }
+  }
+}
+
+}  // namespace quorate

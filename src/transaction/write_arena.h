@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <memory_resource>
+#include <vector>
+
+#include "storage/memory_region.h"
+
+namespace quorate {
+
+// Monotonic memory for one transaction. Beyond the first megabytes it consists of regions that can
+// be moved to files, and that are released off the calling thread. Not thread-safe.
+class WriteArena final : public std::pmr::memory_resource {
+ public:
+  WriteArena() = default;
+  ~WriteArena() override;
+  WriteArena(const WriteArena&) = delete;
+  WriteArena& operator=(const WriteArena&) = delete;
+
+  [[nodiscard]] bool has_full_region() const { return spilled_region_count_ + 1 < regions_.size(); }
+  // Blocks. Makes the full regions read-only, and lets the kernel evict them. A region that cannot
+  // be written to `directory` stays in memory.
+  void spill_full_regions(const std::filesystem::path& directory);
+
+ private:
+  struct Region {
+    std::unique_ptr<MemoryRegion> memory;
+    std::size_t used_size = 0;
+  };
+
+  void* do_allocate(std::size_t size, std::size_t alignment) override;
+  void do_deallocate(void*, std::size_t, std::size_t) override {}
+  [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {
+    return this == &other;
+  }
+
+  // Most transactions need no other memory.
+  alignas(std::max_align_t) std::array<std::byte, 896> initial_block_;
+  std::pmr::monotonic_buffer_resource heap_{initial_block_.data(), initial_block_.size()};
+  std::size_t requested_size_ = 0;
+  std::vector<Region> regions_;
+  std::size_t spilled_region_count_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,202 @@
+#include <functional>
+#include <map>
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "storage/memory_storage.h"
+#include "transaction/commit_channel.h"
+#include "transaction/key_cover.h"
+#include "transaction/key_interval_set.h"
+#include "transaction/limits.h"
+#include "transaction/local_database.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate {
+namespace {
+
+// A sequencer with a log, at which other commits overtake each submission of the transaction.
+class ContendedChannel final : public CommitChannel {
+ public:
+  explicit ContendedChannel(Storage& storage) : storage_(storage) { append_commit({}); }
+
+  void append_mutation_entry(const Mutation& mutation) {
+    std::string mutations;
+    append_mutation(mutations, mutation);
+    append_commit(mutations);
+  }
+  void forget_commits() { index_ = ConflictIndex(get_last_sequence_number(), index_size); }
+
+  [[nodiscard]] NodeState get_state() const override { return NodeState::synced; }
+  [[nodiscard]] bool can_serve_stale_reads() const override { return false; }
+  void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
+    if (write_set.is_staged ||
+        !(*MutationReader(write_set.mutations).begin()).key.starts_with('\xFE')) {
+      overtake(++submission_count);
+    }
+    Verdict verdict =
+        index_.certify(write_set.read_set, write_set.is_staged ? "" : write_set.mutations, {});
+    if (verdict.kind != VerdictKind::commit) {
+      callback({verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
+                                                      : OutcomeKind::snapshot_too_old,
+                append_commit({}), verdict});
+    } else {
+      callback(
+          {OutcomeKind::committed, append_commit(write_set.is_staged ? "" : write_set.mutations)});
+    }
+  }
+  void submit_marker(std::string, OutcomeCallback callback) override {
+    ++marker_count;
+    callback({OutcomeKind::committed, append_commit({})});
+  }
+  void submit_forwarded_request(std::string, OutcomeCallback) override { ADD_FAILURE(); }
+  void submit_barrier(OutcomeCallback) override { ADD_FAILURE(); }
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
+                                                                SequenceNumber) const override {
+    ++log_read_count;
+    return OrderedTail{after + 1, {}, {{after + 1, log_.at(after.value)}}};
+  }
+  void set_forwarded_request_handler(ForwardedRequestHandler) override {}
+
+  std::function<void(int submission_number)> overtake;
+  int submission_count = 0;
+  int marker_count = 0;
+  mutable int log_read_count = 0;
+
+ private:
+  static constexpr std::size_t index_size = std::size_t{4} << 20U;
+
+  [[nodiscard]] SequenceNumber get_last_sequence_number() const { return {log_.size()}; }
+  SequenceNumber append_commit(const std::string& mutations) {
+    log_.emplace_back(mutations);
+    const SequenceNumber sequence_number = get_last_sequence_number();
+    index_.record(mutations, sequence_number);
+    EXPECT_TRUE(
+        storage_.apply({{{sequence_number, mutations}}}, {{Epoch{1}, sequence_number}}).ok());
+    return sequence_number;
+  }
+
+  Storage& storage_;
+  std::vector<SharedBytes> log_;
+  ConflictIndex index_{{}, index_size};
+};
+
+class LargeTransactionTest : public testing::Test {
+ protected:
+  // Writes the even keys, references "parent" and scans the prefix "scanned".
+  Transaction begin_load(int row_count, std::size_t value_size) {
+    channel->append_mutation_entry({.key = "parent"});
+    Transaction transaction = manager.begin();
+    EXPECT_TRUE(transaction.contains("parent", {ReadIntent::existence}));
+    EXPECT_FALSE(transaction.scan_prefix("scanned").next());
+    for (int index = 0; index < row_count; ++index) {
+      transaction.put(fmt::format("row{:06}", 2 * index), std::string(value_size, 'v'));
+    }
+    return transaction;
+  }
+
+  std::unique_ptr<Storage> storage = make_memory_storage();
+  ContendedChannel* channel = new ContendedChannel(*storage);
+  TransactionManager manager{std::unique_ptr<CommitChannel>(channel), *storage};
+};
+
+TEST_F(LargeTransactionTest, OutlastsAnyNumberOfExpiredSnapshots) {
+  channel->overtake = [&](int submission_number) {
+    if (submission_number <= 60) {
+      channel->append_mutation_entry({.key = submission_number % 2 == 0 ? "parent" : "row000001"});
+      channel->forget_commits();
+    }
+  };
+  begin_load(1100, 1).commit();
+  EXPECT_EQ(channel->submission_count, 61);
+  EXPECT_GT(channel->log_read_count, 0);
+}
+
+TEST_F(LargeTransactionTest, LogRevealsEachKindOfConflict) {
+  for (const Mutation& winner : {Mutation{.key = "row000002"}, Mutation{.key = "scanned1"},
+                                 Mutation{MutationKind::remove, "parent"}}) {
+    channel->append_mutation_entry({MutationKind::remove, "scanned1"});
+    channel->submission_count = channel->log_read_count = 0;
+    channel->overtake = [&](int submission_number) {
+      channel->append_mutation_entry(submission_number == 3 ? winner : Mutation{.key = "other"});
+      channel->forget_commits();
+    };
+    try {
+      begin_load(1100, 1).commit();
+      ADD_FAILURE() << "no conflict on " << winner.key;
+    } catch (const ConflictError& conflict) {
+      EXPECT_EQ(conflict.key, winner.key);
+    }
+    EXPECT_EQ(channel->submission_count, 3);
+    EXPECT_GT(channel->log_read_count, 0);
+  }
+}
+
+TEST_F(LargeTransactionTest, ReservesItsRangesAgainstSteadyWritesBetweenItsKeys) {
+  channel->overtake = [&](int) {
+    if (channel->marker_count == 0) {
+      channel->append_mutation_entry({.key = "row000001"});
+    }
+  };
+  begin_load(30'000, max_direct_mutations_size / 30'000).commit();
+  EXPECT_EQ(channel->submission_count, 4);
+  EXPECT_EQ(channel->marker_count, 2);
+}
+
+TEST(StagedCommitTest, SpilledValuesHugeRowsRemovalsAndDiscardsAreCommitted) {
+  LocalDatabase database;
+  TransactionManager& manager = database.get_transaction_manager();
+  manager.set_write_memory_limit(std::size_t{1} << 20U, testing::TempDir());
+  Transaction setup = manager.begin();
+  setup.put("dropped1", "");
+  setup.put("removed", "");
+  setup.commit();
+
+  std::map<std::string, std::string> expected = {{"row1000x", std::string(5'000'000, 'h')}};
+  for (int index = 0; index < 2000; ++index) {
+    expected[fmt::format("row{}", index)] = std::string(8000, 'v') + std::to_string(index);
+  }
+  Transaction transaction = manager.begin();
+  for (const auto& [key, value] : expected) {
+    transaction.put(key, value);
+  }
+  const WritePosition savepoint = transaction.create_savepoint();
+  transaction.put("row0", "undone");
+  transaction.put("undone", "");
+  transaction.roll_back_to(savepoint);
+  transaction.remove("removed");
+  transaction.discard_range({"dropped", "droppee"});
+  ASSERT_GT(transaction.get_written_byte_count(), max_direct_mutations_size);
+  transaction.commit();
+
+  Transaction reader = manager.begin();
+  std::map<std::string, std::string> rows;
+  for (Cursor cursor = reader.scan({}); cursor.next();) {
+    rows.emplace(cursor.get_key(), cursor.get_value());
+  }
+  EXPECT_TRUE(rows == expected);
+}
+
+TEST(KeyCoverTest, CoversEveryKeyWithinItsSizeWithoutSpanningPrefixes) {
+  std::set<std::string> keys;
+  for (int index = 0; index < 5000; ++index) {
+    keys.insert(fmt::format("{}{}", "ac"[index % 2], index * 7919));
+  }
+  KeyCover cover(1000);
+  for (const std::string& key : keys) {
+    cover.add_key(key);
+  }
+  std::string reads;
+  cover.append_reads(reads);
+  EXPECT_LE(reads.size(), 1000U);
+  std::vector<KeyInterval> intervals;
+  for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
+    intervals.push_back(KeyInterval::from_read(decode_read(decoder)));
+  }
+  const KeyIntervalSet covered(intervals);
+  EXPECT_TRUE(std::ranges::all_of(keys, [&](const auto& key) { return covered.contains(key); }));
+  EXPECT_FALSE(covered.contains("b"));
+}
+
+}  // namespace
+}  // namespace quorate
