@@ -41,6 +41,8 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
   QUORATE_EXPECT(known->second == std::pair(state.position.epoch, state.timestamp), "P2",
                  "n{} applies {}, which was applied with epoch {} or another timestamp", node_index,
                  state.position, known->second.first);
+  const WallTime previous_timestamp = decided_timestamp_;
+  SequenceNumber last_batch_begin;
   if (last > get_decided_sequence_number()) {
     check_durable_quorum(node_index, state.position);
     QUORATE_EXPECT(state.position > decided_position_, "P2", "n{} applies {} after {} is decided",
@@ -50,6 +52,8 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
     QUORATE_EXPECT(
         !checks_timestamps_ || state.timestamp < get_true_wall_time() + std::chrono::minutes(10),
         "clock", "one wrong clock advanced the cluster's clock at {}", state.position);
+    last_batch_begin =
+        std::prev(logged_batches_.upper_bound(state.position))->first.sequence_number;
     advance_decided_view(state.position);
     epoch_count_ += state.position.epoch != decided_position_.epoch ? 1 : 0;
     decided_position_ = state.position;
@@ -62,7 +66,8 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
       commits = commits.subspan(1);
     }
     if (number > get_decided_sequence_number()) {
-      decide_commit(commit);
+      decide_commit(commit, number >= last_batch_begin ? state.timestamp : previous_timestamp,
+                    state.timestamp);
     }
     QUORATE_EXPECT(entries_[number.value - 1] == commit.mutations, "P2",
                    "n{} applies other mutations at entry {} than an earlier node", node_index,
@@ -121,9 +126,11 @@ std::uint64_t Model::add_configuration_request(const Configuration& configuratio
   return configuration_request_count_;
 }
 
-void Model::decide_commit(const CommittedMutations& commit) {
+void Model::decide_commit(const CommittedMutations& commit, WallTime min_timestamp,
+                          WallTime max_timestamp) {
   entries_.emplace_back(commit.mutations);
-  if (commit.mutations.empty()) {
+  // Fragments are checked when a staged commit is read from them.
+  if (commit.mutations.empty() || !is_row_key((*MutationReader(commit.mutations).begin()).key)) {
     return;
   }
   const std::string_view encoded_value = (*MutationReader(commit.mutations).begin()).value;
@@ -137,12 +144,19 @@ void Model::decide_commit(const CommittedMutations& commit) {
                  value.transaction_id, commit.sequence_number);
   for (const auto& [key_index, writer] : value.observed_writers) {
     const Write latest = find_write(key_index, commit.sequence_number);
-    QUORATE_EXPECT(latest.transaction_id == writer, "P2",
+    const bool is_observed_as_expired = writer == 0 && latest.expiry <= max_timestamp;
+    QUORATE_EXPECT(latest.transaction_id == writer || is_observed_as_expired, "P2",
                    "transaction {} commits at entry {}, but conflicts on key {} with entry {}",
                    value.transaction_id, commit.sequence_number, key_index, latest.sequence_number);
+    QUORATE_EXPECT(writer == 0 || latest.expiry > min_timestamp, "expiry",
+                   "transaction {} commits at entry {}, after the expiry of key {} that it read",
+                   value.transaction_id, commit.sequence_number, key_index);
   }
   for (const Mutation& mutation : MutationReader(commit.mutations)) {
-    writes_.at(mutation.key[1] - 'a').push_back({commit.sequence_number, value.transaction_id});
+    if (is_row_key(mutation.key)) {
+      writes_.at(mutation.key[1] - 'a')
+          .push_back({commit.sequence_number, value.transaction_id, mutation.expiry});
+    }
   }
   transaction.commit_sequence_number = commit.sequence_number;
   transaction.committed_value = encoded_value;
@@ -182,9 +196,15 @@ void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,
   const SequenceNumber number = snapshot.get_sequence_number();
   QUORATE_EXPECT(number <= get_decided_sequence_number(), property,
                  "n{} holds entry {}, which no node has applied", node_index, number);
+  const auto applied = applied_positions_.find(number);
+  QUORATE_EXPECT(
+      applied == applied_positions_.end() || applied->second.second == snapshot.get_timestamp(),
+      "expiry", "n{} holds entry {} with another timestamp than it was applied with", node_index,
+      number);
   std::string value;
   for (std::size_t key_index = 0; key_index < max_key_count; ++key_index) {
-    const Write expected = find_write(key_index, number);
+    const Write latest = find_write(key_index, number);
+    const Write expected = latest.expiry > snapshot.get_timestamp() ? latest : Write{};
     const RowVersion version = snapshot.get(format_key(key_index), &value).value();
     QUORATE_EXPECT(version.sequence_number == expected.sequence_number &&
                        (!version.is_present() ||
@@ -194,13 +214,33 @@ void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,
   }
 }
 
+void Model::check_commits(std::size_t node_index, SequenceNumber after,
+                          const OrderedTail& tail) const {
+  QUORATE_EXPECT(tail.last_sequence_number > after, "progress", "n{} reads no entry after {}",
+                 node_index, after);
+  auto commit = tail.commits.begin();
+  for (SequenceNumber number = after + 1; number <= tail.last_sequence_number;
+       number = number + 1) {
+    const bool is_commit = commit != tail.commits.end() && commit->sequence_number == number;
+    QUORATE_EXPECT(
+        entries_.at(number.value - 1) == (is_commit ? commit++->mutations.get_view() : ""),
+        "staging", "n{} reads other mutations at entry {} than were applied", node_index, number);
+  }
+}
+
+void Model::add_expiry(std::uint64_t transaction_id, WallTime expiry) {
+  WallTime& earliest_expiry = transactions_[transaction_id - 1].earliest_expiry;
+  earliest_expiry = std::min(earliest_expiry, expiry);
+}
+
 std::uint64_t Model::add_transaction(Transaction transaction) {
   transactions_.push_back(std::move(transaction));
   return transactions_.size();
 }
 
 void Model::record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
-                           SequenceNumber origin_sequence_number) {
+                           const Snapshot& origin_snapshot) {
+  const SequenceNumber origin_sequence_number = origin_snapshot.get_sequence_number();
   Transaction& transaction = transactions_[transaction_id - 1];
   const SequenceNumber commit_number = transaction.commit_sequence_number;
   if (outcome.kind == OutcomeKind::committed) {
@@ -224,9 +264,11 @@ void Model::record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
       return find_write(key_index, origin_sequence_number).sequence_number >
              transaction.snapshot_sequence_number;
     };
-    QUORATE_EXPECT(std::ranges::any_of(transaction.certified_keys, has_visible_winner), "P2",
-                   "transaction {} is aborted, but no conflicting commit is visible on its origin",
-                   transaction_id);
+    QUORATE_EXPECT(
+        std::ranges::any_of(transaction.certified_keys, has_visible_winner) ||
+            transaction.earliest_expiry <= origin_snapshot.get_timestamp(),
+        "P2", "transaction {} is aborted, but its origin shows no conflicting commit or expiry",
+        transaction_id);
   }
 }
 

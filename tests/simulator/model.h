@@ -19,6 +19,10 @@ inline std::string format_key(std::size_t key_index) {
   return {'k', static_cast<char>('a' + key_index)};
 }
 
+inline bool is_row_key(std::string_view key) {
+  return key.starts_with('k');
+}
+
 // The value of every row that a transaction writes. It says what that execution of the transaction
 // read, so the model can check a commit against the commits before it.
 struct RowValue {
@@ -41,6 +45,8 @@ class Model {
     SequenceNumber commit_sequence_number;
     std::string committed_value;
     bool is_reported_unwritten = false;
+    // Of the rows read and of the fragments.
+    WallTime earliest_expiry = no_expiry;
   };
 
   explicit Model(const Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -52,10 +58,12 @@ class Model {
   // The cluster's clock may then run ahead of the true time.
   void allow_wrong_timestamps() { checks_timestamps_ = false; }
 
-  // `observer` is told of each node that syncs a view entry or installs a checkpoint.
+  // `observer` is told of each node that syncs a view entry, installs a checkpoint or commits a
+  // fragment.
   void set_transition_observer(absl::AnyInvocable<void(std::size_t)> observer) {
     transition_observer_ = std::move(observer);
   }
+  void report_transition(std::size_t node_index) { transition_observer_(node_index); }
 
   void record_written_batch(const Batch& batch);
   void record_synced_batch(std::size_t node_index, LogPosition last_position);
@@ -67,9 +75,12 @@ class Model {
 
   // Returns the transaction's identifier.
   std::uint64_t add_transaction(Transaction transaction);
+  void add_expiry(std::uint64_t transaction_id, WallTime expiry);
   void record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
-                      SequenceNumber origin_sequence_number);
+                      const Snapshot& origin_snapshot);
   void record_marker(std::size_t node_index, std::string_view payload, const Snapshot& snapshot);
+  // Compares the commits after `after` that a node has read from its log with the reference.
+  void check_commits(std::size_t node_index, SequenceNumber after, const OrderedTail& tail) const;
   // Compares every row with the reference at the snapshot's sequence number.
   void check_snapshot(std::size_t node_index, const Snapshot& snapshot,
                       std::string_view property) const;
@@ -103,9 +114,12 @@ class Model {
   struct Write {
     SequenceNumber sequence_number;
     std::uint64_t transaction_id = 0;
+    WallTime expiry = no_expiry;
   };
 
-  void decide_commit(const CommittedMutations& commit);
+  // The commit's timestamp lies between the two, inclusive.
+  void decide_commit(const CommittedMutations& commit, WallTime min_timestamp,
+                     WallTime max_timestamp);
   void check_durable_quorum(std::size_t node_index, LogPosition position) const;
   void advance_decided_view(LogPosition position);
   [[nodiscard]] Write find_write(std::size_t key_index, SequenceNumber sequence_number) const;

@@ -99,6 +99,10 @@ const std::vector<Scenario>& list_scenarios() {
        {configuration_change, configuration_change, wiped_disk, restored_disk, partition}},
       {"unreliable-network", {degraded_network, degraded_network, flapping, graceful_restart}},
       {"clocks", {wrong_clock, pause, pause, partition}},
+      {.name = "staging-and-expiry",
+       .fault_kinds = {crash, crash, total_power_loss, graceful_restart, partition, partition,
+                       wiped_disk, pause, hung_disk, wrong_clock},
+       .forces_staging_and_expiry = true},
   };
   return scenarios;
 }
@@ -123,7 +127,12 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
       .max_padding_size = draw_one_of<std::size_t>(random, {0, 40, 400}),
       .transfer_error_percent = draw_one_of<std::uint64_t>(random, {0, 0, 10}),
   };
-  if (scenario.forces_snapshots || random.draw_percent(10)) {
+  if (scenario.forces_staging_and_expiry || random.draw_percent(20)) {
+    parameters.staged_percent = draw_one_of<std::uint64_t>(random, {10, 50});
+    parameters.expiring_percent = draw_one_of<std::uint64_t>(random, {20, 80});
+  }
+  if (scenario.forces_snapshots ||
+      random.draw_percent(scenario.forces_staging_and_expiry ? 40 : 10)) {
     parameters.replica_options.log_retention_byte_count = 0;
     parameters.replica_options.transfer_timeout = 300ms;
     parameters.replica_options.transfer_chunk_size = 500;

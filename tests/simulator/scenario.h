@@ -44,6 +44,8 @@ struct Scenario {
   bool loses_any_disk = false;
   // The log is evicted at once, and a snapshot takes many round trips.
   bool forces_snapshots = false;
+  // Many transactions are staged, and many rows expire. In other scenarios, the seed decides.
+  bool forces_staging_and_expiry = false;
 };
 
 const std::vector<Scenario>& list_scenarios();
@@ -59,7 +61,8 @@ struct Parameters {
   Duration fault_phase_duration{0};
   Duration mean_fault_interval{0};
   Duration max_fault_duration{0};
-  // The chance of a further fault right after a node syncs a view entry or installs a checkpoint.
+  // The chance of a further fault right after a node syncs a view entry, installs a checkpoint or
+  // commits a fragment.
   std::uint64_t transition_fault_percent = 0;
   Duration max_link_delay{0};
   LatencyDistribution thread_latency;
@@ -67,6 +70,9 @@ struct Parameters {
   Duration mean_request_interval{0};
   std::size_t key_count = 0;
   std::size_t max_padding_size = 0;
+  // Of the write-sets, and of the transactions.
+  std::uint64_t staged_percent = 0;
+  std::uint64_t expiring_percent = 0;
   // Checkpoint operations that fail, or corrupt a chunk, while faults are injected.
   std::uint64_t transfer_error_percent = 0;
 };

@@ -5,20 +5,29 @@
 namespace quorate::simulation {
 namespace {
 
-std::uint64_t read_writer(const std::string& key, const Snapshot& snapshot,
-                          const OrderedTail* tail) {
+struct ObservedRow {
+  // Zero for an absent row.
+  std::uint64_t writer = 0;
+  WallTime expiry = no_expiry;
+};
+
+ObservedRow read_row(const std::string& key, const Snapshot& snapshot, const OrderedTail* tail,
+                     WallTime timestamp) {
   std::string value;
-  snapshot.get(key, &value).IgnoreError();
+  WallTime expiry = snapshot.get(key, &value).value().expiry;
   if (tail != nullptr) {
     for (const OrderedCommit& commit : tail->commits) {
       for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
         if (mutation.key == key) {
           value = mutation.value;
+          expiry = mutation.expiry;
         }
       }
     }
   }
-  return value.empty() ? 0 : decode<RowValue>(value).transaction_id;
+  return value.empty() || expiry <= timestamp
+             ? ObservedRow{}
+             : ObservedRow{decode<RowValue>(value).transaction_id, expiry};
 }
 
 struct RequestRun {
@@ -64,18 +73,26 @@ ExecutedTransaction execute_transaction(const TransactionPlan& plan, const Snaps
                                         const OrderedTail* tail) {
   ExecutedTransaction executed;
   WriteSet& write_set = executed.write_set;
-  write_set.read_set = begin_read_set(
-      {tail != nullptr ? tail->last_sequence_number : snapshot.get_sequence_number()});
+  const WallTime timestamp =
+      std::max(snapshot.get_timestamp(), tail != nullptr ? tail->timestamp : WallTime{});
   RowValue value{plan.transaction_id, {}, std::string(plan.padding_size, 'p')};
+  std::string reads;
   for (const std::size_t key_index : plan.read_keys) {
     const std::string key = format_key(key_index);
-    value.observed_writers[key_index] = read_writer(key, snapshot, tail);
-    append_read(write_set.read_set, {ReadKind::key, key});
+    const ObservedRow row = read_row(key, snapshot, tail, timestamp);
+    value.observed_writers[key_index] = row.writer;
+    executed.earliest_expiry = std::min(executed.earliest_expiry, row.expiry);
+    append_read(reads, {ReadKind::key, key});
   }
+  write_set.read_set =
+      begin_read_set({tail != nullptr ? tail->last_sequence_number : snapshot.get_sequence_number(),
+                      executed.earliest_expiry}) +
+      reads;
   executed.value = encode(value);
   for (const std::size_t key_index : plan.written_keys) {
     append_mutation(write_set.mutations,
-                    {MutationKind::put, format_key(key_index), executed.value});
+                    {MutationKind::put, format_key(key_index), executed.value,
+                     plan.lifetime == Duration::zero() ? no_expiry : timestamp + plan.lifetime});
   }
   return executed;
 }

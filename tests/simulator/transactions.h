@@ -19,14 +19,20 @@ struct TransactionPlan {
   std::vector<std::size_t> read_keys;
   std::vector<std::size_t> written_keys;
   std::size_t padding_size = 0;
+  // Of the written rows, from the snapshot's timestamp. Zero: they do not expire.
+  Duration lifetime{0};
 
-  void serialize(auto& archive) { archive(transaction_id, read_keys, written_keys, padding_size); }
+  void serialize(auto& archive) {
+    archive(transaction_id, read_keys, written_keys, padding_size, lifetime);
+  }
 };
 
 struct ExecutedTransaction {
   WriteSet write_set;
   // The encoded RowValue of every written key.
   std::string value;
+  // Of the rows read.
+  WallTime earliest_expiry = no_expiry;
 };
 
 // Runs `plan` on the snapshot, overlaid with `tail` unless that is null.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "staged_writer.h"
 #include "violation.h"
 
 namespace quorate::simulation {
@@ -29,7 +30,8 @@ void Workload::submit_requests() {
     }
     const std::uint64_t choice = random.draw_below(100);
     if (choice < 55) {
-      submit_write_set(node, random.draw_percent(10) ? draw_duration(random, 0s, 2s) : 0s);
+      submit_write_set(node, random.draw_percent(10) ? draw_duration(random, 0s, 2s) : 0s,
+                       random.draw_percent(environment_.parameters.staged_percent));
     } else if (choice < 75) {
       submit_forwarded_request(node);
     } else if (choice < 93) {
@@ -64,14 +66,17 @@ TransactionPlan Workload::draw_plan() {
       plan.written_keys.push_back(key_index);
     }
   }
+  if (random.draw_percent(parameters.expiring_percent)) {
+    plan.lifetime = draw_duration(random, 1us, random.draw_percent(50) ? 300ms : 3s);
+  }
   return plan;
 }
 
 void Workload::submit_probe(SimulatedNode& node) {
-  submit_write_set(node, 0s);
+  submit_write_set(node, 0s, /*is_staged=*/false);
 }
 
-void Workload::submit_write_set(SimulatedNode& node, Duration think_time) {
+void Workload::submit_write_set(SimulatedNode& node, Duration think_time, bool is_staged) {
   const auto snapshot = node.get_disk().storage->get_snapshot();
   if (!snapshot->get_sequence_number()) {
     return;
@@ -79,19 +84,41 @@ void Workload::submit_write_set(SimulatedNode& node, Duration think_time) {
   TransactionPlan plan = draw_plan();
   plan.transaction_id =
       environment_.model.add_transaction({snapshot->get_sequence_number(), plan.read_keys});
+  ExecutedTransaction executed = execute_transaction(plan, *snapshot, nullptr);
+  environment_.model.add_expiry(plan.transaction_id, executed.earliest_expiry);
   environment_.scheduler.schedule(
       think_time, [this, &node, generation = node.get_generation(), id = plan.transaction_id,
-                   write_set = execute_transaction(plan, *snapshot, nullptr).write_set]() mutable {
-        if (generation == node.get_generation() && !is_stopped_) {
-          node.get_replica().submit_write_set(std::move(write_set), track_write(node, id));
+                   is_staged, write_set = std::move(executed.write_set)]() mutable {
+        if (generation != node.get_generation() || is_stopped_) {
+          return;
+        }
+        if (is_staged) {
+          submit_in_stages(node, id, write_set);
+        } else {
+          node.get_replica().submit_write_set(std::move(write_set),
+                                              track_request(node, make_outcome_recorder(node, id)));
         }
       });
+}
+
+void Workload::submit_in_stages(SimulatedNode& node, std::uint64_t transaction_id,
+                                const WriteSet& write_set) {
+  auto submit = [this, &node](WriteSet stage, OutcomeCallback callback) {
+    if (has_load_ && !is_stopped_) {
+      node.get_replica().submit_write_set(std::move(stage),
+                                          track_request(node, std::move(callback)));
+    }
+  };
+  std::make_shared<StagedWriter>(environment_, node, transaction_id, write_set, std::move(submit),
+                                 make_outcome_recorder(node, transaction_id))
+      ->submit_next_fragments();
 }
 
 void Workload::submit_forwarded_request(SimulatedNode& node) {
   TransactionPlan plan = draw_plan();
   plan.transaction_id = environment_.model.add_transaction({});
-  node.get_replica().submit_forwarded_request(encode(plan), track_write(node, plan.transaction_id));
+  node.get_replica().submit_forwarded_request(
+      encode(plan), track_request(node, make_outcome_recorder(node, plan.transaction_id)));
 }
 
 void Workload::submit_barrier(SimulatedNode& node) {
@@ -116,20 +143,19 @@ OutcomeCallback Workload::track_request(SimulatedNode& node, OutcomeCallback cal
   };
 }
 
-OutcomeCallback Workload::track_write(SimulatedNode& node, std::uint64_t transaction_id) {
+OutcomeCallback Workload::make_outcome_recorder(SimulatedNode& node, std::uint64_t transaction_id) {
   spdlog::debug("simulator: submit node=n{} transaction={}", node.get_index(), transaction_id);
-  return track_request(node, [this, &node, transaction_id,
-                              submission_time =
-                                  environment_.scheduler.get_time()](const Outcome& outcome) {
+  return [this, &node, transaction_id,
+          submission_time = environment_.scheduler.get_time()](const Outcome& outcome) {
     spdlog::debug("simulator: outcome transaction={} kind={} entry={}", transaction_id,
                   static_cast<int>(outcome.kind), outcome.sequence_number);
-    environment_.model.record_outcome(
-        transaction_id, outcome, node.get_disk().storage->get_snapshot()->get_sequence_number());
+    environment_.model.record_outcome(transaction_id, outcome,
+                                      *node.get_disk().storage->get_snapshot());
     if (outcome.kind == OutcomeKind::committed) {
       Duration& last_commit_time = last_commit_times_[node.get_index()];
       last_commit_time = std::max(last_commit_time, submission_time);
     }
-  });
+  };
 }
 
 NodeSet Workload::find_nodes_with_pending_requests() const {

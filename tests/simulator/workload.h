@@ -8,8 +8,8 @@
 
 namespace quorate::simulation {
 
-// Clients on every node: writes, forwarded requests, markers, linearizable reads and prefix reads.
-// Checks each reply, and that nodes without a quorum refuse in time.
+// Clients on every node: direct and staged writes, forwarded requests, markers, linearizable reads
+// and prefix reads. Checks each reply, and that nodes without a quorum refuse in time.
 class Workload {
  public:
   Workload(const Environment& environment, const NodeList& nodes)
@@ -41,11 +41,13 @@ class Workload {
 
   void submit_requests();
   TransactionPlan draw_plan();
-  void submit_write_set(SimulatedNode& node, Duration think_time);
+  void submit_write_set(SimulatedNode& node, Duration think_time, bool is_staged);
+  void submit_in_stages(SimulatedNode& node, std::uint64_t transaction_id,
+                        const WriteSet& write_set);
   void submit_forwarded_request(SimulatedNode& node);
   void submit_barrier(SimulatedNode& node);
   OutcomeCallback track_request(SimulatedNode& node, OutcomeCallback callback);
-  OutcomeCallback track_write(SimulatedNode& node, std::uint64_t transaction_id);
+  OutcomeCallback make_outcome_recorder(SimulatedNode& node, std::uint64_t transaction_id);
   void check_refusal_deadline();
   [[nodiscard]] NodeSet find_component(std::size_t node_index) const;
 
