@@ -66,7 +66,7 @@ def create_cluster(options, long_retention_nodes=None):
     """Default settings, for five nodes that share this machine."""
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     settings = {
-        "memory_budget": f"{memory_size // 10 >> 20}MiB",
+        "memory_budget": options.memory_budget or f"{memory_size // 10 >> 20}MiB",
         "sql_thread_count": max(os.cpu_count() // 10, 1),
         # Five logs of the default size do not fit one disk.
         "log_retention_size": "1GiB",
@@ -138,9 +138,13 @@ def collect_report(load):
     return load.collect_report(timeout=3600)
 
 
+def read_node_peak_memory(node):
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
+
 def read_peak_memory(cluster):
-    statuses = (Path(f"/proc/{node.process.pid}/status").read_text() for node in cluster.nodes)
-    return max(int(status.split("VmHWM:")[1].split()[0]) >> 10 for status in statuses)
+    return max(map(read_node_peak_memory, cluster.nodes))
 
 
 def measure_peak(options):
@@ -161,6 +165,59 @@ def measure_capacity(options):
                 break
         report = collect_report(start_quorate_load(options, cluster, "--closed-loop"))
         record_result(options, "quorate saturated", report, memory_mib=read_peak_memory(cluster))
+
+
+def measure_overload(options):
+    """Half the capacity, twice the capacity for 15 s, then half again."""
+    burst_seconds = 15
+    with create_cluster(options) as cluster:
+        for node in cluster.nodes if options.node_processors else []:
+            command = ["taskset", "-acp", options.node_processors, str(node.process.pid)]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        load = start_quorate_load(options, cluster, "--closed-loop", "--skip-check", duration=10)
+        report = collect_report(load)
+        record_result(options, "saturated", report)
+        capacity = round(report["writes_per_second"])
+        load = start_quorate_load(options, cluster, "--skip-check", rate=capacity // 2, duration=10)
+        report = collect_report(load)
+        record_result(options, "half the capacity", report)
+        recovered_p50_ms = 2 * report["writes"]["p50_ms"]
+        values = {"rate": capacity // 2, "burst_factor": 4, "burst_duration": burst_seconds}
+        report = collect_report(start_quorate_load(options, cluster, duration=35, **values))
+        burst, later = report["seconds"][:burst_seconds], report["seconds"][burst_seconds:]
+        is_recovered = [(each["p50_ms"] or float("inf")) <= recovered_p50_ms for each in later]
+        record_result(
+            options,
+            "overload",
+            report,
+            goodput_share=round(sum(each["count"] for each in burst) / burst_seconds / capacity, 2),
+            recovery_seconds=is_recovered.index(True) if any(is_recovered) else None,
+            memory_mib=read_peak_memory(cluster),
+            epoch=cluster.find_sequencer().get_status()["epoch"],
+        )
+
+
+def measure_large_transaction(options):
+    """Small commits at --rate while one transaction of --large-mib commits in the east."""
+    insert = "INSERT INTO blobs SELECT i, repeat('x', %s) FROM generate_series(1, %s::int) i"
+    with create_cluster(options) as cluster:
+        node = cluster.nodes[0]
+        node.execute_sql("CREATE TABLE blobs (id int PRIMARY KEY, body text)")
+        load = start_quorate_load(options, cluster)
+        start_time = time.monotonic()
+        row_count = (options.large_mib << 20) // (options.large_row_size + 24)
+        node.execute_sql(insert, (options.large_row_size, row_count))
+        seconds = round(time.monotonic() - start_time, 1)
+        report = collect_report(load)
+        record_result(
+            options,
+            "large transaction",
+            report,
+            seconds=seconds,
+            worst_second_p99_ms=max(each["p99_ms"] or float("inf") for each in report["seconds"]),
+            memory_mib=[read_node_peak_memory(each) for each in cluster.nodes],
+        )
+        cluster.verify_data()
 
 
 def measure_peer(options):
@@ -303,6 +360,8 @@ def measure_transfer(options):
 SCENARIOS = {
     "peak": measure_peak,
     "capacity": measure_capacity,
+    "overload": measure_overload,
+    "large-transaction": measure_large_transaction,
     "galera": measure_peer,
     "postgres": measure_peer,
     "hot-row": measure_hot_row,
@@ -322,6 +381,10 @@ def main():
     parser.add_argument("--duration", type=int, default=300, help="seconds per run")
     parser.add_argument("--parcels", type=int, default=10_000_000)
     parser.add_argument("--loss-percent", type=float, default=0.1)
+    parser.add_argument("--node-processors", help="for overload: a list for taskset, such as 0-3")
+    parser.add_argument("--large-mib", type=int, default=1000)
+    parser.add_argument("--large-row-size", type=int, default=1000)
+    parser.add_argument("--memory-budget", help="per node; by default a tenth of this machine's")
     parser.add_argument("--backlog", type=int, default=45_000_000)
     parser.add_argument(
         "--targets", nargs="+", default=["east,central", "east", "central", "west", "sequencer"]

@@ -55,7 +55,10 @@ Transaction Generator::take_arrival() {
 }
 
 void Generator::advance_arrival_time() {
-  next_arrival_microseconds_ += arrival_gap_microseconds_(random_);
+  const Duration offset = get_next_arrival_time() - schedule_.measurement_start;
+  const bool is_in_burst = offset >= Duration::zero() && offset < options_.burst_duration;
+  next_arrival_microseconds_ +=
+      arrival_gap_microseconds_(random_) / (is_in_burst ? options_.burst_factor : 1);
 }
 
 std::size_t Generator::draw_home_node_index() {

@@ -100,6 +100,10 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_option("--database", options.database);
   app.add_option("--rate", options.writes_per_second, "Writing transactions per second")
       ->check(CLI::Range(1, 10'000'000));
+  app.add_option("--burst-factor", options.burst_factor, "Multiplies the rate during the burst")
+      ->check(CLI::Range(1, 1000));
+  add_seconds_option(app, "--burst-duration", options.burst_duration, 1,
+                     "Seconds of burst, from the start of the measurement");
   app.add_flag("--closed-loop", options.is_closed_loop,
                "Saturate: every connection starts a transaction as soon as it is idle");
   app.add_option("--connections", options.connection_count, "Spread evenly over the nodes")

@@ -38,6 +38,9 @@ struct Options {
   std::string database = "quorate";
 
   double writes_per_second = 25'000;
+  // The rate is this much higher for the first burst_duration of the measurement.
+  double burst_factor = 1;
+  Duration burst_duration = std::chrono::seconds(15);
   bool is_closed_loop = false;
   std::size_t connection_count = 10'200;
   std::size_t thread_count = 0;
