@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <memory>
-#include <random>
 #include <utility>
 
+#include "common/random.h"
 #include "transaction/interruptible_wait.h"
 
 namespace quorate {
@@ -102,9 +102,7 @@ void CommitReservation::reserve_keys(Reservation reservation) {
 void CommitReservation::replace_reservation(Reservation reservation) {
   TransactionManager::State& manager = transaction_.manager;
   release_keys();
-  std::random_device random;
-  history_.reservation_id = reservation.id =
-      std::uniform_int_distribution<std::uint64_t>(1)(random);
+  history_.reservation_id = reservation.id = generate_random_id();
   ++manager.reservation_count;
   wait_for_auxiliary_outcome(transaction_.client, [&](OutcomeCallback callback) {
     manager.channel->submit_marker(encode_marker(reservation), std::move(callback));

@@ -1,7 +1,6 @@
 #include "transaction/staged_commit.h"
 
-#include <random>
-
+#include "common/random.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/key_cover.h"
 #include "transaction/limits.h"
@@ -21,9 +20,7 @@ StagedCommit::StagedCommit(Transaction::State& state)
       expiry_(state.manager.storage.get_snapshot()->get_timestamp() + fragment_lifetime) {
   state.record_cursor_ranges();
   state.writes.stop_merging();
-  std::random_device entropy;
-  StagedMutationsBuilder builder(std::uniform_int_distribution<std::uint64_t>()(entropy), expiry_,
-                                 {});
+  StagedMutationsBuilder builder(generate_random_id(), expiry_, {});
   state.writes.visit_discards([&](const Mutation& discard) { builder.add_mutation(discard); });
   KeyCover cover(max_read_set_size / 2);
   const WriteBuffer::LatestWrites& writes = state.writes.get_latest_writes();
