@@ -140,3 +140,9 @@ SELECT '2012-01-01 10:00 MSK'::timestamptz -- refused
 SELECT 'J2451187'::date -- refused
 SELECT x ~ '^(?:[a-z]{1,9}\.){0,125}[a-z]{2,63}$' FROM unnest(ARRAY['ab.cd', 'abcdefghij.cd']) x
 SELECT regr_r2(x, y), regr_avgx(x, y), regr_avgy(x, y), regr_sxx(x, y), regr_syy(x, y), regr_sxy(x, y) FROM (VALUES (1, 2.1), (2, 4.3), (7, 9.9)) t(x, y)
+SELECT '{"a": "\u0000", "b": 1}'::json ->> 'b'
+SELECT json_object_keys('{"a": "\u0000"}')
+SELECT '{"a": "\\u0000", "b": 1}'::json ->> 'b', json_array_length('["\u0000"]'), json_array_elements('["\u0000"]')
+SELECT '%' SIMILAR TO '[[:alpha:]%]', '.' SIMILAR TO '[[:alpha:]_]', '.' SIMILAR TO '[^]%]', '%' SIMILAR TO '[]%]'
+SELECT 2 + 3, count(*) FROM generate_series(1, 2) GROUP BY ROLLUP (1 + 4) -- refused
+SELECT CASE WHEN ROW(x, 1) IS NULL THEN 1 / 0 END, CASE WHEN x < 0 THEN 'x'::text::interval END FROM generate_series(1, 2) x

@@ -71,7 +71,9 @@ FoldingResult fold_expression(const Expression& expression, Frame& frame) {
         (part.value ? is_deciding_argument(expression.kind, *part.value) : part.may_be_constant)) {
       return {.may_be_constant = true};
     }
-    result.may_be_constant |= part.value ? part.value->is_null() : part.may_be_constant;
+    result.may_be_constant |=
+        part.value ? part.value->is_null() || expression.kind == ExpressionKind::row_constructor
+                   : part.may_be_constant;
   }
   return result;
 }

@@ -23,15 +23,29 @@ Value convert_part(std::optional<std::string_view> json, Type type) {
   return Value::from_string(*json, type.is(types::jsonb) ? ValueKind::jsonb : ValueKind::string);
 }
 
+// PostgreSQL decodes every string of a json value to read a part of it, and fails on \u0000.
+std::string_view get_decodable_json(const FunctionCall& call) {
+  const std::string_view json = get_json_argument(call, 0);
+  if (call[0].get_kind() != ValueKind::jsonb) {
+    for (std::size_t offset = json.find('\\'); offset != std::string_view::npos;
+         offset = json.find('\\', offset + 2)) {
+      if (json.substr(offset).starts_with("\\u0000")) {
+        throw_zero_character();
+      }
+    }
+  }
+  return json;
+}
+
 Value extract_member(const FunctionCall& call) {
   const auto find_member =
       call[0].get_kind() == ValueKind::jsonb ? find_jsonb_member : find_json_member;
-  return convert_part(find_member(get_json_argument(call, 0), call.get_string(1)),
+  return convert_part(find_member(get_decodable_json(call), call.get_string(1)),
                       call.function.result_type);
 }
 
 Value extract_element(const FunctionCall& call) {
-  const std::string_view json = get_json_argument(call, 0);
+  const std::string_view json = get_decodable_json(call);
   const std::int64_t index = call.get_integer(1);
   // PostgreSQL treats a jsonb scalar as an array of one element here.
   const bool is_scalar_match = call[0].get_kind() == ValueKind::jsonb && !is_json_container(json) &&
@@ -95,7 +109,7 @@ Value extract_path(const FunctionCall& call) {
   if (std::ranges::any_of(steps, &Value::is_null)) {
     return {};
   }
-  std::optional<std::string_view> json = get_json_argument(call, 0);
+  std::optional<std::string_view> json = get_decodable_json(call);
   if (call[0].get_kind() != ValueKind::jsonb) {
     JsonPathSearch search(steps, call);
     search.visit_value(*json, 0, true);
@@ -198,6 +212,9 @@ std::vector<JsonChild> list_required_children(const FunctionCall& call, JsonKind
 
 template <bool returns_keys, bool returns_values>
 std::unique_ptr<RowGenerator> generate_children(const FunctionCall& call) {
+  if (returns_keys || call.function.result_type.is(types::text)) {
+    get_decodable_json(call);
+  }
   std::vector<Value> values;
   for (const JsonChild& child :
        list_required_children(call, returns_keys ? JsonKind::object : JsonKind::array)) {

@@ -157,12 +157,15 @@ std::shared_ptr<const RegularExpression> compile_regular_expression(std::string_
 
 std::string convert_similar_pattern(std::string_view pattern, std::string_view escape) {
   std::string output = "^(?:";
-  bool is_in_brackets = false;
+  // Counts [:class:] too.
+  int bracket_depth = 0;
+  // A "]" before the first member of a bracket expression is itself a member.
+  bool has_bracket_member = false;
   int separator_count = 0;
   while (!pattern.empty()) {
     const std::string_view character = consume_one_character(pattern);
     if (character == escape) {
-      if (!is_in_brackets && consume_character(pattern, '"')) {
+      if (bracket_depth == 0 && consume_character(pattern, '"')) {
         if (++separator_count > 2) {
           throw_sql_error(SqlState::invalid_use_of_escape_character,
                           "SQL regular expression may not contain more than two "
@@ -171,10 +174,16 @@ std::string convert_similar_pattern(std::string_view pattern, std::string_view e
         output += separator_count == 1 ? "){1,1}?(" : "){1,1}(?:";
       } else if (!pattern.empty()) {
         output.append("\\").append(consume_one_character(pattern));
+        has_bracket_member = true;
       }
-    } else if (is_in_brackets || character == "[") {
+    } else if (bracket_depth > 0) {
       output += character == "\\" ? "\\\\" : character;
-      is_in_brackets = character != "]";
+      bracket_depth += character == "[" ? 1 : character == "]" && has_bracket_member ? -1 : 0;
+      has_bracket_member = true;
+    } else if (character == "[") {
+      output += escape != "^" && consume_character(pattern, '^') ? "[^" : "[";
+      bracket_depth = 1;
+      has_bracket_member = false;
     } else if (character == "%" || character == "_" || character == "(") {
       output += character == "%" ? ".*" : character == "_" ? "." : "(?:";
     } else {

@@ -71,6 +71,9 @@ Binder::Grouping Binder::bind_group_clause(const PgQuery__SelectStmt& select, Ta
     sets = multiply_sets(sets, expand_grouping_item(*item, targets, grouping));
   }
   reject_ambiguous_keys(grouping.keys, sets);
+  if (grouping.has_folded_key && sets.size() > 1) {
+    throw_unsupported("a constant expression as a key of grouping sets");
+  }
   std::set<std::vector<std::size_t>> seen_sets;
   for (std::vector<std::size_t>& set : sets) {
     if (select.group_distinct == 0 || seen_sets.insert(set).second) {
@@ -101,6 +104,9 @@ GroupingSets Binder::expand_grouping_item(const Node& item, TargetList& targets,
       throw SqlError(SqlState::windowing_error, "window functions are not allowed in GROUP BY");
     }
     require_comparable_type(expression->type, "equality");
+    grouping.has_folded_key |= expression->is_constant() &&
+                               item.node_case != PG_QUERY__NODE__NODE_A_CONST &&
+                               item.node_case != PG_QUERY__NODE__NODE_COLUMN_REF;
     const auto position = static_cast<std::size_t>(
         std::ranges::find(grouping.target_indexes, index) - grouping.target_indexes.begin());
     if (position == grouping.keys.size()) {

@@ -107,6 +107,8 @@ class Binder {
     // As in PostgreSQL, a key is a target column, so two keys can have equal expressions.
     ExpressionList keys;
     std::vector<std::size_t> target_indexes;
+    // A key such as 1 + 4, which cannot be told from the output column 2 + 3 once both are folded.
+    bool has_folded_key = false;
     // Ascending positions in `keys`. Empty without GROUP BY.
     GroupingSets sets;
   };

@@ -104,8 +104,7 @@ struct Validator {
 
 void reject_zero_character(std::string_view text) {
   if (text.find('\0') != std::string_view::npos) {
-    throw SqlError(SqlState::untranslatable_character, "unsupported Unicode escape sequence")
-        .with_detail("\\u0000 cannot be converted to text.");
+    throw_zero_character();
   }
 }
 
@@ -240,6 +239,11 @@ void skip_punctuation(std::string_view& input) {
 }
 
 }  // namespace
+
+void throw_zero_character() {
+  throw SqlError(SqlState::untranslatable_character, "unsupported Unicode escape sequence")
+      .with_detail("\\u0000 cannot be converted to text.");
+}
 
 void validate_json(std::string_view text) {
   parse_tokens<Validator>(text);

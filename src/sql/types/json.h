@@ -22,6 +22,9 @@ enum class JsonKind : std::uint8_t { null, string, number, boolean, array, objec
 void validate_json(std::string_view text);
 [[nodiscard]] Value parse_jsonb(std::string_view text);
 
+// Throws 22P05.
+[[noreturn]] void throw_zero_character();
+
 // Appends `text` as a JSON string.
 void append_json_string(std::string& output, std::string_view text);
 
