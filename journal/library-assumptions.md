@@ -32,8 +32,9 @@ the entries before a gap.
 ### Smaller ones
 
 - A datagram key stayed valid at the receiver for as long as someone used it, so replacing the
-  authority did not lock out the holder of an old certificate. The first use of a renewed key now ends
-  the older ones. A fixed lifetime would have stopped a cluster whose certificates have expired.
+  authority locked out the holder of an old certificate only with a restart. The first use of a
+  renewed key ends the older ones. A fixed lifetime would have stopped a cluster whose certificates
+  have expired.
 - The storage did not compile against RocksDB 8 or later, where `Cache` moved to `advanced_cache.h`.
 - The test of size estimates failed once in 100 runs. I first blamed RocksDB 11, where I met it; 7.8
   fails as often. `GetApproximateSizes()` ignores snapshots, so a table counts twice between its
