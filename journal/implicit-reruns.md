@@ -42,5 +42,9 @@ Parse and Close messages were skipped, so those are undone too.
   arrived, so it serves as the barrier of a local rerun. Only a rerun that still writes is forwarded.
   A `snapshot_too_old` from a change of epoch has no entry of its own, and is no barrier.
 
-Parse trees are not sent, and the sequencer declines if its catalog version differs. That one
-comparison guarantees that its result types are those the client was told.
+- **Any schema change stopped forwarding.** Parse trees are not sent, and the sequencer declined if its
+  catalog version differed, which guaranteed the result types in one comparison. On separate machines,
+  with ten changes a second to an unrelated table, a failover tipped the three hottest counters into a
+  state that lasted 8 minutes: each request was planned a round trip or more before it arrived, was
+  declined, lost locally and was planned again, and 35% of the updates waited over 10 s. The request
+  now carries its result types. Only enum values still need the same catalog.

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "sql/session/forwarded_transaction.h"
 #include "test_client.h"
 
 namespace quorate::pgwire {
@@ -111,6 +112,20 @@ TEST_F(RerunTest, ErrorOfTheSequencersRunIsReported) {
                   make_statement("SELECT 2"));
   commit_winner("UPDATE counters SET n = 0 WHERE id = 1");
   EXPECT_EQ(client.exchange(sync_message), "1 2 E(23514) Z(I)");
+}
+
+TEST_F(RerunTest, SequencerAcceptsAnotherCatalogVersionUnlessTheTypesDependOnIt) {
+  const auto is_accepted = [&](std::string_view text, std::vector<sql::Type> result_types) {
+    const sql::ForwardedTransaction request{
+        .catalog_version = 1, .statements = {{.text = text, .result_types = result_types}}};
+    return node.database.get_transaction_manager()
+        .forward_to_sequencer(encode(sql::forwarding_format_version, request))
+        .has_value();
+  };
+  EXPECT_TRUE(is_accepted("SELECT 1", {sql::types::int4}));
+  EXPECT_FALSE(is_accepted("SELECT 1", {sql::types::int8}));
+  EXPECT_FALSE(is_accepted("SELECT 1, 2", {sql::types::int4}));
+  EXPECT_FALSE(is_accepted("SELECT ROW(1)", {sql::types::record}));
 }
 
 TEST_F(RerunTest, RerunSeesASchemaChange) {

@@ -1,5 +1,6 @@
 #include "sql/session/forwarded_transaction.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -23,6 +24,12 @@ bool is_data_error(const SqlError& error) {
   return error_class == "21" || error_class == "22" || error_class == "23";
 }
 
+// The origin parses and formats those values with its own catalog.
+bool may_hold_enum(Type type) {
+  constexpr Type record_array{2287};
+  return type.oid >= first_user_oid || type.is(types::record) || type.is(record_array);
+}
+
 }  // namespace
 
 std::optional<std::string> ForwardedTransactionExecutor::execute(Transaction& transaction,
@@ -42,13 +49,12 @@ std::optional<std::string> ForwardedTransactionExecutor::execute(Transaction& tr
     environment_->detach_transaction();
   };
   environment_->attach_transaction(transaction);
-  if (environment_->get_catalog().get_version() != request.catalog_version) {
-    return std::nullopt;
-  }
+  const bool has_origins_catalog =
+      environment_->get_catalog().get_version() == request.catalog_version;
   ForwardedResult result;
   try {
     for (const ForwardedStatement& statement : request.statements) {
-      result.statements.push_back(run_statement(statement));
+      result.statements.push_back(run_statement(statement, has_origins_catalog));
     }
     schema.run_deferred_checks();
   } catch (const SqlError& error) {
@@ -94,7 +100,7 @@ void ForwardedTransactionExecutor::adopt_session(ForwardedTransaction& request) 
 }
 
 ForwardedStatementResult ForwardedTransactionExecutor::run_statement(
-    const ForwardedStatement& statement) {
+    const ForwardedStatement& statement, bool has_origins_catalog) {
   StatementPointer compiled =
       environment_->find_cached_statement(statement.text, statement.parameter_types);
   if (!compiled) {
@@ -104,8 +110,14 @@ ForwardedStatementResult ForwardedTransactionExecutor::run_statement(
     throw DecodeError("a forwarded statement is not a query");
   }
   environment_->plan_statement(compiled);
-  if (compiled->plan->parameter_types != statement.parameter_types) {
-    throw_unsupported("forwarding a statement whose parameter types differ");
+  if (compiled->plan->parameter_types != statement.parameter_types ||
+      !std::ranges::equal(compiled->plan->columns, statement.result_types, {},
+                          &ResultColumn::type)) {
+    throw_unsupported("forwarding a statement whose parameter or result types differ");
+  }
+  if (!has_origins_catalog && (std::ranges::any_of(statement.parameter_types, may_hold_enum) ||
+                               std::ranges::any_of(statement.result_types, may_hold_enum))) {
+    throw_unsupported("forwarding enum values to another version of the catalog");
   }
 
   absl::InlinedVector<Value, 16> parameters;

@@ -16,7 +16,7 @@
 
 namespace quorate::sql {
 
-inline constexpr std::uint32_t forwarding_format_version = 1;
+inline constexpr std::uint32_t forwarding_format_version = 2;
 // The sequencer runs forwarded transactions one at a time, so only small ones qualify. The size
 // limit applies to the request, the result and the write-set.
 inline constexpr std::size_t max_forwarded_size = std::size_t{256} << 10U;
@@ -33,17 +33,21 @@ struct SequenceState {
 struct ForwardedStatement {
   std::string_view text;
   std::vector<Type> parameter_types;
+  // What the client expects.
+  std::vector<Type> result_types;
   // In storage_encoding.h's encoding, one after another.
   std::string parameters;
   // Zero means no limit.
   std::uint32_t max_row_count = 0;
 
-  void serialize(auto& archive) { archive(text, parameter_types, parameters, max_row_count); }
+  void serialize(auto& archive) {
+    archive(text, parameter_types, result_types, parameters, max_row_count);
+  }
 };
 
 // Follows forwarding_format_version.
 struct ForwardedTransaction {
-  // The origin's plans, and so the types that its client expects, belong to this version.
+  // Of the origin's plans.
   std::uint64_t catalog_version = 0;
   Oid session_role_oid = 0;
   Oid role_oid = 0;
@@ -89,7 +93,8 @@ class ForwardedTransactionExecutor final : public ForwardedRequestExecutor {
 
  private:
   void adopt_session(ForwardedTransaction& request);
-  ForwardedStatementResult run_statement(const ForwardedStatement& statement);
+  ForwardedStatementResult run_statement(const ForwardedStatement& statement,
+                                         bool has_origins_catalog);
 
   Engine::State& engine_;
   // Created on the executing thread, whose plan cache it uses.

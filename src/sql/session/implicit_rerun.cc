@@ -103,6 +103,9 @@ std::string encode_request(SessionState& session) {
     ForwardedStatement& statement = request.statements.emplace_back();
     statement.text = entry.statement->text;
     statement.parameter_types = entry.statement->plan->parameter_types;
+    for (const ResultColumn& column : entry.statement->plan->columns) {
+      statement.result_types.push_back(column.type);
+    }
     statement.max_row_count = entry.max_row_count;
     for (const Value& value : get_parameters(session.rerun_log, entry)) {
       append_stored_value(statement.parameters, value);
