@@ -11,7 +11,8 @@ target_link_libraries(quorate-simulator PRIVATE quorate_simulation)
 
 quorate_add_fuzzer(peer_message_fuzzer quorate_replication)
 
-add_test(NAME simulator.replay COMMAND quorate-simulator --count 300 --check-replay)
+add_test(NAME simulator.replay COMMAND quorate-simulator --count 300 --check-replay --jobs 4)
+set_tests_properties(simulator.replay PROPERTIES PROCESSORS 4)
 # Sanitizers make a seed several times slower, and add nothing to the searches below.
 if(QUORATE_SANITIZERS)
   return()
