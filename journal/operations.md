@@ -46,3 +46,9 @@ Dropping it from every node's peers at the removal was rejected on paper. A node
 - A rolling restart said "wait until it is synced" and had no command for that; `status --wait` is one.
 - The alert for "one more failure stops writes" counted nodes and ignored weights. It now uses a metric computed by the quorum rule.
 - Replacing a leaked key was documented as a restart of all nodes. `ca.crt` may hold two authorities, so it needs no outage.
+
+## Slow nodes never connected
+
+The systemd unit was first run in a virtual machine under software emulation. The three nodes started, but never linked up, and every command timed out. The same timeouts had been seen in tests on a starved machine, and put down to the starvation.
+
+An unconfirmed link was dialed every 250 ms, whatever was still in progress. Once a node needed longer for those handshakes than the interval allowed, its queue grew until each one reached the 5 s timeout, so all the work was wasted and the state never ended. A longer timeout would only have moved the threshold. Now at most two connected handshakes per peer are in progress. Attempts that have not connected are not counted, so a healed link is still found within 250 ms.

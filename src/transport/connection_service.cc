@@ -1,6 +1,8 @@
 #include "transport/connection_service.h"
 
+#include <algorithm>
 #include <list>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -27,6 +29,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration handshake_timeout = 5s;
 constexpr std::size_t max_unauthenticated_connection_count = 128;
+// Without this limit, a slow node starts handshakes faster than it completes them, and all of them
+// time out. Attempts that have not connected cost nothing, and find a healed link at once.
+constexpr std::ptrdiff_t max_connected_dial_count_per_peer = 2;
 constexpr std::size_t max_admin_connection_count = 64;
 constexpr Duration admin_idle_timeout = 10min;
 constexpr Duration accept_retry_delay = 100ms;
@@ -141,8 +146,15 @@ class AsioConnectionService final : public ConnectionService {
   }
 
   asio::awaitable<void> agree_on_key(PeerAddress peer) {
+    std::list<const TlsConnection*>& dials = dials_by_peer_[peer.id];
+    if (std::ranges::count_if(dials, &TlsConnection::has_connected) >=
+        max_connected_dial_count_per_peer) {
+      co_return;
+    }
     const auto connection =
         std::make_shared<TlsConnection>(tcp::socket(io_context_), *credentials_);
+    dials.push_back(connection.get());
+    const absl::Cleanup remove_entry = [&] { dials.remove(connection.get()); };
     connection->set_timeout(handshake_timeout);
     connection->set_address_family(local_endpoint_.protocol());
     try {
@@ -264,6 +276,7 @@ class AsioConnectionService final : public ConnectionService {
   Listener& listener_;
   // Coroutines update these when io_context_ destroys them, so they are declared before it.
   std::list<TlsConnection*> unauthenticated_connections_;
+  std::map<NodeId, std::list<const TlsConnection*>> dials_by_peer_;
   std::size_t admin_connection_count_ = 0;
   std::uint64_t refusal_count_ = 0;
   MonotonicTime next_refusal_log_time_;

@@ -42,7 +42,7 @@ class ConnectionService {
   virtual ~ConnectionService() = default;
 
   virtual void start() = 0;
-  // Starts one handshake, independent of any still in progress.
+  // Starts one handshake, unless two with that peer are connected and still in progress.
   virtual void dial(PeerAddress peer) = 0;
   [[nodiscard]] virtual SocketAddress get_local_address() const = 0;
 };

@@ -64,6 +64,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] const boost::asio::ip::tcp::endpoint& get_remote_endpoint() const {
     return remote_endpoint_;
   }
+  // Whether the TCP connection has been established.
+  [[nodiscard]] bool has_connected() const { return remote_endpoint_.port() != 0; }
   // Restricts connect() to addresses of this protocol's family.
   void set_address_family(boost::asio::ip::tcp protocol) { address_family_ = protocol.family(); }
 

@@ -298,6 +298,21 @@ TEST_F(PeerNetworkTest, NodeCertificateCannotMakeAdminCalls) {
       ConnectionError);
 }
 
+// A slow peer must not be sent handshakes faster than it completes them.
+TEST_F(PeerNetworkTest, LimitsTheHandshakesInProgressWithOnePeer) {
+  asio::io_context io_context;
+  asio::ip::tcp::acceptor silent_peer(io_context, {get_host(b_), peer_port});
+  const auto a = start_node(a_, {b_});
+  std::list<asio::ip::tcp::socket> sockets;
+  for (int index = 0; index < 12; ++index) {
+    sockets.push_back(silent_peer.accept());
+    if (a->get_link(b_).last_error == "timed out after 5000 ms") {
+      return;
+    }
+  }
+  ADD_FAILURE() << "12 handshakes began before the first one timed out";
+}
+
 TEST_F(PeerNetworkTest, IdleConnectionsAndInvalidDatagramsDoNotLockOutClients) {
   const auto a = start_node(a_, {b_});
   asio::io_context io_context;
