@@ -1,6 +1,7 @@
 """Fixtures for every test directory. Import helpers with `from cluster import ...`."""
 
 import contextlib
+import fcntl
 import os
 import shutil
 from collections.abc import Callable, Iterator
@@ -9,6 +10,24 @@ from typing import Any
 
 import pytest
 from cluster import Cluster
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: item.get_closest_marker("exclusive") is not None)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
+    """Makes a test that is marked `exclusive` wait until no parallel worker runs a test."""
+    if not hasattr(item.config, "workerinput"):
+        yield
+        return
+    with (Path(item.config.option.basetemp).parent / "exclusive.lock").open("a") as lock_file:
+        is_exclusive = item.get_closest_marker("exclusive") is not None
+        fcntl.flock(lock_file, fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH)
+        yield
+        # Forked children may share the descriptor, so closing it is not enough.
+        fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
 @pytest.fixture

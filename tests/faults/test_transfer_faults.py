@@ -66,14 +66,15 @@ def test_another_donor_takes_over(cluster, kind):
 @BOTH_KINDS
 def test_power_loss_during_a_transfer(cluster, kind):
     joiner = cluster.get_node("west-1")
+
+    def has_transfer_started():
+        assert joiner.is_running(), joiner.read_log()[-4000:]
+        status = joiner.get_status()
+        return status.get("last_transfer") or status["state"] == "synced"
+
     miss_entries(cluster, joiner, kind)
     for round_index in range(3 * SCALE):
-        wait_until(
-            lambda: (
-                joiner.get_status().get("last_transfer") or joiner.get_status()["state"] == "synced"
-            ),
-            "the transfer starts",
-        )
+        wait_until(has_transfer_started, "the transfer starts")
         if joiner.get_status()["state"] == "synced":
             cluster.wait_for_commits()
             miss_entries(cluster, joiner, kind)

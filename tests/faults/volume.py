@@ -9,6 +9,8 @@ import struct
 import subprocess
 from pathlib import Path
 
+from cluster import wait_until
+
 # From linux/ext4.h: stop the file system without writing its journal or any cached data.
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -46,6 +48,14 @@ class Volume:
         # The long commit interval leaves durability to the node's own syncs.
         run_command("mount", "-o", "loop,commit=600,noinit_itable", self._image, self.mount_point)
 
+    def _unmount_image(self):
+        run_command("umount", self.mount_point)
+        # Another mount namespace may still hold the file system, and a new mount would reuse it.
+        wait_until(
+            lambda: not subprocess.check_output(["losetup", "--associated", self._image]),
+            f"no loop device uses {self._image}",
+        )
+
     def lose_power(self, generator):
         """Keeps a random part of the unsynced pages, which tears writes, and discards the rest."""
         for path in self.mount_point.rglob("*"):
@@ -60,15 +70,15 @@ class Volume:
         descriptor = os.open(self.mount_point, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
-        run_command("umount", self.mount_point)
+        self._unmount_image()
         self._mount_image()
 
     def wipe_disk(self):
-        run_command("umount", self.mount_point)
+        self._unmount_image()
         self._format_image()
 
     def _copy_image(self, source, destination):
-        run_command("umount", self.mount_point)
+        self._unmount_image()
         run_command("cp", "--sparse=always", source, destination)
         self._mount_image()
 

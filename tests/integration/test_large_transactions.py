@@ -29,6 +29,7 @@ def count_blobs(node):
     return node.execute_sql("SELECT count(*) FROM blobs")[0][0]
 
 
+@pytest.mark.exclusive
 def test_commits_atomically_beside_small_transactions_without_a_view_change(cluster):
     node, sequencer = cluster.find_follower(), cluster.find_sequencer()
     view_id = node.get_status()["view_id"]
