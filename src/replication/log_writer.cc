@@ -45,7 +45,10 @@ absl::StatusOr<std::uint64_t> evict_log(const ReplicaOptions& options,
     const std::uint64_t log_size = log.get_size();
     const std::uint64_t deficit = std::min(log_size, min_free_byte_count - space->free_bytes);
     retention_byte_count = std::min(retention_byte_count, log_size - deficit);
-  } else {
+  }
+  // A joiner that loses its pinned range needs another snapshot, so pins yield last.
+  constexpr std::uint64_t min_free_byte_count_for_pins = std::uint64_t{1} << 30U;
+  if (space->free_bytes >= std::min(min_free_byte_count, min_free_byte_count_for_pins)) {
     first_required_sequence_number =
         std::min(first_required_sequence_number, pinned_sequence_number);
   }
