@@ -70,7 +70,7 @@ class Database::DatabaseSnapshot final : public Snapshot {
     }
     rocksdb::DB& database = *database_->rocksdb_;
     rocksdb::PinnableSlice stored_value;
-    const CachedReadAttempt attempt(NonblockingScope::is_active());
+    CachedReadAttempt attempt(NonblockingScope::is_active());
     const rocksdb::Status status =
         database.Get(options_, database.DefaultColumnFamily(), key, &stored_value);
     if (attempt.has_missed()) {

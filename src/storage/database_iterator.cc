@@ -13,8 +13,9 @@
 namespace quorate {
 namespace {
 
-// A longer scan waits for the disk itself: reopening at each miss would defeat its read-ahead.
-constexpr std::uint64_t max_cached_step_count = 256;
+// A miss reopens the iterator and so resets RocksDB's read-ahead. Ours grows with the scan.
+constexpr std::uint64_t read_ahead_bytes_per_step = 256;
+constexpr std::uint64_t max_read_ahead_size = std::uint64_t{512} << 10U;
 
 // A RocksDB iterator that has failed is reopened on the part of the range not yet passed.
 class DatabaseIterator final : public RowIterator {
@@ -53,7 +54,9 @@ class DatabaseIterator final : public RowIterator {
     if (is_nonblocking != has_skip_limit_) {
       iterator_.reset();
     }
-    const CachedReadAttempt attempt(is_nonblocking && step_count_ < max_cached_step_count);
+    const auto read_ahead_size = static_cast<std::int64_t>(
+        std::min(step_count_ * read_ahead_bytes_per_step, max_read_ahead_size));
+    CachedReadAttempt attempt(is_nonblocking, is_forward_ ? read_ahead_size : -read_ahead_size);
     const BlockLoadMonitor monitor;
     if (iterator_ != nullptr) {
       is_forward_ ? iterator_->Next() : iterator_->Prev();

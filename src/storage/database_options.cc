@@ -121,7 +121,7 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options)
   options.compaction_readahead_size =
       std::clamp(std::bit_floor(storage_options.memory_budget / 512), mebibyte / 16, 2 * mebibyte);
   // Writes files out steadily, so that their final sync does not delay the log's.
-  options.bytes_per_sync = options.writable_file_max_buffer_size = mebibyte / 4;
+  options.bytes_per_sync = options.writable_file_max_buffer_size = WritePacer::piece_size;
   // Waits for each range before it starts the next, so that a slow disk has no queue of them.
   options.strict_bytes_per_sync = true;
   // Rewriting files by age would reclaim nothing that reclamation.h does not.

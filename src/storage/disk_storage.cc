@@ -132,7 +132,7 @@ class DiskStorage final : public Storage {
   std::size_t flush_threshold_ = 0;
   std::minstd_rand random_{std::random_device()()};
   DatabaseDirectory directory_;
-  RetiredTables retired_{options_.directory, table_size_};
+  RetiredTables retired_{options_.directory, table_size_, database_options_.pacers->flush};
 
   // Held while the database's contents change or must not. Acquired before mutex_.
   std::mutex ingestion_mutex_;
@@ -452,7 +452,7 @@ absl::Status DiskStorage::flush_oldest_table() {
 
   lock.lock();
   flushed_state_ = table.state;
-  flushed_snapshot_ = std::move(snapshot);
+  retired_.add(std::exchange(flushed_snapshot_, std::move(snapshot)));
   sealed_.pop_front();
   rebuild_layers();
   publish_snapshot();

@@ -1,5 +1,6 @@
 #include "storage/memory_region.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <new>
@@ -51,7 +52,7 @@ void MemoryRegion::collapse_to_huge_pages() {
 }
 
 absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
-                                         std::size_t used_size) {
+                                         std::size_t used_size, WritePacer* pacer) {
   const auto make_error = [&] {
     return absl::ErrnoToStatus(errno, fmt::format("cannot spill to {}", directory.string()));
   };
@@ -61,10 +62,17 @@ absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
   }
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
   for (std::size_t offset = 0; offset < used_size;) {
-    const ssize_t written_size = write(descriptor, data_ + offset, used_size - offset);
+    const std::size_t size = std::min(used_size - offset, WritePacer::piece_size);
+    if (pacer != nullptr) {
+      pacer->wait_before_write(size);
+    }
+    const ssize_t written_size = write(descriptor, data_ + offset, size);
     if (written_size < 0 && errno != EINTR) {
       return make_error();
     }
+    // Starts the write-back, whose errors the final sync reports.
+    sync_file_range(descriptor, static_cast<off_t>(offset), static_cast<off_t>(size),
+                    SYNC_FILE_RANGE_WRITE);
     offset += std::max<ssize_t>(written_size, 0);
   }
   // A failed write-back must surface while the memory still holds the bytes.

@@ -5,6 +5,8 @@
 
 #include <absl/status/status.h>
 
+#include "storage/write_pacer.h"
+
 namespace quorate {
 
 // Contiguous zeroed address space. Only touched pages use memory.
@@ -26,7 +28,8 @@ class MemoryRegion {
   void collapse_to_huge_pages();
   // Moves the first `used_size` bytes to an unnamed file in `directory`, mapped read-only at the
   // same address, so that the kernel can evict them. Concurrent readers are unaffected.
-  absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size);
+  absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size,
+                             WritePacer* pacer = nullptr);
 
  private:
   char* data_;

@@ -44,8 +44,8 @@ class RecentTable {
   // For the inserting thread, or once inserts have ended.
   [[nodiscard]] std::size_t get_used_size() const { return used_size_; }
   // See MemoryRegion. Precondition: inserts have ended.
-  absl::Status spill_to_file(const std::filesystem::path& directory) {
-    return region_.spill_to_file(directory, used_size_);
+  absl::Status spill_to_file(const std::filesystem::path& directory, WritePacer& pacer) {
+    return region_.spill_to_file(directory, used_size_, &pacer);
   }
 
   // The commits after `after`, through `through`.

@@ -21,6 +21,7 @@ void RetiredTables::prepare_spare(std::size_t reserved_size) {
 }
 
 void RetiredTables::release_memory() {
+  std::erase_if(snapshots_, [](const auto& snapshot) { return snapshot.use_count() == 1; });
   for (RetiredTable& table : tables_) {
     // Copying synchronizes with the last reader's release of its reference; use_count() does not.
     if (table.rows.use_count() > 1 || std::shared_ptr(table.rows) == nullptr) {
@@ -40,7 +41,7 @@ void RetiredTables::release_memory() {
     const bool fits =
         memory_usage == 0 || memory_usage + table->rows->get_used_size() <= memory_limit_;
     if (!fits && !std::exchange(table->is_spill_attempted, true)) {
-      const absl::Status status = table->rows->spill_to_file(spill_directory_);
+      const absl::Status status = table->rows->spill_to_file(spill_directory_, spill_pacer_);
       table->is_spilled = status.ok();
       if (!status.ok()) {
         spdlog::warn("old snapshot stays in memory error={}", status.ToString());

@@ -15,10 +15,15 @@ namespace quorate {
 // of freeing one away from readers. Only take_spare() and get_memory_usage() are thread-safe.
 class RetiredTables {
  public:
-  RetiredTables(std::filesystem::path spill_directory, std::size_t memory_limit)
-      : spill_directory_(std::move(spill_directory)), memory_limit_(memory_limit) {}
+  RetiredTables(std::filesystem::path spill_directory, std::size_t memory_limit,
+                WritePacer& spill_pacer)
+      : spill_directory_(std::move(spill_directory)),
+        memory_limit_(memory_limit),
+        spill_pacer_(spill_pacer) {}
 
   void add(std::shared_ptr<RecentTable> table) { tables_.push_back({std::move(table)}); }
+  // The same for a replaced snapshot of the database, whose release waits for RocksDB's mutex.
+  void add(std::shared_ptr<const Snapshot> snapshot) { snapshots_.push_back(std::move(snapshot)); }
   // Frees the tables without readers. Beyond the memory limit, spills the oldest others to files.
   void release_memory();
   // Returns an empty table whose memory is already mapped, or null. Page faults would otherwise be
@@ -37,7 +42,9 @@ class RetiredTables {
 
   std::filesystem::path spill_directory_;
   std::size_t memory_limit_;
+  WritePacer& spill_pacer_;
   std::vector<RetiredTable> tables_;
+  std::vector<std::shared_ptr<const Snapshot>> snapshots_;
   std::atomic<std::size_t> memory_usage_ = 0;
   std::mutex spare_mutex_;
   std::shared_ptr<RecentTable> spare_;

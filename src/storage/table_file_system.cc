@@ -1,5 +1,6 @@
 #include "storage/table_file_system.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <memory>
@@ -15,8 +16,8 @@
 namespace quorate {
 namespace {
 
-// The flag of the thread's enabled CachedReadAttempt, or null.
-constinit thread_local bool* miss_flag = nullptr;
+// The thread's enabled CachedReadAttempt, or null.
+constinit thread_local CachedReadAttempt* current_attempt = nullptr;
 
 rocksdb::IOStatus make_io_error(const std::string& path) {
   return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path, std::strerror(errno))
@@ -32,7 +33,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                          rocksdb::Slice* result, char* scratch,
                          rocksdb::IODebugContext*) const override {
     *result = {scratch, 0};
-    int flags = miss_flag != nullptr ? RWF_NOWAIT : 0;
+    int flags = current_attempt != nullptr ? RWF_NOWAIT : 0;
     std::size_t done_size = 0;
     while (done_size < size) {
       const iovec buffer{scratch + done_size, size - done_size};
@@ -46,11 +47,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       } else if (read_size == 0) {
         break;
       } else if (flags != 0 && errno == EAGAIN) {
-        *miss_flag = true;
-        // Starts the I/O without waiting for it. Not every kernel's failed read has done that.
-        posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),
-                      POSIX_FADV_WILLNEED);
-        NonblockingScope::record_disk_read();
+        current_attempt->record_miss(descriptor_, offset, size);
         return rocksdb::IOStatus::IOError("not in the page cache");
       } else if (errno != EINTR) {
         return make_io_error(path_);
@@ -61,8 +58,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
   rocksdb::IOStatus Prefetch(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions&,
                              rocksdb::IODebugContext*) override {
-    return readahead(descriptor_, static_cast<off_t>(offset), size) == 0 ? rocksdb::IOStatus::OK()
-                                                                         : make_io_error(path_);
+    // RocksDB asks for a range when it needs the first block, so the next range is started too.
+    return readahead(descriptor_, static_cast<off_t>(offset), 2 * size) == 0
+               ? rocksdb::IOStatus::OK()
+               : make_io_error(path_);
   }
   // Compactions ask for the kernel's own read-ahead, which would multiply the I/O of the point
   // reads that share the descriptor. They call Prefetch() too.
@@ -159,12 +158,23 @@ std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePac
   return rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>(std::move(pacers)));
 }
 
-CachedReadAttempt::CachedReadAttempt(bool is_enabled) {
-  miss_flag = is_enabled ? &has_missed_ : nullptr;
+CachedReadAttempt::CachedReadAttempt(bool is_enabled, std::int64_t read_ahead_size)
+    : read_ahead_size_(read_ahead_size) {
+  current_attempt = is_enabled ? this : nullptr;
+}
+
+void CachedReadAttempt::record_miss(int descriptor, std::uint64_t offset, std::size_t size) {
+  has_missed_ = true;
+  const off_t begin =
+      std::max<off_t>(static_cast<off_t>(offset) + std::min<off_t>(read_ahead_size_, 0), 0);
+  const off_t end = static_cast<off_t>(offset + size) + std::max<off_t>(read_ahead_size_, 0);
+  // Starts the I/O without waiting for it. Not every kernel's failed read has done that.
+  posix_fadvise(descriptor, begin, end - begin, POSIX_FADV_WILLNEED);
+  NonblockingScope::record_disk_read();
 }
 
 CachedReadAttempt::~CachedReadAttempt() {
-  miss_flag = nullptr;
+  current_attempt = nullptr;
 }
 
 }  // namespace quorate

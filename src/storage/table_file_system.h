@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 
 #include <rocksdb/env.h>
@@ -19,14 +20,18 @@ std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePac
 // bytes. RocksDB hides some read errors, so check has_missed() before trusting any result.
 class CachedReadAttempt {
  public:
-  explicit CachedReadAttempt(bool is_enabled);
+  // A miss starts to read its bytes, and `read_ahead_size` more: before them if that is negative.
+  explicit CachedReadAttempt(bool is_enabled, std::int64_t read_ahead_size = 0);
   ~CachedReadAttempt();
   CachedReadAttempt(const CachedReadAttempt&) = delete;
   CachedReadAttempt& operator=(const CachedReadAttempt&) = delete;
 
   [[nodiscard]] bool has_missed() const { return has_missed_; }
+  // For table files.
+  void record_miss(int descriptor, std::uint64_t offset, std::size_t size);
 
  private:
+  std::int64_t read_ahead_size_;
   bool has_missed_ = false;
 };
 

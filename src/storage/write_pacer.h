@@ -13,6 +13,8 @@ class WritePacer {
  public:
   // A rate that no disk reaches.
   static constexpr double unlimited_rate = 1e12;
+  // Larger writes delay a sync that is queued behind them.
+  static constexpr std::size_t piece_size = std::size_t{256} << 10U;
 
   void set_rate(double bytes_per_second) {
     bytes_per_second_.store(bytes_per_second, std::memory_order_relaxed);
