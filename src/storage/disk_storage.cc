@@ -101,6 +101,7 @@ class DiskStorage final : public Storage {
   absl::Status apply_commits(std::span<const CommittedMutations> commits,
                              std::shared_ptr<const StagedRows> staged_rows,
                              const StorageState& state);
+  [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot_without_staged_rows() const;
   void run_flush_thread();
   absl::Status flush_oldest_table();
   bool continue_loading_cache();
@@ -301,14 +302,28 @@ void DiskStorage::publish_snapshot() {
   snapshot_.swap(snapshot);
 }
 
+// Through earlier staged commits, each would keep all their snapshots open while flushes are
+// behind.
+std::shared_ptr<const Snapshot> DiskStorage::take_snapshot_without_staged_rows() const {
+  const std::scoped_lock lock(mutex_);
+  auto layers = std::make_shared<Layers>(*layers_);
+  for (Layer& layer : layers->tables) {
+    layer.staged_rows = nullptr;
+  }
+  return std::make_shared<LayeredSnapshot>(std::move(layers),
+                                           active_.state.position.sequence_number,
+                                           active_.state.timestamp, std::nullopt);
+}
+
 // Readers find the rows in the fragments until the flush thread has copied them to the database.
 absl::Status DiskStorage::apply_staged_mutations(StagedMutations staged,
                                                  const StorageState& state) {
   const SequenceNumber sequence_number = state.position.sequence_number;
   const std::string mutations = staged.encode_all_discards();
-  return apply_commits(
-      {{{sequence_number, mutations}}},
-      std::make_shared<StagedRows>(std::move(staged), get_snapshot(), sequence_number), state);
+  return apply_commits({{{sequence_number, mutations}}},
+                       std::make_shared<StagedRows>(
+                           std::move(staged), take_snapshot_without_staged_rows(), sequence_number),
+                       state);
 }
 
 absl::Status DiskStorage::apply_commits(std::span<const CommittedMutations> commits,
