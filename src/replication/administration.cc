@@ -37,9 +37,14 @@ void Administration::initialize_cluster(ClusterId cluster_id, StatusCallback cal
        std::move(callback)});
 }
 
-void Administration::change_configuration(std::vector<NodeDescriptor> nodes,
+void Administration::change_configuration(Replica::ConfigurationEdit edit,
                                           StatusCallback callback) {
   GroupMember& group = context_.group;
+  std::vector<NodeDescriptor> nodes;
+  for (const ViewNode& node : group.get_log().get_latest_view().nodes) {
+    nodes.push_back(node.descriptor);
+  }
+  edit(nodes);
   const SequenceNumber last_sequence_number = group.get_log().get_last_position().sequence_number;
   if (absl::Status status = group.propose_configuration(nodes); !status.ok()) {
     callback(std::move(status));

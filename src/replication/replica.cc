@@ -338,11 +338,11 @@ void Replica::initialize_cluster(StatusCallback callback) {
   });
 }
 
-void Replica::change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback) {
-  implementation_->context_.post_event([this, nodes = std::move(nodes),
-                                        callback = std::move(callback)]() mutable {
-    implementation_->administration_.change_configuration(std::move(nodes), std::move(callback));
-  });
+void Replica::change_configuration(ConfigurationEdit edit, StatusCallback callback) {
+  implementation_->context_.post_event(
+      [this, edit = std::move(edit), callback = std::move(callback)]() mutable {
+        implementation_->administration_.change_configuration(std::move(edit), std::move(callback));
+      });
 }
 
 void Replica::leave_group(StatusCallback callback) {

@@ -55,6 +55,7 @@ struct ReplicaHooks {
 class Replica {
  public:
   using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
+  using ConfigurationEdit = absl::AnyInvocable<void(std::vector<NodeDescriptor>& nodes)>;
 
   // Reconciles the log with the storage, synchronously. Call start() once the hooks can run.
   static absl::StatusOr<std::unique_ptr<Replica>> open(const ReplicaOptions& options,
@@ -92,11 +93,11 @@ class Replica {
   // Creates the cluster from options.nodes. AlreadyExists if any node has data, Unavailable naming
   // a node that is absent. OK once this node is synced.
   void initialize_cluster(StatusCallback callback);
-  // Replaces the configuration; OK once that is stable. Only the sequencer accepts it, others
-  // answer Unavailable, as does a sequencer that first has to hand over because it loses its
-  // weight; retry on the current sequencer. Add a node with weight 0, and raise that once the node
-  // is synced.
-  void change_configuration(std::vector<NodeDescriptor> nodes, StatusCallback callback);
+  // Applies `edit` to the latest configuration, so that concurrent changes never undo each other;
+  // OK once the result is stable. Only the sequencer accepts it, others answer Unavailable, as does
+  // a sequencer that first has to hand over because it loses its weight; retry on the current
+  // sequencer. Add a node with weight 0, and raise that once the node is synced.
+  void change_configuration(ConfigurationEdit edit, StatusCallback callback);
   // Refuses new submissions, waits for the pending ones, hands the sequencer's role over and leaves
   // the view. Gives up after quorum_loss_timeout. The callback always receives OK.
   void leave_group(StatusCallback callback);

@@ -141,20 +141,18 @@ void AdminService::serve_request(const ChecksumRequest& request, AdminResponder 
 }
 
 void AdminService::serve_request(const ChangeNodeRequest& request, AdminResponder responder) const {
-  std::vector<NodeDescriptor> nodes;
-  for (const ViewNode& node : node_.replica.get_status().view.nodes) {
-    nodes.push_back(node.descriptor);
-  }
-  const auto position = std::ranges::find(nodes, request.node.name, &NodeDescriptor::name);
-  if (request.is_removal) {
-    std::erase_if(nodes, [&](const auto& node) { return node.name == request.node.name; });
-  } else if (position == nodes.end()) {
-    nodes.push_back(request.node);
-  } else {
-    *position = request.node;
-  }
+  const auto edit_nodes = [request](std::vector<NodeDescriptor>& nodes) {
+    const auto position = std::ranges::find(nodes, request.node.name, &NodeDescriptor::name);
+    if (request.is_removal) {
+      std::erase_if(nodes, [&](const auto& node) { return node.name == request.node.name; });
+    } else if (position == nodes.end()) {
+      nodes.push_back(request.node);
+    } else {
+      *position = request.node;
+    }
+  };
   node_.replica.change_configuration(
-      std::move(nodes), [responder = std::move(responder)](const absl::Status& status) mutable {
+      edit_nodes, [responder = std::move(responder)](const absl::Status& status) mutable {
         responder(status.ok() ? absl::StatusOr<std::string>(encode(EmptyMessage{})) : status);
       });
 }

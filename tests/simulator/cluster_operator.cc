@@ -166,7 +166,8 @@ void ClusterOperator::change_configuration() {
   const std::uint64_t request_id = environment_.model.add_configuration_request(
       *changed, sequencer->get_replica().get_status().promised_epoch);
   sequencer->get_replica().change_configuration(
-      changed->make_descriptors(), [this, request_id](const absl::Status& status) {
+      [descriptors = changed->make_descriptors()](auto& nodes) { nodes = descriptors; },
+      [this, request_id](const absl::Status& status) {
         spdlog::info("simulator: change_configuration status={}", status.ToString());
         if (!absl::IsDeadlineExceeded(status)) {
           environment_.model.remove_configuration_request(request_id);
