@@ -364,6 +364,19 @@ TEST_F(SchemaTest, WritersConvertWithTheSettingsOfTheRewrite) {
   EXPECT_THAT(check_indexes(), IsEmpty());
 }
 
+TEST_F(SchemaTest, VolatileRewriteKeepsTheCopiesOfWriters) {
+  run_sql(client,
+          "CREATE TABLE t (id int PRIMARY KEY, token text, n int); CREATE INDEX ON t (token);"
+          "INSERT INTO t SELECT generate_series(1, 4)");
+  ManualSession session(node.engine.get_schema_service());
+  session.run_statement("ALTER TABLE public.t ALTER token TYPE uuid USING gen_random_uuid()");
+  session.commit_statement();
+  run_sql(client, "INSERT INTO t VALUES (5); UPDATE t SET n = 1 WHERE id = 1");
+  session.run_online_scan();
+  EXPECT_EQ(list_data_keys().size(), 10);
+  EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
 TEST_F(SchemaTest, ColumnRewriteExcludesOtherChanges) {
   run_sql(client, "CREATE TABLE t AS SELECT 1 AS n");
   {

@@ -98,7 +98,8 @@ std::optional<std::string> copy_to_next_storage(StatementContext& context, const
         if (pending_key != nullptr) {
           require_existing_values(context, table, pending_key->columns, row);
         }
-        if (step.skips_existing_entries && mirror.contains_row(row, *context.transaction)) {
+        if ((step.skips_existing_entries || mirror.is_volatile()) &&
+            mirror.contains_row(row, *context.transaction)) {
           return;
         }
         if (!mirror.put_row(row, cursor.get_expiry(), context)) {

@@ -31,6 +31,10 @@ class RowMirror {
   [[nodiscard]] bool put_row(std::span<const Value> row, WallTime expiry,
                              StatementContext& context) const;
   void remove_row(std::span<const Value> row, StatementContext& context) const;
+  // Whether put_row() may write other index entries each time, and so must not repeat for a row.
+  [[nodiscard]] bool is_volatile() const {
+    return conversion_ && conversion_->expression.volatility == Volatility::volatile_call;
+  }
   // Not certified.
   [[nodiscard]] bool contains_row(std::span<const Value> row, Transaction& transaction) const;
 
