@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t max_generation_size = std::size_t{512} << 10U;
 constexpr std::size_t min_generation_count = 8;
 constexpr std::size_t max_filter_line_count = 8192;
+// A write-set is searched once for each of them that follows its snapshot.
+constexpr std::size_t max_span_commit_count = 16;
 
 // An upper bound on each key's last write: the lesser of two slots of one cache line, chosen by
 // hash. It clears almost every key of a recent snapshot with one memory access.
@@ -119,6 +121,32 @@ class ConflictSearch {
   KeyRange unwritten_range_{.end = {}};
 };
 
+struct SpanCommit {
+  SequenceNumber sequence_number;
+  std::vector<KeySpan> spans;
+  std::size_t memory_usage = 0;
+
+  [[nodiscard]] bool overlaps_read(const CertifiedRead& read) const {
+    const auto span = std::ranges::lower_bound(spans, read.key, is_key_less, &KeySpan::last_key);
+    return span != spans.end() && (read.kind == ReadKind::range ? span->first_key < read.range_end
+                                                                : span->first_key <= read.key);
+  }
+  // `reads` is a read-set without its header.
+  [[nodiscard]] bool overlaps_write_set(std::string_view reads, std::string_view mutations) const {
+    for (Decoder decoder(reads); !decoder.is_at_end();) {
+      if (overlaps_read(decode_read(decoder))) {
+        return true;
+      }
+    }
+    for (const Mutation& mutation : MutationReader(mutations)) {
+      if (mutation.kind != MutationKind::discard_range && overlaps_read({.key = mutation.key})) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+
 Verdict make_conflict_verdict(const RecordedKey& recorded) {
   return {VerdictKind::conflict, std::string(recorded.get_key()), recorded.last_write};
 }
@@ -159,12 +187,16 @@ struct ConflictIndex::State {
   std::deque<Generation> generations;
   // Excludes the last generation, which is being filled.
   std::size_t sealed_memory_usage = 0;
+  std::deque<SpanCommit> span_commits;
+  // At most an eighth of memory_limit, which the generations yield when the next one begins.
+  std::size_t span_memory_usage = 0;
 
   void begin_generation() {
     sealed_memory_usage += generations.back().get_memory_usage();
     generations.emplace_back();
     while (generations.size() > 1 &&
-           sealed_memory_usage + generation_size + filter.get_memory_usage() > memory_limit) {
+           sealed_memory_usage + span_memory_usage + generation_size + filter.get_memory_usage() >
+               memory_limit) {
       horizon = std::max(horizon, generations.front().get_last_sequence_number());
       sealed_memory_usage -= generations.front().get_memory_usage();
       generations.pop_front();
@@ -190,6 +222,15 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
   }
   if (header.snapshot_sequence_number < state_->horizon) {
     return {.kind = VerdictKind::snapshot_too_old};
+  }
+
+  for (auto commit = state_->span_commits.rbegin();
+       commit != state_->span_commits.rend() &&
+       commit->sequence_number > header.snapshot_sequence_number;
+       ++commit) {
+    if (commit->overlaps_write_set(reads.get_remaining(), mutations)) {
+      return {.kind = VerdictKind::snapshot_too_old};
+    }
   }
 
   ConflictSearch search(state_->generations, state_->filter, header.snapshot_sequence_number);
@@ -254,13 +295,31 @@ void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_n
   }
 }
 
+void ConflictIndex::record_spans(std::vector<KeySpan> spans, SequenceNumber sequence_number) {
+  std::size_t memory_usage = 0;
+  for (const KeySpan& span : spans) {
+    memory_usage += sizeof(span) + span.first_key.size() + span.last_key.size();
+  }
+  std::deque<SpanCommit>& commits = state_->span_commits;
+  commits.push_back({sequence_number, std::move(spans), memory_usage});
+  state_->span_memory_usage += memory_usage;
+  while (!commits.empty() &&
+         (commits.size() > max_span_commit_count ||
+          state_->span_memory_usage > state_->memory_limit / min_generation_count ||
+          commits.front().sequence_number <= state_->horizon)) {
+    state_->horizon = std::max(state_->horizon, commits.front().sequence_number);
+    state_->span_memory_usage -= commits.front().memory_usage;
+    commits.pop_front();
+  }
+}
+
 SequenceNumber ConflictIndex::get_horizon() const {
   return state_->horizon;
 }
 
 std::size_t ConflictIndex::get_memory_usage() const {
-  return state_->sealed_memory_usage + state_->generations.back().get_memory_usage() +
-         state_->filter.get_memory_usage();
+  return state_->sealed_memory_usage + state_->span_memory_usage +
+         state_->generations.back().get_memory_usage() + state_->filter.get_memory_usage();
 }
 
 }  // namespace quorate

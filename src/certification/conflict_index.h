@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/identifiers.h"
 #include "common/time.h"
@@ -27,8 +28,14 @@ struct Verdict {
   void serialize(auto& archive) { archive(kind, conflicting_key, winning_sequence_number); }
 };
 
+// The keys from first_key through last_key.
+struct KeySpan {
+  std::string first_key;
+  std::string last_key;
+};
+
 // The keys written by the commits after a horizon. The horizon advances to keep memory within the
-// bound, in constant time. Verdicts are exact. Performs no I/O. Not thread-safe.
+// bound, in constant time. No verdict is wrong. Performs no I/O. Not thread-safe.
 class ConflictIndex {
  public:
   // The caller records every commit after `horizon`, in order, before it certifies.
@@ -44,6 +51,9 @@ class ConflictIndex {
                                 WallTime timestamp) const;
   // Copies the keys. Precondition: sequence_number exceeds every earlier one and the horizon.
   void record(std::string_view mutations, SequenceNumber sequence_number);
+  // As record(), for a commit of which only ascending, disjoint spans that contain its keys are
+  // known. An earlier snapshot is too old for a write-set that reads or writes within them.
+  void record_spans(std::vector<KeySpan> spans, SequenceNumber sequence_number);
 
   // Snapshots before this sequence number are too old.
   [[nodiscard]] SequenceNumber get_horizon() const;

@@ -5,15 +5,29 @@
 #include <spdlog/spdlog.h>
 
 #include "common/assert.h"
+#include "storage/staged_mutations.h"
 
 namespace quorate {
+namespace {
+
+// Throws DecodeError.
+std::vector<KeySpan> decode_staged_spans(std::string_view staged_mutations) {
+  auto staged = decode<StagedMutations>(staged_mutations);
+  std::vector<KeySpan> spans;
+  spans.reserve(staged.blocks.size());
+  for (StagedMutations::Block& block : staged.blocks) {
+    spans.push_back({std::move(block.first_key), std::move(block.last_key)});
+  }
+  return spans;
+}
+
+}  // namespace
 
 EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                            SequenceNumber opening_sequence_number, WallTime timestamp,
                            Task request_flush)
     : epoch_(group.get_promised_epoch()),
       target_batch_size_(options.target_batch_size),
-      conflict_index_byte_count_(options.conflict_index_byte_count),
       request_flush_(std::move(request_flush)),
       conflict_index_(opening_sequence_number, options.conflict_index_byte_count),
       last_sequence_number_(group.get_log().get_last_position().sequence_number),
@@ -61,7 +75,11 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   }
   const bool is_staged = submission.kind == SubmissionKind::staged_write_set;
   Verdict verdict;
+  std::vector<KeySpan> staged_spans;
   try {
+    if (is_staged) {
+      staged_spans = decode_staged_spans(submission.body.get_view());
+    }
     verdict = conflict_index_.certify(submission.read_set.get_view(),
                                       is_staged ? std::string_view() : submission.body.get_view(),
                                       timestamp_);
@@ -73,16 +91,17 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   if (verdict.kind != VerdictKind::commit) {
     append({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
   } else if (is_staged) {
-    append_staged_commit(id, submission.body.get_view());
+    append_staged_commit(id, submission.body.get_view(), std::move(staged_spans));
   } else {
     append_commit(id, submission.body, {});
   }
 }
 
-// Its keys are unknown here, so from now on only a snapshot that includes it can be certified.
-void EntryOrderer::append_staged_commit(SubmissionId id, std::string_view staged_mutations) {
+// Its mutations are unknown here, so forwarded requests can run again only once it is applied.
+void EntryOrderer::append_staged_commit(SubmissionId id, std::string_view staged_mutations,
+                                        std::vector<KeySpan> spans) {
   append({.kind = EntryKind::staged_commit, .id = id, .detail = staged_mutations});
-  conflict_index_ = ConflictIndex(last_sequence_number_, conflict_index_byte_count_);
+  conflict_index_.record_spans(std::move(spans), last_sequence_number_);
   commits_.clear();
   discarded_sequence_number_ = last_sequence_number_;
 }

@@ -55,13 +55,13 @@ class EntryOrderer final : public OrderingService {
   // These require mutex_.
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
-  void append_staged_commit(SubmissionId id, std::string_view staged_mutations);
+  void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
+                            std::vector<KeySpan> spans);
   void append(const Entry& entry);
   void request_flush_once();
 
   const Epoch epoch_;
   const std::size_t target_batch_size_;
-  const std::size_t conflict_index_byte_count_;
   mutable std::mutex mutex_;
   Task request_flush_;
   bool is_active_ = true;

@@ -316,14 +316,18 @@ std::shared_ptr<const Snapshot> DiskStorage::take_snapshot_without_staged_rows()
 }
 
 // Readers find the rows in the fragments until the flush thread has copied them to the database.
+// A few megabytes are copied to the table instead, to spare the database a small file.
 absl::Status DiskStorage::apply_staged_mutations(StagedMutations staged,
                                                  const StorageState& state) {
   const SequenceNumber sequence_number = state.position.sequence_number;
-  const std::string mutations = staged.encode_all_discards();
-  return apply_commits({{{sequence_number, mutations}}},
-                       std::make_shared<StagedRows>(
-                           std::move(staged), take_snapshot_without_staged_rows(), sequence_number),
-                       state);
+  const std::string discards = staged.encode_all_discards();
+  auto rows = std::make_shared<StagedRows>(std::move(staged), take_snapshot_without_staged_rows(),
+                                           sequence_number);
+  if (rows->estimate_size({}) > std::min(usual_apply_size, table_size_ / 8)) {
+    return apply_commits({{{sequence_number, discards}}}, std::move(rows), state);
+  }
+  const absl::StatusOr<std::string> mutations = rows->read_all_mutations();
+  return mutations.ok() ? apply({{{sequence_number, *mutations}}}, state) : mutations.status();
 }
 
 absl::Status DiskStorage::apply_commits(std::span<const CommittedMutations> commits,

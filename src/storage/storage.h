@@ -95,8 +95,8 @@ class Storage {
   // spans cost less per commit.
   virtual absl::Status apply(std::span<const CommittedMutations> commits,
                              const StorageState& state) = 0;
-  // As apply(), for one commit at state.position whose fragments have been applied. Its cost does
-  // not depend on their size.
+  // As apply(), for one commit at state.position whose fragments have been applied. Its cost is
+  // bounded, whatever their size.
   virtual absl::Status apply_staged_mutations(StagedMutations staged,
                                               const StorageState& state) = 0;
 

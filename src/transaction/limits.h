@@ -8,7 +8,9 @@ namespace quorate {
 
 // A larger read-set is replaced by fewer, wider ranges.
 inline constexpr std::size_t max_read_set_size = std::size_t{1} << 20U;
-// Larger mutations are staged.
+// Larger mutations are staged, because other commits wait while one entry is sent and certified.
+inline constexpr std::size_t staging_threshold = std::size_t{2} << 20U;
+// The same for a transaction that cannot be revalidated, which staging usually requires.
 inline constexpr std::size_t max_direct_mutations_size =
     max_submission_size - 4 * max_read_set_size;
 inline constexpr std::size_t max_mutations_size = std::size_t{1} << 30U;

@@ -1,8 +1,10 @@
 #include "transaction/tail_overlay.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
+#include "runtime/fiber.h"
 #include "storage/layered_snapshot.h"
 
 namespace quorate {
@@ -32,9 +34,16 @@ std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService&
     epoch_ = service.get_epoch();
     forget_commits();
   }
-  // The read fails if the applier overtakes `base` in between, which is rare.
-  constexpr int max_attempt_count = 10;
-  for (int attempt = 0; attempt < max_attempt_count && service.is_active(); ++attempt) {
+  // The read fails if the applier overtakes `base` in between, which is rare, and until it has
+  // applied a staged commit, which takes a round trip.
+  constexpr int immediate_attempt_count = 10;
+  constexpr int delayed_attempt_count = 250;
+  const int attempt_count =
+      immediate_attempt_count + (std::exchange(has_timed_out_, true) ? 0 : delayed_attempt_count);
+  for (int attempt = 0; attempt < attempt_count && service.is_active(); ++attempt) {
+    if (attempt >= immediate_attempt_count) {
+      sleep_for(std::chrono::milliseconds(1));
+    }
     std::shared_ptr<const Snapshot> base = storage_.get_snapshot();
     const SequenceNumber applied = base->get_sequence_number();
     const std::optional<OrderedTail> tail =
@@ -42,6 +51,7 @@ std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService&
     if (!tail) {
       continue;
     }
+    has_timed_out_ = false;
     if (tail->last_sequence_number < applied || !insert_commits(*tail)) {
       break;
     }

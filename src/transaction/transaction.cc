@@ -62,7 +62,7 @@ void add_write(Transaction::State& state, const Mutation& mutation,
   // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
   WriteBuffer& writes = state.writes;
   state.write_memory.grow_to(
-      writes.get_allocated_size() + std::min(writes.get_encoded_size(), max_direct_mutations_size),
+      writes.get_allocated_size() + std::min(writes.get_encoded_size(), staging_threshold),
       state.client);
   const std::filesystem::path& spill_directory = state.manager.write_memory.spill_directory;
   if (state.write_memory.is_exempt() && !spill_directory.empty() &&
@@ -361,7 +361,8 @@ SequenceNumber Transaction::commit() {
   SequenceNumber last_entry;
   try {
     const SequenceNumber sequence_number =
-        state.writes.get_encoded_size() > max_direct_mutations_size
+        state.writes.get_encoded_size() >
+                (state.allows_revalidation ? staging_threshold : max_direct_mutations_size)
             ? commit_in_stages(state, reservation)
             : commit_directly(state, last_entry);
     state.manager.count_commit(submission_time);

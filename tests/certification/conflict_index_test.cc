@@ -22,6 +22,31 @@ bool is_conflict(const RecordedWrite& write, const CertifiedRead& read) {
              : write.key == read.key && (read.kind == ReadKind::key || write.is_removal);
 }
 
+TEST(ConflictIndexTest, SpansMakeOnlyOverlappingEarlierSnapshotsTooOld) {
+  ConflictIndex index({}, 1U << 20U);
+  index.record_spans({{"b", "c"}, {"e", "e"}}, SequenceNumber{5});
+  const auto is_too_old = [&](std::uint64_t snapshot, const CertifiedRead& read,
+                              std::string_view written_key = "z") {
+    std::string read_set = begin_read_set({SequenceNumber{snapshot}});
+    append_read(read_set, read);
+    std::string mutations;
+    append_mutation(mutations, {.key = written_key});
+    return index.certify(read_set, mutations, {}).kind == VerdictKind::snapshot_too_old;
+  };
+  EXPECT_TRUE(is_too_old(4, {.key = "b"}));
+  EXPECT_TRUE(is_too_old(4, {ReadKind::existence, "c"}));
+  EXPECT_TRUE(is_too_old(4, {ReadKind::range, "d", "ea"}));
+  EXPECT_TRUE(is_too_old(4, {.key = "a"}, "e"));
+  EXPECT_FALSE(is_too_old(4, {.key = "ca"}));
+  EXPECT_FALSE(is_too_old(4, {ReadKind::range, "d", "e"}));
+  EXPECT_FALSE(is_too_old(5, {.key = "b"}));
+  for (std::uint64_t number = 6; number < 100; ++number) {
+    index.record_spans({{"x", "y"}}, SequenceNumber{number});
+  }
+  EXPECT_TRUE(is_too_old(4, {.key = "b"}));
+  EXPECT_FALSE(is_too_old(98, {.key = "b"}));
+}
+
 TEST(ConflictIndexTest, VerdictsMatchALinearSearchWithinTheMemoryLimit) {
   constexpr std::size_t memory_limit = 32768;
   ConflictIndex index({}, memory_limit);

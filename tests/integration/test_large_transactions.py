@@ -9,7 +9,7 @@ from cluster import wait_until
 
 LARGE_MIB = int(os.environ.get("QUORATE_LARGE_TRANSACTION_MIB", "128"))
 INSERT = "INSERT INTO blobs SELECT i, repeat('x', 1000) FROM generate_series(1, %s::int) i"
-# Just above the size from which writes are staged.
+# Staged, and too large for the storage to copy when it applies them.
 STAGED_ROW_COUNT = 20_000
 
 

@@ -102,7 +102,7 @@ class DiskStorageTest : public testing::Test {
     StagedMutationsBuilder builder(
         random(), no_expiry,
         {.block_size = 400, .min_block_size_per_key_byte = 2, .max_fragment_size = 300});
-    for (auto count = random() % 100; count > 0; --count) {
+    for (auto count = random() % 400; count > 0; --count) {
       const std::string mutations = make_random_mutations();
       for (const Mutation& mutation : MutationReader(mutations)) {
         if (mutation.kind == MutationKind::discard_range) {
