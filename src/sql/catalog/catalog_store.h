@@ -8,7 +8,6 @@
 #include <string>
 #include <variant>
 
-#include "common/random.h"
 #include "sql/catalog/catalog.h"
 #include "transaction/transaction.h"
 

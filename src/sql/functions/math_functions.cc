@@ -4,8 +4,8 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
-#include <random>
 
+#include "common/random.h"
 #include "sql/functions/builtins.h"
 #include "sql/functions/numeric_math.h"
 #include "sql/types/floating_point.h"
@@ -114,8 +114,7 @@ void seed_random_state(std::array<std::uint64_t, 2>& state, std::uint64_t seed) 
 Value generate_random(const FunctionCall& call) {
   auto& [first, second] = call.context.random_state;
   if (first == 0 && second == 0) {
-    std::random_device device;
-    seed_random_state(call.context.random_state, (std::uint64_t{device()} << 32U) | device());
+    seed_random_state(call.context.random_state, generate_random_id());
   }
   const std::uint64_t bits = std::rotl(first * 5, 7) * 9;
   second ^= first;

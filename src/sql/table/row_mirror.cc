@@ -160,7 +160,6 @@ Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context
   EvaluationContext evaluation = conversion_->evaluation;
   evaluation.catalog = context.evaluation->catalog;
   evaluation.check_interrupts = context.evaluation->check_interrupts;
-  evaluation.random_state = {generate_random_id(), generate_random_id()};
   Row new_row(table_.columns.size());
   std::ranges::copy(row, new_row.begin());
   const ColumnIndex column = conversion_->column;

@@ -187,7 +187,7 @@ Value cast_array(const Value& value, const Cast& cast, const Context& context) {
       value, [&](const Value& element) { return element_cast.apply(element, context); });
 }
 
-bool has_stable_text_form(Type type) {
+bool is_text_form_context_dependent(Type type) {
   return is_input_context_dependent(type) || is_array_type(type) || type.is(types::record) ||
          type.is(types::interval);
 }
@@ -247,8 +247,9 @@ std::optional<Conversion> find_string_conversion(Type source, Type target) {
   if (is_string_type(target)) {
     const bool is_implicit = target.is(types::text) &&
                              (source.is(types::internal_char) || source.is(types::pg_node_tree));
-    return Conversion{is_implicit ? implicit : assignment, cast_to_string,
-                      has_stable_text_form(source) ? Volatility::stable : Volatility::immutable};
+    return Conversion{
+        is_implicit ? implicit : assignment, cast_to_string,
+        is_text_form_context_dependent(source) ? Volatility::stable : Volatility::immutable};
   }
   if (!is_string_type(source) && !source.is(types::unknown)) {
     return std::nullopt;
@@ -260,8 +261,9 @@ std::optional<Conversion> find_string_conversion(Type source, Type target) {
   } else if (target.is(types::internal_char) && !source.is(types::name)) {
     required_context = assignment;
   }
-  return Conversion{required_context, cast_from_string,
-                    has_stable_text_form(target) ? Volatility::stable : Volatility::immutable};
+  return Conversion{
+      required_context, cast_from_string,
+      is_text_form_context_dependent(target) ? Volatility::stable : Volatility::immutable};
 }
 
 std::optional<Conversion> find_conversion(Type source, Type target) {
