@@ -67,6 +67,10 @@ void Connection::start_fiber() {
 }
 
 void Connection::process_input() {
+  add_fiber_working_set(this, sizeof(*this));
+  if (session_) {
+    session_->prefetch_state();
+  }
   try {
     if (!fatal_error_ && (!handshake_ || process_handshake()) &&
         (!dispatcher_ || process_commands()) && prepare_for_idle()) {

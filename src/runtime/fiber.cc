@@ -1,9 +1,11 @@
 #include "runtime/fiber.h"
 
+#include <array>
 #include <cerrno>
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <span>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -18,6 +20,7 @@
 #include <boost/context/detail/fcontext.hpp>
 
 #include "common/assert.h"
+#include "common/prefetch.h"
 
 #if defined(__has_feature)
 #define QUORATE_HAS_FEATURE(feature) __has_feature(feature)
@@ -42,6 +45,8 @@ constexpr std::size_t guard_size = std::size_t{64} << 10U;
 constexpr std::size_t max_pooled_fiber_count = 2048;
 // A pooled stack keeps at most this many bytes of memory, as far as its probe can tell.
 constexpr std::size_t retained_stack_size = std::size_t{256} << 10U;
+// The frames of a connection that waits for its commit.
+constexpr std::size_t prefetched_stack_size = 1536;
 constexpr int calls_per_clock_check = 32;
 constexpr Duration time_slice{250};
 
@@ -98,9 +103,22 @@ class Fiber {
     executor_ = &executor;
     body_ = std::move(body);
     is_finished_ = false;
+    working_set_count_ = 0;
+  }
+
+  void add_working_set(const void* address, std::size_t size) {
+    if (working_set_count_ < working_sets_.size()) {
+      working_sets_[working_set_count_++] = {address, size};
+    }
   }
 
   void switch_in() {
+    if (working_set_count_ > 0) {
+      prefetch_bytes(context_, prefetched_stack_size);
+      for (const auto& [address, size] : std::span(working_sets_).first(working_set_count_)) {
+        prefetch_bytes(address, size);
+      }
+    }
     Fiber* const previous_fiber = std::exchange(current_fiber, this);
     time_slice_start = {};
     fiber_internal::calls_until_clock_check = calls_per_clock_check;
@@ -176,6 +194,8 @@ class Fiber {
   Task body_;
   ExceptionState exception_state_;
   bool is_finished_ = true;
+  std::uint8_t working_set_count_ = 0;
+  std::array<std::pair<const void*, std::size_t>, 10> working_sets_;
 #ifdef QUORATE_ADDRESS_SANITIZER
   const void* caller_stack_bottom_ = nullptr;
   std::size_t caller_stack_size_ = 0;
@@ -255,6 +275,13 @@ void resume_fiber(Fiber& fiber) {
   fiber.switch_in();
   if (fiber.is_finished()) {
     fiber_pool.release_fiber(fiber);
+  }
+}
+
+void add_fiber_working_set(const void* address, std::size_t size) {
+  prefetch_bytes(address, size);
+  if (current_fiber != nullptr) {
+    current_fiber->add_working_set(address, size);
   }
 }
 

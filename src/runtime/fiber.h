@@ -34,6 +34,11 @@ void sleep_for(Duration duration);
 // Lets the thread's other ready work run. Does nothing outside a fiber.
 void yield_fiber();
 
+// Prefetches `size` bytes now, and whenever the current fiber resumes until its body ends. Others
+// have run meanwhile, so its state has left the processor's caches. A fiber remembers its first ten
+// ranges, which need not stay allocated. See journal/storage-cpu.md.
+void add_fiber_working_set(const void* address, std::size_t size);
+
 namespace fiber_internal {
 extern constinit thread_local int calls_until_clock_check;
 }  // namespace fiber_internal

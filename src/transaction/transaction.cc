@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "common/prefetch.h"
+#include "runtime/fiber.h"
 #include "storage/overlay_iterator.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
@@ -352,6 +354,10 @@ SequenceNumber Transaction::commit() {
                  "commit() with is_finished={}, is_forwarded={}", state.is_finished,
                  state.is_forwarded);
   state.is_finished = true;
+  // Only the members around the write buffer are used again after the wait.
+  add_fiber_working_set(&state, cache_line_size);
+  add_fiber_working_set(reinterpret_cast<const char*>(&state + 1) - 7 * cache_line_size,
+                        7 * cache_line_size);
   if (state.writes.is_empty() && !state.requires_certification) {
     return {};
   }

@@ -88,6 +88,7 @@ class PortalSet {
   void finish_transaction(bool is_committed);
 
   [[nodiscard]] std::uint64_t get_created_count() const { return created_count_; }
+  [[nodiscard]] const Portal& get_unnamed_portal() const { return unnamed_portal_; }
   [[nodiscard]] const auto& get_named_portals() const { return named_portals_; }
 
  private:

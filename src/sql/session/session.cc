@@ -1,7 +1,10 @@
 #include "sql/session/session.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "common/prefetch.h"
+#include "runtime/fiber.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
@@ -12,6 +15,14 @@
 
 namespace quorate::sql {
 namespace {
+
+constexpr std::size_t max_prefetched_size = 512;
+
+template <typename T>
+void add_reserved_elements(const std::vector<T>& elements) {
+  add_fiber_working_set(elements.data(),
+                        std::min(elements.capacity() * sizeof(T), max_prefetched_size));
+}
 
 Portal& resolve_portal(SessionState& session, std::string_view name) {
   Portal* portal = session.portals.find_portal(name);
@@ -101,6 +112,20 @@ void Session::State::send_command_complete(std::string_view tag) {
 
 Session::~Session() {
   roll_back_transaction(*state_);
+}
+
+void Session::prefetch_state() const {
+  const SessionState& session = *state_;
+  add_fiber_working_set(&session, sizeof(session));
+  add_fiber_working_set(&session.monitor.get_record(), sizeof(SessionRecord));
+  add_reserved_elements(session.rerun_log.entries);
+  add_reserved_elements(session.rerun_log.parameters);
+  add_reserved_elements(session.portals.get_unnamed_portal().parameters);
+  if (const auto& statements = session.prepared_statements.get_statements(); !statements.empty()) {
+    const auto& first = *statements.begin();
+    prefetch_bytes(&first,
+                   std::min(statements.capacity() * sizeof(first), 2 * max_prefetched_size));
+  }
 }
 
 void Session::execute_simple_query(std::string_view text) {

@@ -71,6 +71,9 @@ class Session {
   // Rolls back an open transaction.
   ~Session();
 
+  // Call when a fiber starts to serve the session. See add_fiber_working_set().
+  void prefetch_state() const;
+
   // Runs the statements of `text`, and commits unless a transaction block stays open.
   void execute_simple_query(std::string_view text);
 
