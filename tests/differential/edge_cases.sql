@@ -146,3 +146,10 @@ SELECT '{"a": "\\u0000", "b": 1}'::json ->> 'b', json_array_length('["\u0000"]')
 SELECT '%' SIMILAR TO '[[:alpha:]%]', '.' SIMILAR TO '[[:alpha:]_]', '.' SIMILAR TO '[^]%]', '%' SIMILAR TO '[]%]'
 SELECT 2 + 3, count(*) FROM generate_series(1, 2) GROUP BY ROLLUP (1 + 4) -- refused
 SELECT CASE WHEN ROW(x, 1) IS NULL THEN 1 / 0 END, CASE WHEN x < 0 THEN 'x'::text::interval END FROM generate_series(1, 2) x
+SELECT '959851099547959829612851032264954464.8435619989882'::time
+SELECT '1 u00e9'::time
+SELECT '1.8.1999 10:00'::time, '0405'::time, '4:05 pm'::time
+SELECT 'a_c'::time
+SELECT '-244.4'::date
+SELECT '9723a1c401d87ae3344428eb862008a6'::time
+SELECT '9723'::time

@@ -84,6 +84,13 @@ def describe_result(result: Result, other: Result) -> str:
     return f"{result.command_tag!r} {differing_rows[:4]}"[:600]
 
 
+def is_postgres_limitation(result: Result) -> bool:
+    """Whether PostgreSQL refused a valid statement, and so has no answer to compare."""
+    if result.sqlstate == FEATURE_NOT_SUPPORTED:
+        return "FULL JOIN" in result.message
+    return result.message.endswith("regular expression is too complex")
+
+
 class Oracle:
     """Holds one connection to each server."""
 
@@ -116,7 +123,7 @@ class Oracle:
         elif actual.sqlstate == FEATURE_NOT_SUPPORTED:
             outcome = "unsupported"
             self.refusals[actual.message] += 1
-        elif expected.sqlstate == FEATURE_NOT_SUPPORTED and "FULL JOIN" in expected.message:
+        elif is_postgres_limitation(expected):
             outcome = "unsupported_by_postgres"
         elif (expected.sqlstate, actual.sqlstate) == (AMBIGUOUS_FUNCTION, UNDEFINED_FUNCTION):
             # The candidates are overloads for types that Quorate lacks, such as ranges.

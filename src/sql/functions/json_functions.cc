@@ -141,20 +141,20 @@ bool contains_json(std::string_view container, std::string_view contained,
     return are_scalars_equal(container, contained);
   }
   check_interrupts(call);
-  const std::vector<JsonChild> children = list_json_children(container);
-  // Both objects have their keys in the same order, so one pass finds them all.
-  auto member = children.begin();
-  JsonCursor cursor(contained);
-  while (const std::optional<JsonChild> probe = cursor.read_child()) {
-    const auto contains_probe = [&](const JsonChild& child) {
-      return contains_json(child.value, probe->value, call);
-    };
-    if (container[0] == '{') {
-      member = std::ranges::find(member, children.end(), probe->key, &JsonChild::key);
-      if (member == children.end() || !contains_probe(*member)) {
-        return false;
-      }
-    } else if (check_interrupts(call); std::ranges::none_of(children, contains_probe)) {
+  JsonCursor children(container);
+  JsonCursor probes(contained);
+  while (const std::optional<JsonChild> probe = probes.read_child()) {
+    // Both objects have their keys in the same order, so one pass finds them all.
+    if (container[0] == '[') {
+      check_interrupts(call);
+      children = JsonCursor(container);
+    }
+    std::optional<JsonChild> child = children.read_child();
+    while (child &&
+           (child->key != probe->key || !contains_json(child->value, probe->value, call))) {
+      child = children.read_child();
+    }
+    if (!child) {
       return false;
     }
   }

@@ -112,10 +112,14 @@ class DatetimeParser {
   void set_time(std::int64_t hour, int minute, int second, std::int64_t fraction) {
     const std::int64_t time =
         ((hour * 60 + minute) * 60 + second) * microseconds_per_second + fraction;
-    if (minute > 59 || second > 60 || time > microseconds_per_day) {
+    is_time_out_of_range_ = minute > 59 || second > 60 || time > microseconds_per_day;
+    set_once(time_, time);
+  }
+
+  void check_time_range() const {
+    if (is_time_out_of_range_) {
       throw_field_overflow();
     }
-    set_once(time_, time);
   }
 
   void parse_time(int first_number) {
@@ -128,6 +132,7 @@ class DatetimeParser {
     } else {
       set_time(first_number, second_number, 0, 0);
     }
+    check_time_range();
   }
 
   void set_year(std::string_view digits) {
@@ -182,6 +187,13 @@ class DatetimeParser {
     }
   }
 
+  // Whether the number before input_ starts a date such as 1.8.1999, rather than having a fraction.
+  [[nodiscard]] bool is_at_dotted_date() const {
+    std::string_view rest = input_;
+    return consume_character(rest, '.') &&
+           (consume_while(rest, is_digit).empty() || rest.starts_with('.'));
+  }
+
   void parse_numeric_field() {
     const std::string_view digits = consume_while(input_, is_digit);
     if (consume_character(input_, ':')) {
@@ -194,6 +206,8 @@ class DatetimeParser {
     if (expects_time && (digits.size() == 4 || digits.size() == 6)) {
       set_time(convert_digits(digits.substr(0, 2)), convert_digits(digits.substr(2, 2)),
                digits.size() == 6 ? convert_digits(digits.substr(4)) : 0, consume_fraction());
+    } else if (type_.is(types::time) && expects_time && !is_at_dotted_date()) {
+      throw_invalid_syntax();
     } else if (!has_separator && digits.size() >= 6 && !year_ && !month_) {
       set_year(digits.substr(0, digits.size() - 4));
       month_ = convert_digits(digits.substr(digits.size() - 4, 2));
@@ -227,7 +241,7 @@ class DatetimeParser {
     if (consume_character(input_, ':')) {
       minutes = consume_number();
       seconds = consume_character(input_, ':') ? consume_number() : 0;
-    } else if (digits.size() > 2) {
+    } else if (digits.size() > 2 && input_.find_first_of(".-") != 0) {
       minutes = hours % 100;
       hours /= 100;
     }
@@ -235,7 +249,7 @@ class DatetimeParser {
       throw_sql_error(SqlState::invalid_time_zone_displacement_value,
                       "time zone displacement out of range: \"{}\"", text_);
     }
-    if (zone_) {
+    if (zone_ || input_.find_first_of(".-") == 0) {
       throw_invalid_syntax();
     }
     set_once(offset_seconds_, ((hours * 60 + minutes) * 60 + seconds) * (is_negative ? -1 : 1));
@@ -309,15 +323,21 @@ class DatetimeParser {
     if (!is_posix_zone && try_parse_keyword(convert_to_lower_case(word))) {
       return;
     }
+    if (word.size() == 1 && word.find_first_of("ymdhsYMDHS") == 0 &&
+        input_.find_first_of("0123456789") == 0) {
+      throw_unsupported(fmt::format("the labeled date or time field in \"{}\"", text_));
+    }
+    const bool is_compound = input_.find_first_of("/+-0123456789") == 0;
     input_ = start;
-    const std::string_view name = consume_while(input_, [](char character) {
-      return is_letter(character) || is_digit(character) ||
-             std::string_view("/_+-:").find(character) != std::string_view::npos;
+    const std::string_view name = consume_while(input_, [is_compound](char character) {
+      return is_letter(character) ||
+             (is_compound && (is_digit(character) ||
+                              std::string_view("/_+-:").find(character) != std::string_view::npos));
     });
     const std::optional<TimeZone> zone = TimeZone::find_by_name(name);
     if (std::string_view rest = name.substr(word.size());
-        !zone && !consume_while(rest, is_digit).empty() && !rest.empty() &&
-        std::ranges::all_of(rest, is_letter)) {
+        !zone && !consume_while(rest, is_digit).empty() &&
+        !consume_while(rest, is_letter).empty() && std::ranges::all_of(rest, is_digit)) {
       throw_unsupported(fmt::format("the POSIX time zone with daylight saving \"{}\"", name));
     }
     if (!zone && name != word && ((month_ && day_) || type_.is(types::time))) {
@@ -333,6 +353,8 @@ class DatetimeParser {
   [[nodiscard]] bool has_date() const { return year_ && month_ && day_; }
 
   [[nodiscard]] std::int64_t build_time() const {
+    // For a compact time such as "9723", PostgreSQL reports errors in later fields first.
+    check_time_range();
     std::int64_t time = time_.value_or(0);
     if (is_afternoon_) {
       if (time >= 13 * microseconds_per_hour) {
@@ -408,6 +430,7 @@ class DatetimeParser {
   bool has_two_digit_year_ = false;
   bool has_month_name_ = false;
   bool has_day_of_year_ = false;
+  bool is_time_out_of_range_ = false;
   bool is_bc_ = false;
 };
 
