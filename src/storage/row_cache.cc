@@ -226,14 +226,14 @@ void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
     return;
   }
   while (bucket.find_free_slot() == no_slot || !has_room_for(row)) {
-    const std::size_t victim = bucket.find_slot([&](std::size_t slot) {
+    const std::size_t evicted_slot = bucket.find_slot([&](std::size_t slot) {
       return bucket.entries[slot] != nullptr && (bucket.referenced_slots >> slot & 1U) == 0;
     });
-    if (victim == no_slot) {
+    if (evicted_slot == no_slot) {
       bucket.referenced_slots = 0;
       return;
     }
-    evict_entry(bucket, victim);
+    evict_entry(bucket, evicted_slot);
   }
   const std::size_t slot = bucket.find_free_slot();
   store_entry(location, slot, row);

@@ -80,9 +80,9 @@ def test_power_loss_during_a_transfer(cluster, kind):
             miss_entries(cluster, joiner, kind)
             continue
         cluster.wait_for_commits(cluster.list_others(joiner))
-        victims = cluster.nodes if round_index % 3 else [joiner]
-        cluster.cut_power(victims)
-        cluster.restart_nodes(victims)
+        powered_off_nodes = cluster.nodes if round_index % 3 else [joiner]
+        cluster.cut_power(powered_off_nodes)
+        cluster.restart_nodes(powered_off_nodes)
     cluster.check_history()
 
 
