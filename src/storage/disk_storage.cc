@@ -13,8 +13,6 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include "common/assert.h"
 #include "storage/database_directory.h"
@@ -24,6 +22,7 @@
 #include "storage/retired_tables.h"
 #include "storage/row_cache.h"
 #include "storage/row_cache_loader.h"
+#include "storage/thread_priority.h"
 
 namespace quorate {
 namespace {
@@ -409,7 +408,7 @@ absl::Status DiskStorage::flush() {
 
 void DiskStorage::run_flush_thread() {
   pthread_setname_np(pthread_self(), "storage-flush");
-  setpriority(PRIO_PROCESS, gettid(), flush_niceness);
+  lower_thread_priority(flush_niceness);
   std::unique_lock lock(mutex_);
   for (bool is_loading_cache = true; !is_stopping_ && failure_.ok();) {
     is_flush_requested_ |= has_active_changes_ && SteadyClock::now() >= flush_deadline_;

@@ -6,10 +6,9 @@
 
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/table_properties.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include "storage/stored_value.h"
+#include "storage/thread_priority.h"
 
 namespace quorate {
 namespace {
@@ -47,7 +46,7 @@ class ExpiryFilterFactory final : public rocksdb::CompactionFilterFactory {
       const rocksdb::CompactionFilter::Context&) override {
     // This is the only hook that runs on every compacting thread. RocksDB's own setting, nice 19,
     // would starve compactions on a saturated machine.
-    setpriority(PRIO_PROCESS, gettid(), compaction_niceness);
+    lower_thread_priority(compaction_niceness);
     return std::make_unique<ExpiryFilter>(horizon_->get_timestamp());
   }
   [[nodiscard]] const char* Name() const override { return "QuorateExpiryFilterFactory"; }
