@@ -122,7 +122,10 @@ std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,
   }
   absl::StatusOr<SharedBytes> bytes =
       context_.environment.log.read(after + 1, context_.options.max_apply_byte_count);
-  return bytes.ok() ? extract_commits(parse_batches(*std::move(bytes), through)) : std::nullopt;
+  if (!bytes.ok()) {
+    return std::nullopt;
+  }
+  return extract_commits(parse_batches(*std::move(bytes), through));
 }
 
 }  // namespace quorate

@@ -107,7 +107,14 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
   return result;
 }
 
-std::optional<OrderedTail> extract_commits(std::span<const Batch> batches) {
+void append_staged_spans(std::vector<KeySpan>& spans, std::string_view staged_mutations) {
+  auto staged = decode<StagedMutations>(staged_mutations);
+  for (StagedMutations::Block& block : staged.blocks) {
+    spans.push_back({std::move(block.first_key), std::move(block.last_key)});
+  }
+}
+
+OrderedTail extract_commits(std::span<const Batch> batches) {
   OrderedTail tail;
   for (const Batch& batch : batches) {
     const BatchHeader& header = batch.get_header();
@@ -117,7 +124,7 @@ std::optional<OrderedTail> extract_commits(std::span<const Batch> batches) {
          ++index) {
       const Entry entry = read_entry(decoder);
       if (entry.kind == EntryKind::staged_commit) {
-        return std::nullopt;
+        append_staged_spans(tail.staged_spans, entry.detail);
       }
       if (!entry.mutations.empty()) {
         tail.commits.push_back({header.first_sequence_number + index,

@@ -86,7 +86,7 @@ class Replica {
   void submit_barrier(OutcomeCallback callback);
   // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and
   // at most through `through`. Both are the sequence numbers of snapshots of the storage, and
-  // differ. Nullopt if the log does not have those commits, or if one of them is staged.
+  // differ. Nullopt if the log does not have those commits.
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
 

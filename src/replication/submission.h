@@ -82,6 +82,9 @@ struct OrderedTail {
   // The timestamp of the next entry, unless the clock advances first.
   WallTime timestamp;
   std::vector<OrderedCommit> commits;
+  // Only from Replica::read_applied_commits(): they contain the keys of the staged commits, which
+  // `commits` lacks.
+  std::vector<KeySpan> staged_spans;
 };
 
 // The sequencer of one epoch, as a forwarded request's handler sees it. Thread-safe. Outlives its

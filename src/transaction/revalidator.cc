@@ -78,6 +78,16 @@ bool Revalidator::check_next_commits(SequenceNumber last_sequence_number) {
     read_keys_ = collect_read_keys();
   }
   const WriteBuffer& writes = transaction_.writes;
+  std::vector<KeyInterval> staged_intervals;
+  staged_intervals.reserve(tail->staged_spans.size());
+  for (const KeySpan& span : tail->staged_spans) {
+    staged_intervals.push_back({span.first_key, span.last_key + '\0'});
+  }
+  if (const KeyIntervalSet staged_keys(std::move(staged_intervals));
+      staged_keys.intersects(writes) || staged_keys.intersects(read_keys_->observed) ||
+      staged_keys.intersects(read_keys_->referenced)) {
+    return false;
+  }
   const auto is_certified_write = [&](std::string_view key) {
     const auto found = writes.get_latest_writes().find(key);
     return found != writes.get_latest_writes().end() &&

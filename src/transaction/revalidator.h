@@ -34,7 +34,7 @@ class Revalidator {
   };
 
   [[nodiscard]] std::shared_ptr<const Snapshot> get_latest_snapshot() const;
-  // Returns false if the log cannot tell.
+  // Return false if the log lacks the commits, or a staged one may have written a certified key.
   [[nodiscard]] bool follow_log();
   [[nodiscard]] bool check_next_commits(SequenceNumber last_sequence_number);
   [[nodiscard]] ReadKeys collect_read_keys() const;

@@ -221,10 +221,18 @@ void Model::check_commits(std::size_t node_index, SequenceNumber after,
   auto commit = tail.commits.begin();
   for (SequenceNumber number = after + 1; number <= tail.last_sequence_number;
        number = number + 1) {
-    const bool is_commit = commit != tail.commits.end() && commit->sequence_number == number;
-    QUORATE_EXPECT(
-        entries_.at(number.value - 1) == (is_commit ? commit++->mutations.get_view() : ""),
-        "staging", "n{} reads other mutations at entry {} than were applied", node_index, number);
+    const std::string& applied = entries_.at(number.value - 1);
+    bool is_correct = true;
+    if (commit != tail.commits.end() && commit->sequence_number == number) {
+      is_correct = commit++->mutations.get_view() == applied;
+    } else {
+      for (const Mutation& mutation : MutationReader(applied)) {
+        is_correct &=
+            mutation.kind == MutationKind::discard_range || is_in_staged_span(tail, mutation.key);
+      }
+    }
+    QUORATE_EXPECT(is_correct, "staging", "n{} reads other mutations at entry {} than were applied",
+                   node_index, number);
   }
 }
 

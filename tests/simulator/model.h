@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -17,6 +18,12 @@ inline constexpr std::size_t max_key_count = 24;
 
 inline std::string format_key(std::size_t key_index) {
   return {'k', static_cast<char>('a' + key_index)};
+}
+
+inline bool is_in_staged_span(const OrderedTail& tail, std::string_view key) {
+  return std::ranges::any_of(tail.staged_spans, [&](const KeySpan& span) {
+    return span.first_key <= key && key <= span.last_key;
+  });
 }
 
 inline bool is_row_key(std::string_view key) {

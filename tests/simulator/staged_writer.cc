@@ -98,6 +98,11 @@ bool StagedWriter::revalidate_against_log() {
       return false;
     }
     environment_.model.check_commits(node_.get_index(), validated, *tail);
+    if (std::ranges::any_of(certified_keys_, [&](const std::string& key) {
+          return is_in_staged_span(*tail, key);
+        })) {
+      return false;
+    }
     for (const OrderedCommit& commit : tail->commits) {
       for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
         if (std::ranges::count(certified_keys_, mutation.key) > 0) {

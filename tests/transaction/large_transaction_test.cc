@@ -54,11 +54,13 @@ class ContendedChannel final : public CommitChannel {
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber) const override {
     ++log_read_count;
-    return OrderedTail{after + 1, {}, {{after + 1, log_.at(after.value)}}};
+    return OrderedTail{after + 1, {}, {{after + 1, log_.at(after.value)}}, staged_spans};
   }
   void set_forwarded_request_handler(ForwardedRequestHandler) override {}
 
   std::function<void(int submission_number)> overtake;
+  // Reported with every entry of the log.
+  std::vector<KeySpan> staged_spans;
   int submission_count = 0;
   int marker_count = 0;
   mutable int log_read_count = 0;
@@ -129,6 +131,25 @@ TEST_F(LargeTransactionTest, LogRevealsEachKindOfConflict) {
     }
     EXPECT_EQ(channel->submission_count, 3);
     EXPECT_GT(channel->log_read_count, 0);
+  }
+}
+
+TEST_F(LargeTransactionTest, LogIsFollowedOnlyPastStagedCommitsOfOtherKeys) {
+  channel->overtake = [&](int submission_number) {
+    if (submission_number <= 2) {
+      channel->append_mutation_entry({.key = "other"});
+      channel->forget_commits();
+    }
+  };
+  // The second revalidation covers two entries.
+  for (const auto& [span, expected_read_count] : {std::pair{KeySpan{"a", "b"}, 2},
+                                                  {{"row000001", "row000002"}, 1},
+                                                  {{"s", "t"}, 1},
+                                                  {{"parent", "parent"}, 1}}) {
+    channel->submission_count = channel->log_read_count = 0;
+    channel->staged_spans = {span};
+    begin_load(1100, 1).commit();
+    EXPECT_EQ(channel->log_read_count, expected_read_count) << span.first_key;
   }
 }
 
