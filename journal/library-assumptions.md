@@ -41,7 +41,7 @@ the entries before a gap.
   ingestion and the next published snapshot. The contract allows that, so the test now keeps those
   rows unflushed.
 - `quorate recover` replayed a longer log tail of an older epoch over a snapshot installed just before
-  a crash. Found by reading; it has no test.
+  a crash. Found by reading.
 
 ## Building against a current RocksDB
 

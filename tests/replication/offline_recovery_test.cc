@@ -1,0 +1,38 @@
+#include "replication/offline_recovery.h"
+
+#include <gtest/gtest.h>
+
+#include "log/log.h"
+#include "replication/entry.h"
+#include "simulated_file_system.h"
+#include "storage/memory_storage.h"
+
+namespace quorate::simulation {
+namespace {
+
+// Replays a log of entries 1 to 10 in epoch 2, and returns the storage's new position.
+LogPosition replay_log_onto(LogPosition storage_position) {
+  SimulatedFileSystem file_system(1);
+  const std::unique_ptr<Log> log = Log::open(file_system).value();
+  std::string payload;
+  append_entry(payload, {.kind = EntryKind::barrier});
+  for (std::uint64_t number = 1; number <= 10; ++number) {
+    const Batch batch({.epoch = {2}, .first_sequence_number = {number}}, payload);
+    EXPECT_TRUE(log->append({&batch, 1}).ok());
+  }
+  const std::unique_ptr<Storage> storage = make_memory_storage();
+  EXPECT_TRUE(storage->apply({}, {.position = storage_position}).ok());
+  EXPECT_EQ(replay_log(*log, *storage), absl::OkStatus());
+  return storage->get_applied_state().position;
+}
+
+TEST(ReplayLogTest, AppliesTheEntriesThatTheStorageLacks) {
+  EXPECT_EQ(replay_log_onto({{2}, {4}}), (LogPosition{{2}, {10}}));
+}
+
+TEST(ReplayLogTest, IgnoresALongerTailFromAnEpochBeforeTheSnapshot) {
+  EXPECT_EQ(replay_log_onto({{3}, {4}}), (LogPosition{{3}, {4}}));
+}
+
+}  // namespace
+}  // namespace quorate::simulation
