@@ -99,9 +99,12 @@ void HandoverPolicy::update_handover() {
       current_time - context_.start_time < options.handover_stability_period
           ? options.handover_delay
           : options.handover_stability_period / 2;
+  // Nodes that share a disk stall together. The delay lets their reports of that arrive.
+  const bool has_slower_disk = own_status.is_disk_stalled && stall_time_ &&
+                               current_time - *stall_time_ >= options.election_timeout;
   if (own_status.service.is_leaving) {
     start_handover(*successor, "it is shutting down");
-  } else if (own_status.is_disk_stalled || own_status.service.is_lagging) {
+  } else if (has_slower_disk || own_status.service.is_lagging) {
     start_handover(*successor, "its disk or storage is too slow");
   } else if (!context_.get_latest_view().has_weight(context_.identity.node)) {
     start_handover(*successor, "it has no weight");
