@@ -23,7 +23,7 @@ void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog) {
   context_.catalog = catalog_.get();
 }
 
-void SchemaSession::defer_check(std::function<void(StatementContext&)> check) {
+void SchemaSession::defer_check(DeferredCheck check) {
   deferred_checks_.push_back(std::move(check));
 }
 
@@ -31,13 +31,22 @@ void SchemaSession::add_post_commit_task(std::function<void(StatementContext&)> 
   post_commit_tasks_.push_back(std::move(task));
 }
 
-// The checks are kept: a rollback to a savepoint can undo the writes that satisfied them.
 void SchemaSession::run_deferred_checks() {
-  if (deferred_checks_.empty()) {
-    return;
-  }
-  for (const auto& check : deferred_checks_) {
-    check(context_);
+  run_selected_checks([](const DeferredCheck&) { return true; });
+}
+
+void SchemaSession::run_deferred_checks(Oid table_oid) {
+  run_selected_checks([&](const DeferredCheck& check) {
+    return check.child_table_oid == table_oid || check.parent_table_oid == table_oid;
+  });
+}
+
+// The checks are kept: a rollback to a savepoint can undo the writes that satisfied them.
+void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected) {
+  for (const DeferredCheck& check : deferred_checks_) {
+    if (is_selected(check)) {
+      check.run_check(context_);
+    }
   }
 }
 
@@ -50,10 +59,10 @@ void SchemaSession::finish_commit() {
 }
 
 void SchemaSession::finish_rollback() {
-  deferred_checks_ = TaskList();
+  deferred_checks_ = std::vector<DeferredCheck>();
   post_commit_tasks_ = TaskList();
   sequence_reset_counts.clear();
-  defers_all_constraints.reset();
+  constraint_timing = {};
 }
 
 void SchemaSession::discard_sequence_state() {

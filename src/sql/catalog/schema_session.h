@@ -15,6 +15,26 @@
 
 namespace quorate::sql {
 
+// What SET CONSTRAINTS has changed in a transaction.
+struct ConstraintTiming {
+  std::optional<bool> defers_all;
+  // By constraint OID. Takes precedence.
+  std::map<Oid, bool> defers_named;
+
+  [[nodiscard]] bool is_deferred(const Constraint& constraint) const {
+    const auto found = defers_named.find(constraint.oid);
+    return found != defers_named.end() ? found->second
+                                       : defers_all.value_or(constraint.is_initially_deferred);
+  }
+};
+
+struct DeferredCheck {
+  Oid constraint_oid = 0;
+  Oid child_table_oid = 0;
+  Oid parent_table_oid = 0;
+  std::function<void(StatementContext&)> run_check;
+};
+
 // One connection's schema state. Not thread-safe. The session calls, per transaction:
 //
 //   refresh_catalog();      // before each statement
@@ -35,6 +55,9 @@ class SchemaSession final : public TypeCatalog {
   void refresh_catalog();
   // Checks deferred foreign keys. Throws SqlError.
   void run_deferred_checks();
+  // The same for those that involve one table, before it is altered.
+  void run_deferred_checks(Oid table_oid);
+  void run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected);
   // Completes online index builds and validations in transactions of their own. Waits. Throws
   // SqlError if one fails, after undoing the statement that started it.
   void finish_commit();
@@ -58,7 +81,7 @@ class SchemaSession final : public TypeCatalog {
   // Switches context.catalog within a statement; the previous catalog stays alive.
   void replace_catalog(std::shared_ptr<const Catalog> catalog);
 
-  void defer_check(std::function<void(StatementContext&)> check);
+  void defer_check(DeferredCheck check);
   void add_post_commit_task(std::function<void(StatementContext&)> task);
 
   // The results of nextval, for currval and lastval.
@@ -67,8 +90,8 @@ class SchemaSession final : public TypeCatalog {
   // By counter_id, for each sequence that the transaction has used: the count of setval calls that
   // its values must reflect.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> sequence_reset_counts;
-  // Set by SET CONSTRAINTS ALL until the transaction ends.
-  std::optional<bool> defers_all_constraints;
+  // The session restores it at a rollback to a savepoint.
+  ConstraintTiming constraint_timing;
 
  private:
   using TaskList = std::vector<std::function<void(StatementContext&)>>;
@@ -77,7 +100,7 @@ class SchemaSession final : public TypeCatalog {
   StatementContext& context_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<std::shared_ptr<const Catalog>> replaced_catalogs_;
-  TaskList deferred_checks_;
+  std::vector<DeferredCheck> deferred_checks_;
   TaskList post_commit_tasks_;
 };
 

@@ -173,7 +173,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   if (named == nullptr) {
     return;
   }
-  SchemaSession::from_context(ddl.context).run_deferred_checks();
+  SchemaSession::from_context(ddl.context).run_deferred_checks(named->oid);
 
   // A failed online validation undoes only its own subcommand.
   ddl.allows_online_change &= commands.size() == 1;

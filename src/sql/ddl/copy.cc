@@ -184,7 +184,7 @@ class CopyLoader {
       error.context = fmt::format(
           "COPY {}, line {}", table_.name,
           options_.is_binary ? binary_reader_.get_row_number() : reader_.get_line_number());
-      if (!record.empty()) {
+      if (!record.empty() || error.message.starts_with("missing data")) {
         error.context += fmt::format(": \"{}\"", abbreviate_input(record));
       }
     }

@@ -93,10 +93,15 @@ std::optional<std::string> copy_to_next_storage(StatementContext& context, const
   const RowMirror mirror(table, context);
   const Constraint* pending_key =
       table.has_pending_primary_key() ? table.find_primary_key() : nullptr;
+  bool is_first_row = true;
   return scan_rows(
       context, table, list_all_columns(table), step, [&](Row& row, const Cursor& cursor) {
         if (pending_key != nullptr) {
           require_existing_values(context, table, pending_key->columns, row);
+          // Rows were usually loaded in key order.
+          if (std::exchange(is_first_row, false)) {
+            mirror.find_unused_key_range(row, *context.transaction);
+          }
         }
         if ((step.skips_existing_entries || mirror.is_volatile()) &&
             mirror.contains_row(row, *context.transaction)) {
@@ -191,7 +196,7 @@ std::size_t measure_table(StatementContext& context, const Relation& table, std:
 
 void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relation& old_table,
                    Relation new_table, absl::FunctionRef<void(std::span<Value> row)> transform) {
-  SchemaSession::from_context(context).run_deferred_checks();
+  SchemaSession::from_context(context).run_deferred_checks(old_table.oid);
   for (Index& index : new_table.indexes) {
     index.storage_id = editor.allocate_storage_id();
     index.next_storage_id = {};

@@ -38,7 +38,9 @@ void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement) {
       add_table(child);
     }
   }
-  SchemaSession::from_context(ddl.context).run_deferred_checks();
+  for (const Relation* table : tables) {
+    SchemaSession::from_context(ddl.context).run_deferred_checks(table->oid);
+  }
   for (const Relation* table : tables) {
     ddl.editor.edit_relation(table->oid, [&](Relation& edited) {
       for (Index& index : edited.indexes) {

@@ -1,6 +1,7 @@
 #include "sql/ddl/utility.h"
 
 #include <algorithm>
+#include <set>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -85,15 +86,51 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
   }
 }
 
+// Every constraint of that name in the first schema that has one.
+std::vector<const Constraint*> resolve_constraints(QualifiedName name,
+                                                   const StatementContext& context) {
+  const Catalog& catalog = *context.catalog;
+  const SearchPath schema_names = name.schema.empty()
+                                      ? context.search_path
+                                      : SearchPath(&catalog.resolve_schema(name.schema).name, 1);
+  std::vector<const Constraint*> constraints;
+  for (const std::string& schema_name : schema_names) {
+    for (const auto& [oid, table] : catalog.get_relations()) {
+      const Constraint* constraint = table->find_constraint(name.name);
+      if (constraint != nullptr && catalog.get_schema(table->schema_oid).name == schema_name) {
+        constraints.push_back(constraint);
+      }
+    }
+    if (!constraints.empty()) {
+      return constraints;
+    }
+  }
+  throw_sql_error(SqlState::undefined_object, "constraint \"{}\" does not exist", name.name);
+}
+
 void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
                            StatementContext& context) {
-  if (statement.n_constraints > 0) {
-    throw_unsupported("SET CONSTRAINTS with constraint names");
-  }
   SchemaSession& session = SchemaSession::from_context(context);
-  session.defers_all_constraints = statement.deferred != 0;
-  if (statement.deferred == 0) {
-    session.run_deferred_checks();
+  const bool is_deferred = statement.deferred != 0;
+  ConstraintTiming& timing = session.constraint_timing;
+  if (statement.n_constraints == 0) {
+    timing = {.defers_all = is_deferred};
+  }
+  std::set<Oid> named_oids;
+  for (const Node* node : QUORATE_NODES(statement, constraints)) {
+    for (const Constraint* constraint : resolve_constraints(get_name(*node->range_var), context)) {
+      if (is_deferred && !constraint->is_deferrable) {
+        throw_sql_error(SqlState::wrong_object_type, "constraint \"{}\" is not deferrable",
+                        constraint->name);
+      }
+      timing.defers_named[constraint->oid] = is_deferred;
+      named_oids.insert(constraint->oid);
+    }
+  }
+  if (!is_deferred) {
+    session.run_selected_checks([&](const DeferredCheck& check) {
+      return named_oids.empty() || named_oids.contains(check.constraint_oid);
+    });
   }
 }
 

@@ -111,7 +111,8 @@ void SessionTransaction::create_savepoint(std::string_view name, std::uint64_t p
        .write_position = snapshot_ ? snapshot_->create_savepoint() : WritePosition(),
        .settings = environment_.share_settings(),
        .lasting_settings = lasting_settings_ ? lasting_settings_ : environment_.share_settings(),
-       .portal_count = portal_count});
+       .portal_count = portal_count,
+       .constraint_timing = environment_.get_schema().constraint_timing});
 }
 
 std::vector<SessionTransaction::Savepoint>::iterator SessionTransaction::find_savepoint(
@@ -140,6 +141,7 @@ std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) 
     environment_.use_settings(savepoint.settings);
     lasting_settings_ = savepoint.lasting_settings;
   }
+  environment_.get_schema().constraint_timing = savepoint.constraint_timing;
   status_ = TransactionStatus::in_block;
   return savepoint.portal_count;
 }

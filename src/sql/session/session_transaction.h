@@ -89,6 +89,7 @@ class SessionTransaction {
     std::shared_ptr<const Settings> settings;
     std::shared_ptr<const Settings> lasting_settings;
     std::uint64_t portal_count = 0;
+    ConstraintTiming constraint_timing;
   };
 
   std::vector<Savepoint>::iterator find_savepoint(std::string_view name);

@@ -168,7 +168,8 @@ std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& c
 void defer_check(ForeignKeyEvent event, SchemaSession& session) {
   const Oid child_oid = event.foreign_key->child->oid;
   const Oid constraint_oid = event.foreign_key->constraint->oid;
-  session.defer_check([=, event = std::move(event)](StatementContext& context) mutable {
+  const Oid parent_oid = event.foreign_key->parent->oid;
+  auto run_check = [=, event = std::move(event)](StatementContext& context) mutable {
     const Relation* child = context.catalog->find_relation(child_oid);
     const Constraint* constraint =
         child != nullptr ? child->find_constraint(constraint_oid) : nullptr;
@@ -185,7 +186,8 @@ void defer_check(ForeignKeyEvent event, SchemaSession& session) {
     if (const std::optional<Row> orphan = find_orphan(event, context)) {
       throw_orphan(event, *orphan, context);
     }
-  });
+  };
+  session.defer_check({constraint_oid, child_oid, parent_oid, std::move(run_check)});
 }
 
 void check_event(ForeignKeyEvent& event, StatementContext& context) {
@@ -196,7 +198,7 @@ void check_event(ForeignKeyEvent& event, StatementContext& context) {
   const Constraint& constraint = *event.foreign_key->constraint;
   if (constraint.is_deferrable && get_action(event) == ReferentialAction::no_action) {
     SchemaSession& session = SchemaSession::from_context(context);
-    if (session.defers_all_constraints.value_or(constraint.is_initially_deferred)) {
+    if (session.constraint_timing.is_deferred(constraint)) {
       defer_check(std::move(event), session);
       return;
     }

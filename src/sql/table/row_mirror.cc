@@ -1,8 +1,9 @@
 #include "sql/table/row_mirror.h"
 
 #include <algorithm>
+#include <random>
 
-#include "sql/catalog/catalog_store.h"
+#include "common/random.h"
 #include "sql/table/violations.h"
 
 namespace quorate::sql {
@@ -132,6 +133,13 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   }
 }
 
+void RowMirror::find_unused_key_range(std::span<const Value> row, Transaction& transaction) const {
+  std::string row_key;
+  encode_row_key(row_key, table_, row);
+  const std::string prefix = make_storage_prefix(table_.get_clustered_index().storage_id);
+  transaction.find_empty_range({prefix, get_prefix_end(prefix)}, row_key);
+}
+
 bool RowMirror::contains_row(std::span<const Value> row, Transaction& transaction) const {
   std::string row_key;
   encode_row_key(row_key, table_, row);
@@ -160,6 +168,9 @@ Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context
   EvaluationContext evaluation = conversion_->evaluation;
   evaluation.catalog = context.evaluation->catalog;
   evaluation.check_interrupts = context.evaluation->check_interrupts;
+  // Otherwise random() would read the system's entropy source for each row.
+  thread_local std::mt19937_64 generator(generate_random_id());
+  evaluation.random_state = {generator(), generator()};
   Row new_row(table_.columns.size());
   std::ranges::copy(row, new_row.begin());
   const ColumnIndex column = conversion_->column;

@@ -35,6 +35,8 @@ class RowMirror {
   [[nodiscard]] bool is_volatile() const {
     return conversion_ && conversion_->expression.volatility == Volatility::volatile_call;
   }
+  // Speeds up put_row() for the rows that follow `row` in key order.
+  void find_unused_key_range(std::span<const Value> row, Transaction& transaction) const;
   // Not certified.
   [[nodiscard]] bool contains_row(std::span<const Value> row, Transaction& transaction) const;
 

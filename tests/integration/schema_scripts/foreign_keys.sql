@@ -93,3 +93,29 @@ DELETE FROM p;
 DROP TABLE p CASCADE;
 INSERT INTO c VALUES (1, 1);
 DROP TABLE q, r, n;
+-- SET CONSTRAINTS by name, and within savepoints.
+CREATE TABLE timing_parent (id int PRIMARY KEY);
+CREATE TABLE timing_other (id int);
+CREATE TABLE timing_child (
+    a int CONSTRAINT late REFERENCES timing_parent DEFERRABLE INITIALLY DEFERRED,
+    b int CONSTRAINT early REFERENCES timing_parent DEFERRABLE,
+    c int CONSTRAINT fixed REFERENCES timing_parent);
+BEGIN;
+SET CONSTRAINTS foreign_keys.early DEFERRED;
+INSERT INTO timing_child VALUES (NULL, 1);
+SET CONSTRAINTS late, fixed IMMEDIATE;
+ALTER TABLE timing_other ADD note text;
+SAVEPOINT s;
+INSERT INTO timing_child VALUES (1);
+ROLLBACK TO s;
+SET CONSTRAINTS early IMMEDIATE;
+ROLLBACK TO s;
+INSERT INTO timing_child VALUES (NULL, 1);
+SET CONSTRAINTS fixed DEFERRED;
+ROLLBACK TO s;
+SET CONSTRAINTS missing DEFERRED;
+ROLLBACK TO s;
+SET CONSTRAINTS ALL DEFERRED;
+INSERT INTO timing_child VALUES (1);
+INSERT INTO timing_parent VALUES (1);
+COMMIT;
