@@ -6,6 +6,7 @@ two servers must hold the same rows.
 """
 
 import argparse
+import contextlib
 import os
 import re
 import statistics
@@ -125,6 +126,7 @@ def main():
     settings = {"memory_budget": "16GiB", "log_retention_size": "256MiB"}
     durations = defaultdict(lambda: ([], []))
     with (
+        contextlib.redirect_stdout(sys.stderr),
         tempfile.TemporaryDirectory(prefix="quorate-measure-") as directory,
         Cluster(Path(directory), node_count=1, settings=settings) as cluster,
         run_postgres(fsync="on", shared_buffers="4GB", maintenance_work_mem="1GB") as postgres,

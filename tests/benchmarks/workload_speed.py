@@ -12,14 +12,13 @@ import re
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
 import psycopg
-from measure import make_cheap_verifier
+from measure import create_directory, make_cheap_verifier
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
 
@@ -136,8 +135,7 @@ def measure_cluster(node_count, arguments):
     settings["sql_thread_count"] = max(1, os.cpu_count() // 2 // node_count)
     rows = "".join(f"{x}\t{x % 300}\t0\t{x:032x}\n" for x in range(COPY_ROW_COUNT)).encode()
     with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quorate-measure-")))
-        directory.chmod(0o755)
+        directory = stack.enter_context(create_directory())
         stack.enter_context(contextlib.redirect_stdout(sys.stderr))
         cluster = stack.enter_context(Cluster(directory, node_count, settings)).initialize_cluster()
         addresses = [node.get_connection_string() for node in cluster.nodes]
