@@ -23,6 +23,28 @@ constexpr std::size_t mebibyte = std::size_t{1} << 20U;
 // Bounds the log that a restart replays to two tables, about two seconds each.
 constexpr std::size_t max_recent_table_size = 512 * mebibyte;
 
+// The last level has nine tenths of the keys, and is asked mostly for keys that it holds. Smaller
+// filters there let 1 in 18 absent keys pass instead of 1 in 100, and more often fit the cache.
+class LevelFilterPolicy final : public rocksdb::FilterPolicy {
+ public:
+  [[nodiscard]] const char* Name() const override { return "QuorateLevelFilterPolicy"; }
+  [[nodiscard]] const char* CompatibilityName() const override {
+    return upper_levels_->CompatibilityName();
+  }
+  [[nodiscard]] rocksdb::FilterBitsBuilder* GetBuilderWithContext(
+      const rocksdb::FilterBuildingContext& context) const override {
+    return (context.is_bottommost ? last_level_ : upper_levels_)->GetBuilderWithContext(context);
+  }
+  [[nodiscard]] rocksdb::FilterBitsReader* GetFilterBitsReader(
+      const rocksdb::Slice& contents) const override {
+    return upper_levels_->GetFilterBitsReader(contents);
+  }
+
+ private:
+  std::unique_ptr<const rocksdb::FilterPolicy> upper_levels_{rocksdb::NewBloomFilterPolicy(10)};
+  std::unique_ptr<const rocksdb::FilterPolicy> last_level_{rocksdb::NewBloomFilterPolicy(6)};
+};
+
 // One compaction may need free space for 24 tables, which this keeps within a fifth of the disk.
 std::size_t choose_recent_table_size(const DiskStorageOptions& options) {
   std::error_code error;  // Makes the capacity the greatest integer.
@@ -36,7 +58,7 @@ rocksdb::Cache& get_block_cache(const rocksdb::Options& options) {
 }
 
 std::size_t get_block_cache_size(std::size_t cache_size, std::uint64_t database_size) {
-  return std::min<std::uint64_t>(cache_size / 4 * 3, 128 * mebibyte + database_size / 10);
+  return std::min<std::uint64_t>(cache_size / 8 * 7, 128 * mebibyte + database_size / 10);
 }
 
 rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
@@ -50,7 +72,10 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   options.block_cache = rocksdb::NewLRUCache(cache_options);
   options.format_version = 5;
   options.checksum = rocksdb::kXXH3;
-  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // A block that straddled two pages would double a cold read and its share of the page cache. The
+  // padding is half a row per block on average.
+  options.block_align = true;
+  options.filter_policy = std::make_shared<LevelFilterPolicy>();
   options.optimize_filters_for_memory = true;
   // Indexes and filters are partitioned and cached, so that memory does not grow with the data.
   // Large partitions are few enough that finding one in the cache rarely misses the CPU's.
