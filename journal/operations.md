@@ -52,3 +52,5 @@ Dropping it from every node's peers at the removal was rejected on paper. A node
 The systemd unit was first run in a virtual machine under software emulation. The three nodes started, but never linked up, and every command timed out. The same timeouts had been seen in tests on a starved machine, and put down to the starvation.
 
 An unconfirmed link was dialed every 250 ms, whatever was still in progress. Once a node needed longer for those handshakes than the interval allowed, its queue grew until each one reached the 5 s timeout, so all the work was wasted and the state never ended. A longer timeout would only have moved the threshold. Now at most two connected handshakes per peer are in progress. Attempts that have not connected are not counted, so a healed link is still found within 250 ms.
+
+The limit did not rescue that virtual machine: on a host at three times its processor count, three emulated nodes still spent more than 5 s per handshake. Its effect is shown only by a test against a peer that never answers, and the unit was checked with one node.
