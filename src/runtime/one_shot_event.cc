@@ -8,30 +8,20 @@
 #include "runtime/fiber.h"
 
 namespace quorate {
-namespace {
 
-struct BlockedThread {
+struct OneShotEvent::BlockedThread {
   std::mutex mutex;
   std::condition_variable condition;
   bool is_woken = false;
 };
 
-}  // namespace
-
-// Lives on the waiter's stack. Exactly one field is set.
-struct OneShotEvent::Waiter {
-  Fiber* fiber = nullptr;
-  BlockedThread* thread = nullptr;
-};
-
 void OneShotEvent::signal() {
-  void* const previous_state = state_.exchange(this, std::memory_order_acq_rel);
-  if (previous_state == nullptr || previous_state == this) {
+  if (state_.exchange(State::signaled, std::memory_order_acq_rel) != State::waiting) {
     return;
   }
-  const Waiter waiter = *static_cast<Waiter*>(previous_state);
+  const Waiter waiter = waiter_;
   if (Fiber* fiber = waiter.fiber) {
-    get_fiber_executor(*fiber).post([fiber] { resume_fiber(*fiber); });
+    waiter.executor->post([fiber] { resume_fiber(*fiber); });
     return;
   }
   // Notifying under the lock keeps the condition variable alive during the call.
@@ -41,29 +31,29 @@ void OneShotEvent::signal() {
 }
 
 bool OneShotEvent::is_signaled() const {
-  return state_.load(std::memory_order_acquire) == this;
+  return state_.load(std::memory_order_acquire) == State::signaled;
 }
 
 // Returns false if the event is already signaled.
-bool OneShotEvent::add_waiter(Waiter& waiter) {
-  void* expected = nullptr;
-  if (state_.compare_exchange_strong(expected, &waiter, std::memory_order_acq_rel)) {
+bool OneShotEvent::add_waiter(const Waiter& waiter) {
+  waiter_ = waiter;
+  State expected = State::idle;
+  if (state_.compare_exchange_strong(expected, State::waiting, std::memory_order_acq_rel)) {
     return true;
   }
-  QUORATE_ASSERT(expected == this, "OneShotEvent already has a waiter");
+  QUORATE_ASSERT(expected == State::signaled, "OneShotEvent already has a waiter");
   return false;
 }
 
 // Returns false if signal() has claimed the waiter and will wake it.
-bool OneShotEvent::remove_waiter(Waiter& waiter) {
-  void* expected = &waiter;
-  return state_.compare_exchange_strong(expected, nullptr, std::memory_order_acq_rel);
+bool OneShotEvent::remove_waiter() {
+  State expected = State::waiting;
+  return state_.compare_exchange_strong(expected, State::idle, std::memory_order_acq_rel);
 }
 
 void OneShotEvent::wait() {
   if (Fiber* fiber = get_current_fiber()) {
-    Waiter waiter{.fiber = fiber};
-    if (add_waiter(waiter)) {
+    if (add_waiter({fiber, &get_fiber_executor(*fiber)})) {
       suspend_fiber();
     }
     return;
@@ -74,29 +64,27 @@ void OneShotEvent::wait() {
 
 bool OneShotEvent::wait_for(Duration timeout) {
   if (Fiber* fiber = get_current_fiber()) {
-    Waiter waiter{.fiber = fiber};
-    if (!add_waiter(waiter)) {
+    if (!add_waiter({fiber, &get_fiber_executor(*fiber)})) {
       return true;
     }
     // The timer runs on this fiber's thread, so the flag needs no synchronization.
     const auto is_waiting = std::make_shared<bool>(true);
-    get_fiber_executor(*fiber).post_after(timeout, [this, &waiter, is_waiting] {
-      if (*is_waiting && remove_waiter(waiter)) {
+    get_fiber_executor(*fiber).post_after(timeout, [this, fiber, is_waiting] {
+      if (*is_waiting && remove_waiter()) {
         *is_waiting = false;
-        resume_fiber(*waiter.fiber);
+        resume_fiber(*fiber);
       }
     });
     suspend_fiber();
     return std::exchange(*is_waiting, false);
   }
   BlockedThread thread;
-  Waiter waiter{.thread = &thread};
-  if (!add_waiter(waiter)) {
+  if (!add_waiter({.thread = &thread})) {
     return true;
   }
   const auto is_woken = [&thread] { return thread.is_woken; };
   std::unique_lock lock(thread.mutex);
-  if (!thread.condition.wait_for(lock, timeout, is_woken) && remove_waiter(waiter)) {
+  if (!thread.condition.wait_for(lock, timeout, is_woken) && remove_waiter()) {
     return false;
   }
   thread.condition.wait(lock, is_woken);

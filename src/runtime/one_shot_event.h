@@ -1,10 +1,14 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 
 #include "common/time.h"
 
 namespace quorate {
+
+class Executor;
+class Fiber;
 
 // An event that any thread signals and that one waiter at a time waits for. Writes made before
 // signal() are visible after wait(). The waiter may destroy the event as soon as wait() returns.
@@ -25,12 +29,21 @@ class OneShotEvent {
   [[nodiscard]] bool wait_for(Duration timeout);
 
  private:
-  struct Waiter;
-  [[nodiscard]] bool add_waiter(Waiter& waiter);
-  [[nodiscard]] bool remove_waiter(Waiter& waiter);
+  enum class State : std::uint8_t { idle, waiting, signaled };
+  struct BlockedThread;
+  // Either a fiber and its executor, or a thread.
+  struct Waiter {
+    Fiber* fiber = nullptr;
+    Executor* executor = nullptr;
+    BlockedThread* thread = nullptr;
+  };
 
-  // Null, the waiter, or `this` once signaled.
-  std::atomic<void*> state_ = nullptr;
+  [[nodiscard]] bool add_waiter(const Waiter& waiter);
+  [[nodiscard]] bool remove_waiter();
+
+  std::atomic<State> state_ = State::idle;
+  // Held by value, so that signal() touches no memory of the waiter's.
+  Waiter waiter_;
 };
 
 }  // namespace quorate
