@@ -40,6 +40,10 @@ RATES = {
 }
 # The peers use a thread or process per connection, and are fastest with fewer than 10,200.
 PEER_CONNECTION_COUNTS = [1000, 2500]
+# Quorate's clients get a quarter of the processors to themselves. The peers may use all of them.
+PROCESSORS = sorted(os.sched_getaffinity(0))
+CLIENT_PROCESSORS = PROCESSORS[len(PROCESSORS) * 3 // 4 :]
+SERVER_PROCESSORS = PROCESSORS[: len(PROCESSORS) * 3 // 4] or PROCESSORS
 
 
 @contextlib.contextmanager
@@ -67,10 +71,11 @@ def create_cluster(options, long_retention_nodes=None):
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     settings = {
         "memory_budget": options.memory_budget or f"{memory_size // 10 >> 20}MiB",
-        "sql_thread_count": max(os.cpu_count() // 10, 1),
+        "sql_thread_count": options.sql_threads,
         # Five logs of the default size do not fit one disk.
         "log_retention_size": "1GiB",
     }
+    os.sched_setaffinity(0, SERVER_PROCESSORS)
     with create_directory() as directory, Cluster(directory, 5, settings, True) as cluster:
         for name in long_retention_nodes or []:
             cluster.get_node(name).settings["log_retention_size"] = "64GiB"
@@ -98,8 +103,10 @@ def start_load(options, directory, *flags, workload="evening-sort", **values):
 def start_quorate_load(options, cluster, *flags, **values):
     """Returns when the measured seconds begin."""
     flags += ("--skip-load",) * (cluster.directory / "load.log").exists()
-    values = {"warmup": 3, "retention_mode": "expiry"} | values
+    values = {"warmup": 3, "retention_mode": "expiry", "threads": len(CLIENT_PROCESSORS)} | values
+    os.sched_setaffinity(0, CLIENT_PROCESSORS)
     load = start_load(options, cluster.directory, *flags, **values)
+    os.sched_setaffinity(0, SERVER_PROCESSORS)
     wait_until(
         lambda: (
             load.process.poll() is not None
@@ -385,6 +392,8 @@ def main():
     parser.add_argument("--large-mib", type=int, default=1000)
     parser.add_argument("--large-row-size", type=int, default=1000)
     parser.add_argument("--memory-budget", help="per node; by default a tenth of this machine's")
+    # The default for five nodes on one host. The emulator's addresses hide that they share it.
+    parser.add_argument("--sql-threads", type=int, default=max(len(PROCESSORS) // 5 // 2, 1))
     parser.add_argument("--backlog", type=int, default=45_000_000)
     parser.add_argument(
         "--targets", nargs="+", default=["east,central", "east", "central", "west", "sequencer"]
