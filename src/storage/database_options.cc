@@ -58,7 +58,8 @@ rocksdb::Cache& get_block_cache(const rocksdb::Options& options) {
 }
 
 std::size_t get_block_cache_size(std::size_t cache_size, std::uint64_t database_size) {
-  return std::min<std::uint64_t>(cache_size / 8 * 7, 128 * mebibyte + database_size / 10);
+  return std::min<std::uint64_t>({cache_size / 8 * 7, 128 * mebibyte + database_size / 10,
+                                  512 * mebibyte + database_size / 25});
 }
 
 rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {

@@ -24,7 +24,7 @@ struct MemoryPlan {
   std::size_t cache_size;
 };
 
-// Sets the block cache to about a tenth of the data, and returns what is left of `cache_size` for
+// Sets the block cache to a few percent of the data, and returns what is left of `cache_size` for
 // the row cache. That holds the indexes and filters several times over. More would mostly hold
 // blocks that are read once and that the page cache has too.
 std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cache_size,

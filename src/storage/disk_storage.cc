@@ -513,7 +513,10 @@ void DiskStorage::run_memory_thread() {
                                                    get_block_cache_usage(database_options_));
       size = std::clamp(usage + options_.measure_free_memory(), size / 4, size);
     }
-    cache->set_capacity(resize_block_cache(database_options_, size, database_size_));
+    // The buckets were sized when the database was opened, perhaps empty.
+    const std::size_t bucket_size = cache->get_bucket_memory_size();
+    cache->set_capacity(bucket_size +
+                        resize_block_cache(database_options_, size - bucket_size, database_size_));
     cache.reset();  // May be the last reference, which takes long to release.
     lock.lock();
   }

@@ -48,6 +48,8 @@ class RowCache {
   void mark_loaded() { is_loaded_ = true; }
 
   [[nodiscard]] std::size_t get_capacity() const { return row_capacity_; }
+  // The part of any capacity that the buckets take.
+  [[nodiscard]] std::size_t get_bucket_memory_size() const { return region_.get_size(); }
   [[nodiscard]] std::size_t get_memory_usage() const {
     return region_.get_size() + row_memory_usage_;
   }
