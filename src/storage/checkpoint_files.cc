@@ -65,11 +65,14 @@ StreamPosition locate_offset(const CheckpointManifest& manifest, std::uint64_t o
 
 class DirectoryCheckpoint final : public Checkpoint {
  public:
-  DirectoryCheckpoint(fs::path directory, StorageState state)
-      : directory_(std::move(directory)), manifest_{.state = std::move(state)} {
+  DirectoryCheckpoint(fs::path directory, StorageState state,
+                      std::shared_ptr<DirectoryRemover> remover)
+      : directory_(std::move(directory)),
+        remover_(std::move(remover)),
+        manifest_{.state = std::move(state)} {
     manifest_.checkpoint_id = generate_random_id();
   }
-  ~DirectoryCheckpoint() override { remove_tree(directory_).IgnoreError(); }
+  ~DirectoryCheckpoint() override { remover_->remove_directory(directory_); }
 
   absl::Status list_files() {
     try {
@@ -110,6 +113,7 @@ class DirectoryCheckpoint final : public Checkpoint {
 
  private:
   fs::path directory_;
+  std::shared_ptr<DirectoryRemover> remover_;
   CheckpointManifest manifest_;
 };
 
@@ -130,9 +134,10 @@ absl::Status remove_tree(const fs::path& path) {
   return error ? make_file_error(error.value(), "remove", path) : absl::OkStatus();
 }
 
-absl::StatusOr<std::shared_ptr<const Checkpoint>> open_checkpoint(fs::path directory,
-                                                                  StorageState state) {
-  auto checkpoint = std::make_shared<DirectoryCheckpoint>(std::move(directory), std::move(state));
+absl::StatusOr<std::shared_ptr<const Checkpoint>> open_checkpoint(
+    fs::path directory, StorageState state, std::shared_ptr<DirectoryRemover> remover) {
+  auto checkpoint = std::make_shared<DirectoryCheckpoint>(std::move(directory), std::move(state),
+                                                          std::move(remover));
   if (absl::Status status = checkpoint->list_files(); !status.ok()) {
     return status;
   }

@@ -7,13 +7,14 @@
 #include <memory>
 #include <optional>
 
+#include "storage/directory_remover.h"
 #include "storage/storage.h"
 
 namespace quorate {
 
 // Takes over `directory`, and removes it when the result is destroyed or on failure.
-absl::StatusOr<std::shared_ptr<const Checkpoint>> open_checkpoint(std::filesystem::path directory,
-                                                                  StorageState state);
+absl::StatusOr<std::shared_ptr<const Checkpoint>> open_checkpoint(
+    std::filesystem::path directory, StorageState state, std::shared_ptr<DirectoryRemover> remover);
 
 // Receives a checkpoint into one directory, and resumes after a restart. Not thread-safe.
 class StagingDirectory {

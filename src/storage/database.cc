@@ -120,8 +120,7 @@ Database::Database(std::filesystem::path directory, DatabaseOptions options)
 Database::~Database() {
   rocksdb_.reset();
   if (is_obsolete_) {
-    std::error_code ignored;  // The next start removes what is left.
-    std::filesystem::remove_all(directory_, ignored);
+    options_.remover->remove_directory(directory_);
   }
 }
 

@@ -116,7 +116,7 @@ absl::StatusOr<std::shared_ptr<const Checkpoint>> DatabaseDirectory::create_chec
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
     fs::path path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
     if (status = database.write_checkpoint(path); status.ok()) {
-      return open_checkpoint(std::move(path), state);
+      return open_checkpoint(std::move(path), state, options_.remover);
     }
   }
   return status;

@@ -127,6 +127,7 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options)
   const MemoryPlan plan(storage_options);
   DatabaseOptions options;
   options.key_prefix_rule = storage_options.key_prefix_rule;
+  options.remover = std::make_shared<DirectoryRemover>();
   options.pacers = std::make_shared<WritePacers>();
   options.environment = make_database_environment(options.pacers);
   options.env = options.environment.get();

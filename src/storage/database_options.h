@@ -2,6 +2,7 @@
 
 #include <rocksdb/options.h>
 
+#include "storage/directory_remover.h"
 #include "storage/disk_storage.h"
 #include "storage/write_pacer.h"
 
@@ -10,6 +11,7 @@ namespace quorate {
 struct DatabaseOptions : rocksdb::Options {
   KeyPrefixRule key_prefix_rule;
   std::shared_ptr<WritePacers> pacers;
+  std::shared_ptr<DirectoryRemover> remover;
   // Owns `env`.
   std::shared_ptr<rocksdb::Env> environment;
 };
@@ -31,7 +33,7 @@ std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cach
                                std::uint64_t database_size);
 [[nodiscard]] std::size_t get_block_cache_usage(const rocksdb::Options& options);
 
-// Copies share one block cache and the pacers.
+// Copies share one block cache, the pacers and the remover.
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options);
 // For the files that flushes write.
 rocksdb::Options make_flush_options(const DatabaseOptions& database_options);
