@@ -112,7 +112,7 @@ TEST(Limits, SlowPatternCanBeCanceled) {
 TEST(Refusals, MissingFeaturesAreNamedNotApproximated) {
   EXPECT_EQ(convert_input("{{1},{2}}", types::int4_array), "0A000");
   EXPECT_EQ(call_function("regexp_like", {"aa", "(a)\\1"}), "0A000");
-  EXPECT_EQ(call_function("regexp_like", {"ab", "a(?=b)"}), "0A000");
+  EXPECT_EQ(call_function("regexp_like", {"ab", "a[[.b.]]"}), "0A000");
   EXPECT_EQ(call_function("to_tsvector", {"a"}), "0A000");
   EXPECT_EQ(call_function("no_such_function", {"a"}), "42883");
 }
