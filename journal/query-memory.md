@@ -3,8 +3,8 @@
 ## Problem
 
 The rows of a hash table spilled, but its index did not. An unindexed join, `IN`, `INTERSECT` or
-`EXCEPT` failed with 53200 from a few million keys on. A test with 2 MiB of query memory and 300,000
-keys reproduces it.
+`EXCEPT` failed with 53200 from a few million keys on. A test runs 300,000 keys in 2 MiB of query
+memory.
 
 ## Options
 
@@ -18,6 +18,9 @@ keys reproduces it.
 Entries are placed by the high bits of the hash, so doubling the table reads and writes it in order,
 and yields to other connections on the way. The file's blocks are allocated before it is mapped, so a
 full disk is error 53100 and not SIGBUS.
+
+On a node with a 512 MiB budget, a join of two series of 10 million keys now takes 11 s, with at most
+76 MiB of anonymous memory in the process and 296 MiB of mapped files (one run on a shared machine).
 
 The cost is that probes are random accesses. They are fast while the page cache holds the index and
 the spilled rows, and a disk read each when it does not. Partitioning remains the answer for that size.

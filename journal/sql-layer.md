@@ -70,6 +70,19 @@ Wrong guesses:
 hashed filter, or, for few outer rows, an `EXISTS` probe. This also covers the batched
 `DELETE ... WHERE (a, b, c) IN (SELECT ... LIMIT n)`.
 
+## Scans that reject most rows
+
+An unindexed `ORDER BY ... LIMIT 10` took 5.4 times PostgreSQL's time, and I expected decoding to be
+the cause. The profile gave decoding about 16%; the rest was RocksDB's iterator, spread over dozens of
+functions. A filter or bounded sort directly above a table scan now decodes only the columns that it
+tests, and the others once a row passes. Decoding fell to about 6% of the profile. Timings
+on a machine with a load average of 100 varied by more than that and showed no gain. The statement
+now takes 1.2 times the CPU of `count(*)`, and 3.0 times PostgreSQL's.
+
+`AT TIME ZONE` looked its zone up for every row. Caching the last name cut a scan of 2 million rows
+from 3.4-4.5 s of CPU to 0.75-0.96 s; part of the former was a longer list of abbreviations added
+just before.
+
 ## Memory
 
 Three structures spill, and every operator is made of them. The sorter merges runs. The row store

@@ -49,7 +49,9 @@ numbers. One cursor serves both types and output is a copy.
 
 That last row walked every member. A normalized key has one spelling, so a look-up now searches for
 `"key": ` with `memmem`, and scans the structure before a candidate only if a nested object precedes
-it.
+it. Against PostgreSQL reading the same stored document of 1,000 members, a scan with 476,000 look-ups
+now takes 1.0 times its CPU time if the members are flat and 1.2 times if they are objects (single
+runs on a shared machine). These statements differ from the one above, so the gain itself is untimed.
 The row encoding has free tags, so an indexed form can still be added.
 Boost.JSON does the parsing because its event interface passes each number's text, and `jsonb` needs
 `1e400` and `1.10` exactly.

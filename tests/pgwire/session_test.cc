@@ -55,6 +55,15 @@ TEST_F(SessionTest, QueriesThatDifferInLiteralsShareOnePlan) {
   EXPECT_EQ(node.engine.get_statistics().plan_cache_miss_count, miss_count);
 }
 
+TEST_F(SessionTest, SharedPlanRejectsAnOversizedLiteralWithoutAMatchingRow) {
+  const auto update_parcel = [this](std::int64_t id) {
+    return client.run_query(fmt::format("UPDATE parcels SET id = {} WHERE id < 0", id));
+  };
+  for (std::int64_t id = 3'000'000'000; id < 3'000'000'005; ++id) {
+    EXPECT_EQ(update_parcel(id), "E(22003) Z(I)");
+  }
+}
+
 TEST_F(SessionTest, SharedPlanDoesNotSharePrivileges) {
   other.run_query("CREATE ROLE scanner LOGIN; SET search_path = public");
   const std::string request = make_statement("DELETE FROM parcels WHERE id = $1", {"1"});
