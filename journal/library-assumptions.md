@@ -31,6 +31,10 @@ the entries before a gap.
 
 ### Smaller ones
 
+- `block_align` turns RocksDB's read-ahead off, because it needs each block to start where the previous
+  one ends. A cold blocking scan of 14 MB then waited for the disk 1,400 to 1,700 times instead of 60
+  to 70. Such scans now use our own read-ahead: about 100 waits, and in reverse too, where RocksDB has
+  none.
 - A datagram key stayed valid at the receiver for as long as someone used it, so replacing the
   authority locked out the holder of an old certificate only with a restart. The first use of a
   renewed key ends the older ones. A fixed lifetime would have stopped a cluster whose certificates

@@ -13,7 +13,7 @@
 namespace quorate {
 namespace {
 
-// A miss reopens the iterator and so resets RocksDB's read-ahead. Ours grows with the scan.
+// RocksDB's read-ahead needs adjacent blocks, which alignment separates. Ours grows with the scan.
 constexpr std::uint64_t read_ahead_bytes_per_step = 256;
 constexpr std::uint64_t max_read_ahead_size = std::uint64_t{512} << 10U;
 

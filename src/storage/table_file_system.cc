@@ -16,7 +16,7 @@
 namespace quorate {
 namespace {
 
-// The thread's enabled CachedReadAttempt, or null.
+// The thread's CachedReadAttempt if it is enabled or reads ahead, or null.
 constinit thread_local CachedReadAttempt* current_attempt = nullptr;
 
 rocksdb::IOStatus make_io_error(const std::string& path) {
@@ -48,7 +48,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         break;
       } else if (flags != 0 && errno == EAGAIN) {
         current_attempt->record_miss(descriptor_, offset, size);
-        return rocksdb::IOStatus::IOError("not in the page cache");
+        if (current_attempt->has_missed()) {
+          return rocksdb::IOStatus::IOError("not in the page cache");
+        }
+        flags = 0;
       } else if (errno != EINTR) {
         return make_io_error(path_);
       }
@@ -159,18 +162,20 @@ std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePac
 }
 
 CachedReadAttempt::CachedReadAttempt(bool is_enabled, std::int64_t read_ahead_size)
-    : read_ahead_size_(read_ahead_size) {
-  current_attempt = is_enabled ? this : nullptr;
+    : is_enabled_(is_enabled), read_ahead_size_(read_ahead_size) {
+  current_attempt = is_enabled || read_ahead_size != 0 ? this : nullptr;
 }
 
 void CachedReadAttempt::record_miss(int descriptor, std::uint64_t offset, std::size_t size) {
-  has_missed_ = true;
   const off_t begin =
       std::max<off_t>(static_cast<off_t>(offset) + std::min<off_t>(read_ahead_size_, 0), 0);
   const off_t end = static_cast<off_t>(offset + size) + std::max<off_t>(read_ahead_size_, 0);
   // Starts the I/O without waiting for it. Not every kernel's failed read has done that.
   posix_fadvise(descriptor, begin, end - begin, POSIX_FADV_WILLNEED);
-  NonblockingScope::record_disk_read();
+  if (is_enabled_) {
+    has_missed_ = true;
+    NonblockingScope::record_disk_read();
+  }
 }
 
 CachedReadAttempt::~CachedReadAttempt() {

@@ -21,6 +21,7 @@ std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePac
 class CachedReadAttempt {
  public:
   // A miss starts to read its bytes, and `read_ahead_size` more: before them if that is negative.
+  // A disabled attempt reads ahead too, and then waits for the bytes.
   explicit CachedReadAttempt(bool is_enabled, std::int64_t read_ahead_size = 0);
   ~CachedReadAttempt();
   CachedReadAttempt(const CachedReadAttempt&) = delete;
@@ -31,6 +32,7 @@ class CachedReadAttempt {
   void record_miss(int descriptor, std::uint64_t offset, std::size_t size);
 
  private:
+  bool is_enabled_;
   std::int64_t read_ahead_size_;
   bool has_missed_ = false;
 };

@@ -12,6 +12,7 @@
 #include <rocksdb/table_properties.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "storage/database.h"
@@ -287,6 +288,29 @@ TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {
 }
 
 // Each flush changes one prefix, so the filters of the other files lack it.
+TEST_F(DiskStorageTest, BlockingScanReadsAheadInBothDirections) {
+  constexpr int row_count = 16'000;
+  for (int index = 0; index < row_count; ++index) {
+    std::string mutations;
+    append_mutation(mutations,
+                    {MutationKind::put, fmt::format("a{:06}", index), std::string(900, 'v')});
+    apply({mutations});
+  }
+  ASSERT_OK(storage->flush());
+  const auto count_thread_waits = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  for (const ScanDirection direction : {ScanDirection::forward, ScanDirection::reverse}) {
+    drop_page_cache();
+    const auto initial_wait_count = count_thread_waits();
+    EXPECT_EQ(read_rows(*storage->get_snapshot(), {}, direction).size(), row_count);
+    // Without read-ahead, the thread waits for each block of four rows.
+    EXPECT_LT(count_thread_waits() - initial_wait_count, row_count / 12);
+  }
+}
+
 TEST_F(DiskStorageTest, PrefixScansSeeRowsRemovalsAndDiscardedRangesOfEveryFile) {
   for (const Mutation& mutation :
        std::initializer_list<Mutation>{{MutationKind::put, "aaa", "1"},
