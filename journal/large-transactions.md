@@ -20,11 +20,64 @@ the origin then submitted the same write-set to the next sequencer.
 As rows, fragments need nothing new from the log, failover, snapshots or recovery, and those of an
 abandoned transaction expire. The cost is that storage writes the bytes twice.
 
-The sequencer never sees the keys. It certifies at most 1 MiB of ranges that cover them; if those
-conflict, the origin checks the exact keys against stored versions and submits again. It then empties
-its conflict index, so each transaction in flight is revalidated at its origin, as after a failover.
+## The pause at the commit
 
-## What remains
+The first version read all fragments and applied them in one step, so every later commit waited, and
+every node needed twice the transaction's size in memory.
 
-Apply is one step in the global order, so later commits wait for it, and it needs memory for the whole
-write-set. Removing that wait needs rows that are written ahead and made visible by one entry.
+| Option | Result |
+|---|---|
+| Write each fragment's rows ahead with a pending mark, and flip one flag | Not built. Every read of every row would check a mark, and two versions of a key must coexist in RocksDB |
+| Apply later commits past it when their keys differ | Not built. Snapshots would no longer be prefixes of the order |
+| Stage each row as a row under a prefix | Not built. Ten million keys would pass through the sequencer's conflict index |
+| **Cut fragments into sorted blocks of 32 KiB, and let snapshots read them as one more layer until the flush thread has copied them** | Chosen |
+
+The layer is volatile, like any unflushed table: a restart replays the entry, and a checkpoint is either
+before it or after its flush. The entry carries each block's first and last key, at most 1/128 of the
+data. On the origin, values go to temporary files in regions of 4 MiB. Keys and their tree stay in
+memory, because a page fault during a comparison would block an event loop.
+
+All figures are single runs with a 1 GiB budget, on a machine with a load of 50 to 70 from other work.
+
+| | Before | After |
+|---|---|---|
+| One node, 1 million rows of 1,000 bytes: longest small commit | 5,320 ms | 211 ms |
+| The same: peak anonymous memory | 2,410 MiB | 405 MiB |
+| The same: duration | 15.1 s | 8.7 s |
+| Five nodes on the emulated network, 2,000 writes a second: longest commit gap | 1,442 ms at 250 MiB | 68 ms at 300 MiB |
+| The same: p99 of the worst second, against 50 to 90 ms without it | 2,540 ms | 167 ms |
+
+    tests/benchmarks/measure.py large-transaction --large-mib 300 --rate 2000 --parcels 100000 --duration 45
+
+What remains of the p99 falls in the seconds in which fragments are sent. Smaller steps were not tried.
+
+## The threshold
+
+Wrong guess: that the largest transaction was the worst. Once that was fixed, one of 15 MiB, still a single
+entry, left a gap of 524 ms. Staging now starts at 2 MiB, and that gap is 45 ms. Three things had been
+acceptable only while staged commits were rare:
+
+| It did | It now does |
+|---|---|
+| Empty the conflict index, so that everything in flight was revalidated | Records its blocks' key spans. Only overlapping write-sets are too old |
+| Make the sequencer decline hot-row requests until it was applied | They wait for that |
+| Seal a table, and so write a file | Up to 8 MiB is copied into the table |
+
+**The cost.** Eight connections that load 5 MiB batches into one table with a random secondary index
+overlap each other, so each commit makes the others compare their keys again. A million rows on three
+nodes took 11.9 s instead of 3.0 s, while the longest small commit fell from 393 to 197 ms. We kept the
+latency. Checking an overlapping commit's exact keys, from its fragments in the log, would be next.
+
+## False aborts
+
+The sequencer never sees the keys. It certifies 512 KiB of ranges that cover them; if those conflict, or
+the snapshot is too old, the origin checks the exact keys and submits again. After 50 rounds it gave up
+with 40001, which happened for two reasons.
+
+| Cause | Rejected | Chosen |
+|---|---|---|
+| Comparing the keys takes longer than the conflict index remembers | A larger index only moves the limit. A feed of applied keys taxes the applier | Compare once, then read the commits since from the node's own log. Each pass is shorter than the last |
+| Some write lands between the keys during every round trip | A Bloom filter of ten million keys is 24 MB. Exact checks on the sequencer put disk reads on the ordering thread | After three such rejections, reserve the ranges for at most 500 ms |
+
+There is no limit on rounds now; cancellation ends them. Both paths have deterministic tests, and
+neither was timed by itself.

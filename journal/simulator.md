@@ -62,6 +62,18 @@ Most fail within 200 seeds. The slow ones show where the search is weak; the cou
 
 The last needs an outdated sequencer to admit the disk before it notices that it has lost its quorum, so the failure detector hides it. The Spin model has no timeouts, and finds it after 35,000 states. That is the reason to keep both.
 
+## Staged commits and expiry
+
+The workload gained rows with deadlines and a client that stages with the production block builder, in
+fragments of 150 bytes, some of which expire within a second. A fault often follows a fragment's commit.
+The model knows a commit's timestamp exactly only in the last batch of an apply call, and by bounds
+otherwise. `src/transaction` itself stays outside, because its threads would break the replay.
+
+The new checks found no bug in the product. The suspected one, a view entry that advances the clock
+past the timestamp at which later commits were certified, does not exist: views repeat the log's
+timestamp. Each of five planted bugs is found within ten seeds, among them the one in which the
+clock advances between certification and logging.
+
 ## The Spin model
 
 The first version did not finish in 100 s. Three reductions brought the two searches to 1.5 and 2.1 million states: data entries only in the first epoch, no record of acknowledgements that precede the opening entry, and forgetting who acknowledged what is already stable. All eleven removed rules still give counterexamples.
