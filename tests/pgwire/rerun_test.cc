@@ -117,7 +117,8 @@ TEST_F(RerunTest, ErrorOfTheSequencersRunIsReported) {
 TEST_F(RerunTest, SequencerAcceptsAnotherCatalogVersionUnlessTheTypesDependOnIt) {
   const auto is_accepted = [&](std::string_view text, std::vector<sql::Type> result_types) {
     const sql::ForwardedTransaction request{
-        .catalog_version = 1, .statements = {{.text = text, .result_types = result_types}}};
+        .catalog_version = 1,
+        .statements = {{.text = text, .result_types = std::move(result_types)}}};
     return node.database.get_transaction_manager()
         .forward_to_sequencer(encode(sql::forwarding_format_version, request))
         .has_value();
