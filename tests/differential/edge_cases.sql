@@ -153,3 +153,4 @@ SELECT 'a_c'::time
 SELECT '-244.4'::date
 SELECT '9723a1c401d87ae3344428eb862008a6'::time
 SELECT '9723'::time
+SELECT (repeat('a', 62) || ' b')::bpchar::name, (repeat('a', 62) || ' b')::name

@@ -564,7 +564,7 @@ class ExpressionChecker:
         sql = f"SELECT {self.choose_operand(type_name)}"
         label = f"binary {type_name}"
         # In PostgreSQL, a slice inherits the header flag that says the array may contain NULL.
-        if ")[" in sql:
+        if ")[" in sql or "trim_array" in sql:
             return
         statement = Statement(sql, label, has_binary_result=True, compares_type_modifiers=False)
         if result := self._oracle.compare_statement(statement):

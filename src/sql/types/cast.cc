@@ -107,6 +107,10 @@ Value make_string(std::string_view text, Type type) {
 }
 
 Value cast_string(const Value& value, const Cast& cast, const Context&) {
+  if (cast.source_type.is(types::bpchar) && cast.target_type.is(types::name)) {
+    // Truncation can expose further trailing spaces.
+    return Value::from_string(trim_padding(truncate_name(value.get_string())));
+  }
   const std::string_view text = value.get_string();
   return make_string(cast.source_type.is(types::bpchar) ? trim_padding(text) : text,
                      cast.target_type);
