@@ -22,8 +22,10 @@ demo: build
 configure: test-packages
 	cmake --preset $(PRESET) --log-level=WARNING
 
+# Without the sync, the writeback of the build would delay the syncs of the nodes under test.
 test: configure
 	cmake --build build/$(PRESET) --parallel $(JOBS)
+	sync --file-system build
 	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress
 	QUORATE_BINARY_DIRECTORY=build/$(PRESET) /usr/bin/python3 -m pytest -q -n $(PYTEST_JOBS) \
 	  $(PYTEST_ARGUMENTS)
