@@ -5,7 +5,7 @@
 At twice the capacity, goodput should stay above 90% of it, memory within the budget, and latency should
 recover within seconds. None of that had been measured.
 
-    tests/benchmarks/measure.py overload --node-processors 28-31 --parcels 1000000 --memory-budget 1GiB --threads 3
+    tests/benchmarks/measure.py overload --node-processors 0-3 --parcels 1000000 --memory-budget 1GiB
 
 It confines five nodes to four processors, takes the closed-loop rate of 10,200 connections as the
 capacity, and offers half of that, twice that for 15 s, and half again.
@@ -25,6 +25,7 @@ changes between its measurement and the burst, and **these runs neither confirm 
 | 3 s | 9,400/s | 151% | 4 s | 583 |
 | 10 s | 14,500/s | 64% | none in 20 s | 619 |
 | 10 s | 10,400/s | 196% | 0 s | 607 |
+| 10 s, the nodes getting 62 to 93% in the burst | 17,300/s | 111% | 13 s | 674 |
 
 All but the first ran at nice -15. Memory stayed within the budget, and every data check passed.
 
