@@ -29,6 +29,8 @@ PARCEL_COUNT = 500_000
 COPY_ROW_COUNT = 200_000
 CLIENT_COUNT = 36
 CLIENT_THREAD_COUNT = 9
+# With the default predicate lock table, 36 clients exhaust its shared memory.
+POSTGRES_SETTINGS = {"fsync": "on", "shared_buffers": "1GB", "max_pred_locks_per_transaction": 8192}
 SETUP = f"""
 CREATE TABLE parcels (id int PRIMARY KEY, depot int, scans int, label text);
 CREATE TABLE events (batch bigint, item int, label text, PRIMARY KEY (batch, item));
@@ -121,7 +123,7 @@ class Server:
 def start_postgres(directory):
     hba_path = directory / "pg_hba.conf"
     hba_path.write_text("host all all all trust\n")
-    with run_postgres(fsync="on", shared_buffers="1GB", hba_file=hba_path) as address:
+    with run_postgres(**POSTGRES_SETTINGS, hba_file=hba_path) as address:
         server = Server("PostgreSQL", [f"{address} password={ADMIN_PASSWORD}"], directory)
         hba_path.write_text("host all all all scram-sha-256\n")
         with psycopg.connect(address) as connection:

@@ -3,7 +3,6 @@
 #include <exception>
 
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include "runtime/fiber.h"
 #include "runtime/thread_name.h"
@@ -16,8 +15,6 @@ constexpr std::size_t thread_count = 8;
 constexpr Duration poll_interval = std::chrono::milliseconds(2);
 
 }  // namespace
-
-ChangeWorkers::ChangeWorkers() = default;
 
 ChangeWorkers::~ChangeWorkers() {
   is_stopping_ = true;

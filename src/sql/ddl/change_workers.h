@@ -8,10 +8,7 @@
 #include <span>
 
 #include <absl/functional/function_ref.h>
-
-namespace boost::asio {
-class thread_pool;
-}
+#include <boost/asio/thread_pool.hpp>
 
 namespace quorate::sql {
 
@@ -21,7 +18,6 @@ class ChangeWorkers {
   // `check_interrupts` throws once the task should end.
   using Task = absl::FunctionRef<void(std::size_t index, std::function<void()> check_interrupts)>;
 
-  ChangeWorkers();
   ~ChangeWorkers();
 
   // Runs `task` on one thread per element of `indexes`, and waits for all. If a task or
