@@ -1,6 +1,7 @@
 #include "storage/disk_storage.h"
 
 #include <atomic>
+#include <cerrno>
 #include <fstream>
 #include <map>
 #include <random>
@@ -13,8 +14,10 @@
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
+#include "common/file_descriptor.h"
 #include "storage/database.h"
 #include "storage/memory_storage.h"
 #include "storage/nonblocking_scope.h"
@@ -181,6 +184,12 @@ class DiskStorageTest : public testing::Test {
       }
     }
   }
+  [[nodiscard]] bool can_detect_page_cache_misses() const {
+    const FileDescriptor file(open((root / "node/database-1/CURRENT").c_str(), O_RDONLY));
+    char byte = 0;
+    const iovec buffer{&byte, 1};
+    return preadv2(file.get(), &buffer, 1, 0, RWF_NOWAIT) >= 0 || errno != EOPNOTSUPP;
+  }
   void load_rows(WallTime expiry) {
     for (int index = 0; index < 20'000; ++index) {
       std::string mutations;
@@ -287,8 +296,10 @@ TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {
   }
 }
 
-// Each flush changes one prefix, so the filters of the other files lack it.
 TEST_F(DiskStorageTest, BlockingScanReadsAheadInBothDirections) {
+  if (!can_detect_page_cache_misses()) {
+    GTEST_SKIP() << "the file system lacks RWF_NOWAIT, which starts the read-ahead";
+  }
   constexpr int row_count = 16'000;
   for (int index = 0; index < row_count; ++index) {
     std::string mutations;
@@ -311,6 +322,7 @@ TEST_F(DiskStorageTest, BlockingScanReadsAheadInBothDirections) {
   }
 }
 
+// Each flush changes one prefix, so the filters of the other files lack it.
 TEST_F(DiskStorageTest, PrefixScansSeeRowsRemovalsAndDiscardedRangesOfEveryFile) {
   for (const Mutation& mutation :
        std::initializer_list<Mutation>{{MutationKind::put, "aaa", "1"},
