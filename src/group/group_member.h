@@ -85,7 +85,11 @@ class GroupMember {
   [[nodiscard]] bool is_primary() const;
   [[nodiscard]] bool is_verified() const { return log_.is_verified(); }
   [[nodiscard]] bool is_disk_stalled() const {
-    return context_.disk.is_stalled(context_.options.stall_timeout, context_.current_time);
+    const GroupOptions& options = context_.options;
+    const bool is_single_node = context_.get_latest_view().nodes.size() == 1;
+    return context_.disk.is_stalled(
+        is_single_node ? options.single_node_stall_timeout : options.stall_timeout,
+        context_.current_time);
   }
   [[nodiscard]] const LogIndex& get_log() const { return context_.disk.get_log(); }
   [[nodiscard]] SequenceNumber get_durable_sequence_number() const {

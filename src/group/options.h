@@ -21,6 +21,9 @@ struct GroupOptions {
   Duration startup_timeout = std::chrono::seconds(2);
   // A log write that takes longer marks the disk as stalled.
   Duration stall_timeout = std::chrono::milliseconds(700);
+  // The same for the only node of a cluster. No other can take over, so waiting is usually better
+  // than an error.
+  Duration single_node_stall_timeout = std::chrono::seconds(15);
   // A node that was lost within this time is not handed the sequencer's role for its position.
   Duration handover_stability_period = std::chrono::seconds(30);
   // Another node must be closer for this long before a handover; for half of the stability period

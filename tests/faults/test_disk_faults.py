@@ -1,9 +1,10 @@
 import os
 import random
+import threading
 import time
 
 import pytest
-from cluster import wait_until
+from cluster import Cluster, wait_until
 from fault_cluster import SCALE
 from volume import Volume
 
@@ -136,6 +137,28 @@ def test_a_hung_disk_stops_only_its_own_node(cluster, role):
             cluster.wait_for_commits(cluster.list_others(node))
         cluster.wait_for_commits()
     cluster.check_history()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="loop devices need root")
+def test_a_single_node_waits_for_its_stalled_disk(tmp_path):
+    cluster = Cluster(tmp_path, 1)
+    node = cluster.nodes[0]
+    volume = Volume(node.data_directory)
+    try:
+        with cluster:
+            cluster.initialize_cluster()
+            node.execute_sql("CREATE TABLE items (id integer)")
+            # A member of a larger cluster refuses work after 2.7 s.
+            timer = threading.Timer(3.5, volume.set_frozen, [False])
+            volume.set_frozen(True)
+            timer.start()
+            try:
+                node.execute_sql("INSERT INTO items VALUES (1)")
+            finally:
+                timer.join()
+            assert node.execute_sql("SELECT id FROM items") == [(1,)]
+    finally:
+        volume.remove_volume()
 
 
 def test_a_disk_that_keeps_stalling_never_stops_the_others(cluster):

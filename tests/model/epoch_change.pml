@@ -11,7 +11,7 @@
  * Each WITHOUT_ macro removes one rule, and must produce a counterexample.
  */
 
-#define NODE_COUNT 3
+#define CLUSTER_SIZE 3
 /* Voting identities: the three original disks, and the replacement of node 0's. */
 #define NEW_DISK 3
 #define get_identity(node) (((node) == 0 && has_new_incarnation) -> NEW_DISK : (node))
@@ -45,10 +45,10 @@ typedef Epoch {
   bool is_open;
   Log ordered;
   byte stable_length;
-  byte acknowledged_length[NODE_COUNT + 1]
+  byte acknowledged_length[CLUSTER_SIZE + 1]
 }
 
-Node nodes[NODE_COUNT];
+Node nodes[CLUSTER_SIZE];
 Epoch epochs[MAX_EPOCH + 1];
 Log stable;
 bool has_lost_disk;
@@ -134,7 +134,7 @@ inline update_stability(epoch) {
     }
   }
   /* Merges states that differ only in who acknowledged entries that are already stable. */
-  for (identity : 0 .. NODE_COUNT - 1) {
+  for (identity : 0 .. CLUSTER_SIZE - 1) {
     if
     :: epochs[epoch].acknowledged_length[identity] <= epochs[epoch].stable_length ->
        epochs[epoch].acknowledged_length[identity] = 0
@@ -264,8 +264,8 @@ proctype run_node(byte node) {
   :: d_step { nodes[node].promised_epoch < MAX_EPOCH ->
        promise_epoch(nodes[node].promised_epoch + 1);
        nodes[node].votes = 1 << get_identity(node) }
-  :: d_step { can_vote_for((node + 1) % NODE_COUNT) -> vote_for((node + 1) % NODE_COUNT) }
-  :: d_step { can_vote_for((node + 2) % NODE_COUNT) -> vote_for((node + 2) % NODE_COUNT) }
+  :: d_step { can_vote_for((node + 1) % CLUSTER_SIZE) -> vote_for((node + 1) % CLUSTER_SIZE) }
+  :: d_step { can_vote_for((node + 2) % CLUSTER_SIZE) -> vote_for((node + 2) % CLUSTER_SIZE) }
   :: d_step { nodes[node].votes != 0 && own_log.length < MAX_LENGTH -> try_open_epoch() }
   /* In later epochs the opening entry stands for data, which keeps the search small. */
   :: d_step { can_order && nodes[node].promised_epoch == 1 &&

@@ -28,7 +28,7 @@ from promise_workloads import (
     WORKLOAD_NAMES,
 )
 
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 # The fixture has ports for 20 nodes.
 MAXIMUM_REPLACEMENT_COUNT = 15
 SETTINGS = {"drain_timeout": "100s", "log_retention_size": "16MiB"}
@@ -59,7 +59,7 @@ class Load:
         self._threads = [
             threading.Thread(target=self._run_client, args=[name, index, seed], daemon=True)
             for name in WORKLOAD_NAMES
-            for index in range(NODE_COUNT)
+            for index in range(CLUSTER_SIZE)
         ]
         for thread in self._threads:
             thread.start()
@@ -80,7 +80,7 @@ class Load:
                 if workload in SINGLE_CLIENT_WORKLOADS:
                     SINGLE_CLIENT_WORKLOADS[workload](client, generator)
                 else:
-                    other_client = get_client(generator.randrange(NODE_COUNT), False)
+                    other_client = get_client(generator.randrange(CLUSTER_SIZE), False)
                     TWO_CLIENT_WORKLOADS[workload](client, other_client, generator)
         except Exception:
             self._record.violations.append(f"client {workload} failed: {traceback.format_exc()}")
@@ -113,7 +113,7 @@ def record_run(
     record = Record()
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
-        cluster = stack.enter_context(Cluster(directory, NODE_COUNT, SETTINGS, is_emulated=True))
+        cluster = stack.enter_context(Cluster(directory, CLUSTER_SIZE, SETTINGS, is_emulated=True))
         record.process_starts += [(node.name, time.monotonic()) for node in cluster.nodes]
         cluster.initialize_cluster().nodes[0].execute_sql(SCHEMA)
         for node in cluster.nodes:
