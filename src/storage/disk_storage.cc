@@ -106,6 +106,7 @@ class DiskStorage final : public Storage {
   bool continue_loading_cache();
   void run_compaction_thread();
   void run_memory_thread();
+  void sweep_cache();
   [[nodiscard]] std::shared_ptr<Database> get_database() const {
     const std::scoped_lock lock(mutex_);
     return database_;
@@ -143,6 +144,8 @@ class DiskStorage final : public Storage {
   std::condition_variable changed_;
   std::shared_ptr<Database> database_;
   std::shared_ptr<RowCache> cache_;
+  // Flushed ranges whose rows may still be in cache_.
+  DiscardedRanges cached_discarded_ranges_;
   StorageState flushed_state_;
   std::shared_ptr<const Snapshot> flushed_snapshot_;
   std::deque<UnflushedTable> sealed_;
@@ -212,10 +215,11 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
   const std::uint64_t database_size = (*database)->get_statistics().disk_byte_count;
   auto cache = std::make_shared<RowCache>(
       resize_block_cache(database_options_, memory_plan_.cache_size, database_size));
-  cache->begin_flush(*state, {});
+  cache->begin_flush(*state);
   cache_loader_.start(*cache, database_size);
   const std::scoped_lock lock(mutex_);
   cache_ = std::move(cache);
+  cached_discarded_ranges_ = {};
   database_size_ = database_size;
   database_ = *std::move(database);
   flushed_state_ = active_.state = *state;
@@ -284,7 +288,8 @@ bool DiskStorage::can_seal_staged_table() const {
 }
 
 void DiskStorage::rebuild_layers() {
-  auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_, .cache = cache_});
+  auto layers = std::make_shared<Layers>(Layers{
+      .base = flushed_snapshot_, .discarded_ranges = cached_discarded_ranges_, .cache = cache_});
   const auto add_table = [&](const UnflushedTable& table) {
     layers->tables.push_back({table.rows, table.staged_rows});
     layers->discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
@@ -448,7 +453,7 @@ absl::Status DiskStorage::flush_oldest_table() {
   adjust_flush_rate();
   lock.unlock();
 
-  cache_->begin_flush(table.state, table.discarded_ranges);
+  cache_->begin_flush(table.state);
   std::unique_ptr<RowIterator> rows = table.rows->scan(
       {}, ScanDirection::forward, {.through = table.state.position.sequence_number});
   if (table.staged_rows != nullptr) {
@@ -471,6 +476,7 @@ absl::Status DiskStorage::flush_oldest_table() {
   lock.lock();
   flushed_state_ = table.state;
   retired_.add(std::exchange(flushed_snapshot_, std::move(snapshot)));
+  cached_discarded_ranges_.add_ranges(table.discarded_ranges.get_ranges());
   sealed_.pop_front();
   rebuild_layers();
   publish_snapshot();
@@ -501,8 +507,36 @@ void DiskStorage::run_compaction_thread() {
   }
 }
 
+void DiskStorage::sweep_cache() {
+  std::unique_lock lock(mutex_);
+  const DiscardedRanges ranges = cached_discarded_ranges_;
+  const std::shared_ptr<RowCache> cache = cache_;
+  lock.unlock();
+  if (ranges.is_empty()) {
+    return;
+  }
+  cache->remove_discarded_rows(ranges);
+  const SequenceNumber last_swept =
+      std::ranges::max(ranges.get_ranges(), {}, &DiscardedRange::sequence_number).sequence_number;
+  // Declared last, so that a replaced cache is released without it.
+  const std::scoped_lock update_lock(mutex_);
+  if (cache == cache_) {
+    // Ranges are flushed in the order of their commits, so only later ones were added meanwhile.
+    std::vector<DiscardedRange> remaining = cached_discarded_ranges_.get_ranges();
+    std::erase_if(remaining,
+                  [&](const DiscardedRange& range) { return range.sequence_number <= last_swept; });
+    cached_discarded_ranges_ = {};
+    cached_discarded_ranges_.add_ranges(remaining);
+    // The next apply() publishes them.
+    rebuild_layers();
+  }
+}
+
 void DiskStorage::run_memory_thread() {
   pthread_setname_np(pthread_self(), "storage-memory");
+  // A sweep costs the same for any number of ranges, so a minute's worth is collected.
+  const Duration sweep_interval = 6 * options_.reclamation_interval;
+  auto sweep_time = SteadyClock::now() + sweep_interval;
   std::unique_lock lock(mutex_);
   while (!changed_.wait_for(lock, poll_interval, [this] { return is_stopping_; })) {
     std::shared_ptr<RowCache> cache = cache_;
@@ -518,6 +552,10 @@ void DiskStorage::run_memory_thread() {
     cache->set_capacity(bucket_size +
                         resize_block_cache(database_options_, size - bucket_size, database_size_));
     cache.reset();  // May be the last reference, which takes long to release.
+    if (SteadyClock::now() >= sweep_time) {
+      sweep_cache();
+      sweep_time = SteadyClock::now() + sweep_interval;
+    }
     lock.lock();
   }
 }

@@ -240,12 +240,12 @@ void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
   bucket.referenced_slots |= 1U << slot;
 }
 
-void RowCache::begin_flush(const StorageState& state, const DiscardedRanges& discarded_ranges) {
+void RowCache::begin_flush(const StorageState& state) {
   sequence_number_ = std::max(sequence_number_.load(), state.position.sequence_number);
   timestamp_ = state.timestamp;
-  if (discarded_ranges.is_empty()) {
-    return;
-  }
+}
+
+void RowCache::remove_discarded_rows(const DiscardedRanges& discarded_ranges) {
   for (Bucket& bucket : buckets_) {
     const std::scoped_lock lock(bucket);
     for (const Entry* entry : bucket.entries) {

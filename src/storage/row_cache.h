@@ -36,12 +36,14 @@ class RowCache {
   // Evicts rows as necessary. The number of buckets stays that of the first capacity. One thread
   // at a time.
   void set_capacity(std::size_t capacity);
+  // Visits every row, which takes seconds. Until it returns, readers must hide those rows.
+  void remove_discarded_rows(const DiscardedRanges& discarded_ranges);
 
   // The remaining methods belong to one thread at a time.
 
-  // Announces the changes through state.position, and drops the discarded rows. Then pass every
+  // Announces the changes through state.position. Then pass every
   // changed row to write_rows(), before any reader's recent tables lack it.
-  void begin_flush(const StorageState& state, const DiscardedRanges& discarded_ranges);
+  void begin_flush(const StorageState& state);
   // Replaces or removes cached rows. Adds others only where there is room.
   void write_rows(std::span<const StoredRow> rows);
   // Call once write_rows() has received every row of the database.

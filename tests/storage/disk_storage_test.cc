@@ -592,6 +592,25 @@ TEST_F(DiskStorageTest, EstimatesTheSizeOfFlushedAndUnflushedRanges) {
   }
 }
 
+// The reads span several sweeps of the row cache, and must be right before and after each.
+TEST_F(DiskStorageTest, CachedRowsOfADiscardedRangeStayAbsent) {
+  for (int round = 0; round < 30; ++round) {
+    const std::string key = fmt::format("a{:02}", round);
+    for (const Mutation& mutation : {Mutation{MutationKind::put, key, "value"},
+                                     Mutation{MutationKind::discard_range, "a", key}}) {
+      std::string mutations;
+      append_mutation(mutations, mutation);
+      apply({mutations});
+      ASSERT_OK(storage->flush());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    for (int index = 0; index <= round; ++index) {
+      ASSERT_EQ(storage->get_snapshot()->get(fmt::format("a{:02}", index), nullptr)->is_present(),
+                index == round);
+    }
+  }
+}
+
 TEST_F(DiskStorageTest, DiscardedRangeIsReclaimed) {
   load_rows(no_expiry);
   std::string mutations;
