@@ -16,8 +16,8 @@ then a cache of a log prefix, and must say exactly which.
 The price: every flushed file spans to the end of the key space, so even a sequential bulk load is
 compacted rather than moved.
 
-Recovery opens the database, reads that key and replays the log. At most three tables of 256 MiB are
-unflushed, about two million small commits, and normally one. Nothing in that depends on the size of
+Recovery opens the database, reads that key and replays the log. At most three tables of 512 MiB are
+unflushed, about four million small commits, and normally one. Nothing in that depends on the size of
 the data, except that RocksDB opens each 64 MiB file.
 
 ## Replacing the data
