@@ -51,6 +51,16 @@ TEST_P(StarvationTest, FourthLossReservesAlthoughEachRetryUsesAnotherConnection)
     longest_duration = SystemClock().get_monotonic_time() - start_time;
   }
   EXPECT_EQ(manager.get_statistics().reservation_count, 1U);
+
+  Transaction retry = manager.begin({.client = &pool.back(), .is_retried_by_client = true});
+  for (Cursor cursor = retry.scan_prefix("a"); cursor.next();) {
+  }
+  retry.put(GetParam() ? "b" : "a", "");
+  const SequenceNumber retry_entry = retry.commit();
+  // The marker that ends the reservation is the one entry between these commits.
+  Transaction successor = manager.begin();
+  successor.put("z", "");
+  EXPECT_EQ(successor.commit(), retry_entry + 2);
 }
 
 TEST(LossTableTest, OnlyALaterTransactionOfTheSameKeyAndLengthContinuesAHistory) {
