@@ -76,6 +76,8 @@ The changes were measured together, and with the new staged commit, so their sep
 | `ALTER TYPE` | 5.0, 6.1, 5.0; 4.1, 4.6, 3.8 | 3.2, 1.7, 2.4; 2.1, 1.6, 1.4 |
 | `CREATE INDEX` | 2.7, 3.1, 4.4; 1.3, 2.2, 3.3 | 3.3, 2.3, 2.5; 1.5, 2.1, 1.5 |
 
+On an idle machine, 10 million rows now take 1.4 times as long as in PostgreSQL for `ADD PRIMARY KEY`, 1.5 times for `CREATE INDEX` and 0.5 to 2.3 times for `COPY FROM`.
+
 One mistake cost a factor of 15: the conversion seeded `random()` from `std::random_device` for every row, and a million rows took 75 s. The effect of a build on the latency of other writes has not been measured.
 
 ## Handovers during bulk loads
