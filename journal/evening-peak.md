@@ -3,8 +3,8 @@
 ## Problem
 
 The target is a write p99 of 50 ms at 60,000 a second. The network's floor is 12, 12 and 20 ms, and at
-25,000 a second the cluster reaches 17, 17 and 26 ms on small data. At 60,000 the median stays there
-and the tail does not.
+25,000 a second the first version reached a median of 17, 17 and 26 ms. At 60,000 the median stayed
+there and the tail did not: a 5-minute run had a p99 of 125 ms, set by 35 mostly consecutive seconds.
 
 ## Where the time goes
 
@@ -24,7 +24,7 @@ transaction: the followers' shares were 27, 27 and 13 at 110,000 a second. CPU p
 from 356 us at 25,000 a second to 122 us at saturation. The SQL loops are the part that grows, at 75 to
 87 us per write, of which 39% is the kernel's TCP path.
 
-## What was tried
+## First attempts
 
 | Change | Result |
 |---|---|
@@ -42,12 +42,113 @@ Read p99 was as bad as write p99, so we blamed stalls of the SQL loops, and look
 hour. A saturated client delays reads and writes alike. Per-thread CPU of *every* process should have
 been the first measurement.
 
-## What remains
+## The tail was the disk
 
-The 5-minute run misses the target because of 35 seconds, most of them consecutive, in which the median
-rose to 50 to 85 ms on a machine with nothing else running. Compactions of the last level ran in part
-of that stretch, but also outside it; the host is shared too. It was not profiled. A scheduler trace
-taken at another time showed runnable threads waiting up to 25 ms while 30% of the processors were idle.
+Two experiments found it. A temporary trace of every event-loop iteration above 8 ms showed the log
+threads of all five nodes waiting 80 to 120 ms at the same moments, without using CPU. And with the data
+directories in memory (2 million parcels), the p99 was 19, 19 and 29 ms, and that of reads 1.7 ms.
 
-Next, in this order: record scheduler, disk and steal time throughout a 5-minute run; pin each node to
-its own processors; pace compactions; let one wake-up serve the network and the protocol.
+So we measured what delays a sync. Five threads each write 16 KiB and sync once a millisecond, for 3 or
+4 s, on ext4 mounted with `discard`. Two runs each; other work wrote about 15 MB/s.
+
+| Beside the syncs | p50 ms | p99 ms |
+|---|---|---|
+| Nothing | 0.36 / 0.42 | 1.8 / 1.9 |
+| Nothing, but the files are extended instead of overwritten | 0.83 / 1.10 | 10.8 / 3.2 |
+| A new file at 250 MB/s, in 256 KiB pieces | 0.69 / 0.38 | 2.6 / 1.4 |
+| The same in 1 MiB pieces | 1.43 / 0.54 | 3.3 / 2.3 |
+| A new file as fast as possible | 1.67 / 0.74 | 67 / 125 |
+| Unlinking 64 MiB every 0.4 s | 0.31 / 0.46 | 10.9 / 18.6 |
+| Freeing the same bytes by truncating 4 MiB at a time | 0.39 / 0.44 | 3.3 / 2.9 |
+
+The volume is harmless; bursts and deletions are not. An earlier series had blamed the volume (p99 26
+to 54 ms at 250 MB/s), but it did not count other processes' discards. The replicas make it worse: they
+hold the same data, so they rewrote their last level together, and then deleted it together.
+
+Everything that writes or frees blocks is now paced:
+
+| Work | Change |
+|---|---|
+| Evicted log segments | Unlinked while open, then truncated by 2 MiB every 25 ms |
+| The spare segment | Filled in 256 KiB pieces at 1.25 times the log's rate, instead of 5 MiB every 200 ms |
+| Flushes, compactions, obsolete table files | Rates that grow with the backlog, and fewer compactions (`storage-cpu.md`) |
+| Replaced databases and finished checkpoints | Truncated over up to a minute |
+
+The first three together took a 4-minute run from 125 to 54 ms on a machine that other work shared. The
+table above is each one's own evidence; they were not switched on one at a time in a cluster.
+
+Not adopted: direct I/O for the log (p50 0.56 and 0.32 against 0.64 and 0.47 ms, the same p99, and
+catch-up would lose the page cache), and dropping the sync marker (0.02 to 0.17 ms, but it is what tells
+damage from a torn tail). Recycling segments would save the zero fill, but only once retention is full.
+
+## Two round trips set the far site's p99
+
+With a quiet disk, west's p99 stayed near 47 ms even at 25,000 a second: twice its median. Almost 1% of
+the writes took two round trips. True conflicts are 0.3%. The rest were resends that reached a node
+before it had applied the original: they lost certification and were forwarded, only to learn of the
+duplicate key. Their median in central was 30 ms against 16 for scans. The rejection entry is itself a
+barrier, so the origin now reruns the statement locally and answers at once if it changes nothing.
+
+## Knobs that did nothing
+
+Consecutive runs of one binary saturated at 161,000, 164,000, 196,000 and 244,000 a second, because the
+host is shared. Separate runs therefore cannot show a 5% effect. We switched each setting every 2 s
+within one run instead, through a shared memory page, six rounds at 60,000 a second with data in memory.
+Medians:
+
+| Setting | p50 ms | p99 ms | Cores |
+|---|---|---|---|
+| Unchanged | 16.2 | 30.0 | 18.0 |
+| Timers with microsecond precision (`epoll_pwait2`) | 16.4 | 31.5 | 18.6 |
+| The same, with batches every 200 us instead of 400 | 16.3 | 31.2 | 18.5 |
+| Batches every 1,000 us | 17.1 | 34.0 | 17.2 |
+| No limit on the network thread's cycles | 16.1 | 31.7 | 18.5 |
+| Network cycles of 500 us instead of 250 | 17.4 | 28.4 | 17.8 |
+| SQL loops sleep up to 250 us, so that nobody wakes them | 17.0 | 29.5 | 18.3 |
+| Clients poll every 400 us instead of 200 | 16.9 | 31.6 | 18.1 |
+
+None was kept. Wake-ups are 17% of all samples, and we had expected the sleeping loops to save a third
+of that; a timer costs this virtual machine about as much as the wake-up that it replaces. Precise timers
+and no batch interval made no difference on one or three nodes without delay either (three runs each at
+1, 4 and 16 connections per node). Shorter scheduler slices, in one separate run, were no better. For
+the same reason the network and protocol threads were not merged: on the sequencer they add up to 115%
+of a core at 140,000 a second.
+
+## Processors
+
+The same method on an otherwise idle machine, 10 million parcels, means of 12 and 6 rounds:
+
+| Placement | SQL CPU per write at 60,000/s | Saturation |
+|---|---|---|
+| The kernel's choice | 90.5 us | 124,000/s |
+| Five processors per node, seven for the clients | 82.7 us | 140,000/s |
+| **24 for all nodes, eight for the clients** | 85.9 us | 140,000/s |
+| One per SQL loop, two for a node's other threads | 78.9 us | |
+
+The benchmark now keeps the clients on their own processors, as real clients are; the product pins
+nothing. Four or five SQL loops per node instead of three gave a p99 of 99 and 193 ms at 125,000 a second
+against 87 ms, but the host took processors away in those runs, so the default stayed.
+
+Prefetching a connection's session and stack showed 1 to 3% here, and we dropped it. A version that also
+covers the transaction, compared in simultaneous pairs, saves 8% of the loops' user time and was kept
+(`storage-cpu.md`).
+
+## The roofline
+
+Per write at 150,000 a second, 32 processors allow 213 us. From a profile near that rate:
+
+| Stage | CPU per write | Floor, and why it is not reached |
+|---|---|---|
+| Kernel TCP, client and server | 65 us | 3.0 segments per request were counted: request, reply, and the client's acknowledgement. Only fewer, busier connections would lower it |
+| SQL, user space | 35 to 60 us | Cache misses: a connection is used every 60 to 170 ms and a parcel at random |
+| Flush and compaction, five times | 20 to 25 us | 1.4 us per node for sorted ingestion alone |
+| The rest of the client | 14 us | Half is libpq |
+| Protocol threads, five | 12 us | Certification is 2 us of it |
+| Peer network threads, five | 10 us | Each packet is encrypted once per destination |
+| Apply, five times | 10 us | 1 us per node with a warm cache |
+| Log, reruns, emulator | 8 us | |
+
+That is 175 to 205 us, so 150,000 a second needs 80 to 95% of the machine, and whether its p99 stays
+under 100 ms depends on the host's other tenants. Latency is 4 to 5 ms above the network's floor: 0.6 ms
+for the client and the SQL, about 1 ms for the sync, and the rest in some twenty thread hand-offs and
+batch boundaries, of which no single one showed in the table of knobs.
