@@ -57,13 +57,13 @@ So we measured what delays a sync. Five threads each write 16 KiB and sync once 
 | Nothing, but the files are extended instead of overwritten | 0.83 / 1.10 | 10.8 / 3.2 |
 | A new file at 250 MB/s, in 256 KiB pieces | 0.69 / 0.38 | 2.6 / 1.4 |
 | The same in 1 MiB pieces | 1.43 / 0.54 | 3.3 / 2.3 |
-| A new file as fast as possible | 1.67 / 0.74 | 67 / 125 |
+| A new file as fast as possible, one run | 1.67 | 67 |
 | Unlinking 64 MiB every 0.4 s | 0.31 / 0.46 | 10.9 / 18.6 |
 | Freeing the same bytes by truncating 4 MiB at a time | 0.39 / 0.44 | 3.3 / 2.9 |
 
 The volume is harmless; bursts and deletions are not. An earlier series had blamed the volume (p99 26
-to 54 ms at 250 MB/s), but it did not count other processes' discards. The replicas make it worse: they
-hold the same data, so they rewrote their last level together, and then deleted it together.
+to 54 ms at 250 MB/s), but each of its runs began by truncating the previous run's file. The replicas
+make it worse: they hold the same data, so they rewrote their last level together, and then deleted it together.
 
 Everything that writes or frees blocks is now paced:
 
@@ -83,8 +83,8 @@ damage from a torn tail). Recycling segments would save the zero fill, but only 
 
 ## Two round trips set the far site's p99
 
-With a quiet disk, west's p99 stayed near 47 ms even at 25,000 a second: twice its median. Almost 1% of
-the writes took two round trips. True conflicts are 0.3%. The rest were resends that reached a node
+With a quiet disk, west's p99 stayed near 47 ms even at 25,000 a second: twice its median. So about 1% of
+the writes took two round trips. By arithmetic, true conflicts are 0.3% at the peak. Many others were resends that reached a node
 before it had applied the original: they lost certification and were forwarded, only to learn of the
 duplicate key. Their median in central was 30 ms against 16 for scans. The rejection entry is itself a
 barrier, so the origin now reruns the statement locally and answers at once if it changes nothing.
