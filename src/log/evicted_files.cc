@@ -11,6 +11,9 @@ constexpr std::uint64_t step_size = std::uint64_t{2} << 20U;
 }  // namespace
 
 void EvictedFiles::add_file(std::shared_ptr<File> file) {
+  if (file->get_link_count().value_or(1) > 0) {
+    return;
+  }
   files_.push_back(std::move(file));
   if (files_.size() > max_file_count) {
     files_.pop_front();

@@ -12,7 +12,8 @@ namespace quorate::log_format {
 // once (journal/evening-peak.md). Not thread-safe.
 class EvictedFiles {
  public:
-  // Precondition: the file has no name any more. Beyond a small backlog, the oldest is freed whole.
+  // Ignores a file that still has a name, such as an operator's hard link. Beyond a small backlog,
+  // the oldest file is freed whole.
   void add_file(std::shared_ptr<File> file);
   void shrink_oldest_file();
 

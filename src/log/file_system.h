@@ -26,6 +26,8 @@ class File {
   // Makes the contents and size durable, but not the file's name.
   virtual absl::Status sync() = 0;
   virtual absl::StatusOr<std::uint64_t> get_size() = 0;
+  // The number of names that the file has, in any directory.
+  virtual absl::StatusOr<std::uint64_t> get_link_count() = 0;
   // A value that survives restarts and renames, and differs in a copy of the file.
   virtual absl::StatusOr<std::uint64_t> get_identity() = 0;
   // Advises the kernel to drop the range from the page cache.

@@ -104,6 +104,11 @@ class PosixFile final : public File {
     return attributes.stx_size;
   }
 
+  absl::StatusOr<std::uint64_t> get_link_count() override {
+    QUORATE_LOG_DECLARE_OR_RETURN(attributes, get_attributes());
+    return attributes.stx_nlink;
+  }
+
   // Inode numbers are reused at once, so the birth time is included where the file system has one.
   // The device number is not: it can change across reboots.
   absl::StatusOr<std::uint64_t> get_identity() override {
@@ -128,7 +133,7 @@ class PosixFile final : public File {
     struct statx attributes{};
     QUORATE_LOG_RETURN_IF_ERROR(
         check_result(::statx(descriptor_.get(), "", AT_EMPTY_PATH,
-                             STATX_SIZE | STATX_INO | STATX_BTIME, &attributes),
+                             STATX_SIZE | STATX_NLINK | STATX_INO | STATX_BTIME, &attributes),
                      "stat", path_));
     return attributes;
   }

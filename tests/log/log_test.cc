@@ -225,6 +225,24 @@ class PosixLogTest : public testing::Test {
   std::filesystem::path directory;
 };
 
+TEST_F(PosixLogTest, EvictionLeavesAHardLinkWhole) {
+  constexpr std::uint64_t size = std::uint64_t{8} << 20U;
+  const auto file_system = open_posix_file_system(directory / "log").value();
+  const auto file = file_system->open_file("segment", OpenMode::create_if_missing).value();
+  ASSERT_TRUE(file->resize(size).ok());
+  std::filesystem::create_hard_link(directory / "log/segment", directory / "copy");
+  ASSERT_TRUE(file_system->remove_file("segment").ok());
+  log_format::EvictedFiles evicted_files;
+  evicted_files.add_file(file);
+  evicted_files.shrink_oldest_file();
+  EXPECT_EQ(std::filesystem::file_size(directory / "copy"), size);
+
+  std::filesystem::remove(directory / "copy");
+  evicted_files.add_file(file);
+  evicted_files.shrink_oldest_file();
+  EXPECT_LT(file->get_size().value(), size);
+}
+
 TEST_F(PosixLogTest, DetectsCopyButNotRename) {
   {
     const auto file_system = open_posix_file_system(directory / "parent/original").value();

@@ -64,6 +64,10 @@ class SimulatedFileSystem::SimulatedFile final : public File {
   }
 
   absl::StatusOr<std::uint64_t> get_size() override { return cached_.size(); }
+  absl::StatusOr<std::uint64_t> get_link_count() override {
+    return std::ranges::count_if(owner_.directory_,
+                                 [this](const auto& entry) { return entry.second.get() == this; });
+  }
   absl::StatusOr<std::uint64_t> get_identity() override { return identity_; }
   void drop_cache(std::uint64_t /*offset*/, std::uint64_t /*size*/) override {}
 

@@ -41,6 +41,7 @@ class ObservedFile final : public File {
   }
   absl::Status resize(std::uint64_t size) override { return file_->resize(size); }
   absl::StatusOr<std::uint64_t> get_size() override { return file_->get_size(); }
+  absl::StatusOr<std::uint64_t> get_link_count() override { return file_->get_link_count(); }
   absl::StatusOr<std::uint64_t> get_identity() override { return file_->get_identity(); }
   void drop_cache(std::uint64_t offset, std::uint64_t size) override {
     file_->drop_cache(offset, size);
