@@ -122,6 +122,24 @@ class TableFileWriter final : public rocksdb::FSWritableFileOwnerWrapper {
   rocksdb::IOStatus status_;
 };
 
+// Drops the lines of RocksDB's info log that a full disk refuses. RocksDB 7.8 writes the next line
+// after an error, and Debian's build then fails an assertion.
+class InfoLogWriter final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
+                           rocksdb::IODebugContext* context) override {
+    target()->Append(data, options, context).PermitUncheckedError();
+    return rocksdb::IOStatus::OK();
+  }
+  rocksdb::IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
+                           const rocksdb::DataVerificationInfo&,
+                           rocksdb::IODebugContext* context) override {
+    return Append(data, options, context);
+  }
+};
+
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   explicit TableFileSystem(std::shared_ptr<WritePacers> pacers)
@@ -136,8 +154,16 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     if (status.ok() && (is_flush || path.ends_with(".sst"))) {
       *file = std::make_unique<TableFileWriter>(std::move(*file),
                                                 is_flush ? pacers_->flush : pacers_->compaction);
+    } else if (status.ok() && path.ends_with("/LOG")) {
+      *file = std::make_unique<InfoLogWriter>(std::move(*file));
     }
     return status;
+  }
+  rocksdb::IOStatus NewLogger(const std::string& path, const rocksdb::IOOptions& options,
+                              std::shared_ptr<rocksdb::Logger>* logger,
+                              rocksdb::IODebugContext* context) override {
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call): the wrapper would bypass NewWritableFile().
+    return FileSystem::NewLogger(path, options, logger, context);
   }
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions&,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
