@@ -154,3 +154,4 @@ SELECT '-244.4'::date
 SELECT '9723a1c401d87ae3344428eb862008a6'::time
 SELECT '9723'::time
 SELECT (repeat('a', 62) || ' b')::bpchar::name, (repeat('a', 62) || ' b')::name
+SELECT '1 1.0'::date

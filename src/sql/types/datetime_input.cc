@@ -206,7 +206,8 @@ class DatetimeParser {
     if (expects_time && (digits.size() == 4 || digits.size() == 6)) {
       set_time(convert_digits(digits.substr(0, 2)), convert_digits(digits.substr(2, 2)),
                digits.size() == 6 ? convert_digits(digits.substr(4)) : 0, consume_fraction());
-    } else if (type_.is(types::time) && expects_time && !is_at_dotted_date()) {
+    } else if (!is_at_dotted_date() && ((type_.is(types::time) && expects_time) ||
+                                        (input_.starts_with('.') && (year_ || month_)))) {
       throw_invalid_syntax();
     } else if (!has_separator && digits.size() >= 6 && !year_ && !month_) {
       set_year(digits.substr(0, digits.size() - 4));
