@@ -29,6 +29,17 @@ Differences were fixed between runs.
 | 1,037,267, new seeds | 6 | day-of-year dates; `width_bucket` beyond `integer` |
 | 1,037,212 | 2 | the SQLSTATE of text that is not a time, one of them caused by the previous fix |
 | 1,037,212, the same seeds | 0 | |
+| 1,036,327, seeds from 100000 | 3 | a constant error in an `UPDATE` of no rows; the order of two errors; a timestamp as a time |
+| 1,024,487, from 200000, with random patterns | 3 | two texts that are not times; a pattern too complex for PostgreSQL, now counted apart |
+| from 300000 | | aborted: the disk stalled and two nodes refused connections |
+| 1,013,231, from 400000 | 2 | `char(n)` trimmed before its truncation to `name`; the has-NULL flag of `trim_array`, now skipped |
+| 1,013,850, from 500000 | 1 | `1 1.0` accepted as a date |
+| 1,012,469, from 600000 | 3 | a capture group in an optional atom inside a loop (fixed); `PT1.5H` as a time; `{"0"}` as an interval |
+
+No run on new seeds has been free of mismatches. Casting 40,000 texts of other types to date and time
+types gave 400 mismatches, and half as many after three rules for splitting fields were matched. Our
+parser decodes as it reads, where PostgreSQL first splits the whole text into fields; agreeing on
+all malformed text would take the same structure.
 
 No run found wrong rows from a join, index scan, grouping or window. Almost everything was in text
 input. A hand-picked list of edge cases then found six regular-expression differences in its first run,
@@ -39,7 +50,6 @@ none of which the generator's small pattern grammar could produce.
 | Case | Reason |
 |---|---|
 | The type modifier of `CASE` and `COALESCE` over constants | PostgreSQL describes the result after folding it to one branch |
-| Nested negative indexes in a `json` path | PostgreSQL returned NULL for an element that exists |
 | `width_bucket` with 2^31 - 1 buckets | PostgreSQL wraps to a negative number |
 | The binary header of an array slice | PostgreSQL keeps the source's has-NULL flag |
 | Randomly damaged dates; dates after the year 99999 as operands | Documented differences of Quorate |

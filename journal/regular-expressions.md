@@ -37,3 +37,7 @@ yields and can be cancelled. For what RE2 cannot express (lookaround, `\m`, `\M`
 
 The 174 had one cause: the backward run for the rest of `x*` ended at a state inside the loop, so it
 allowed no further repetition. The 19 are back-references.
+
+One more difference appeared after about 500,000 further patterns. The backward run for the rest of
+`x?` followed the edge that skips `x`, left the subexpression, and came back through an enclosing
+loop. A repetition with captures now skips one copy at a time, so every path passes the run's end.

@@ -155,3 +155,5 @@ SELECT '9723a1c401d87ae3344428eb862008a6'::time
 SELECT '9723'::time
 SELECT (repeat('a', 62) || ' b')::bpchar::name, (repeat('a', 62) || ' b')::name
 SELECT '1 1.0'::date
+SELECT regexp_match('bbbbaabba', '(?:(a+?.*)?(?:.{0} ??b)(?:\Z.|\s+|\D+é{2}?a)*|(a\s{1}?){0})*b?é*', 'p')
+SELECT regexp_match('baabb', '(?:(a+?.*)?b)*'), regexp_match('abababc', '(?:(a|b|ab){0,3}c?)*')

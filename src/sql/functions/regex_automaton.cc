@@ -137,12 +137,15 @@ RegexAutomaton::Part RegexAutomaton::add_copies(const RegexNode& atom, int min_c
   const int copy_count = is_unbounded ? std::max(min_count, 1) : max_count;
   StateIndex previous = iteration.fragment.entry;
   for (int index = 0; index < copy_count; ++index) {
-    if (index >= min_count) {
-      add_edge(previous, iteration.fragment.exit);
-    }
     Part copy = add_node(atom);
+    const StateIndex continuation = iteration.continuations.emplace_back(add_state());
     add_edge(previous, copy.fragment.entry);
-    previous = iteration.continuations.emplace_back(add_state());
+    // With captures, the rest runs backward from the exit to a continuation. An edge past that
+    // state would let the run leave the fragment.
+    if (index >= min_count) {
+      add_edge(previous, atom.traits.has_captures ? continuation : iteration.fragment.exit);
+    }
+    previous = continuation;
     add_edge(copy.fragment.exit, previous);
     if (is_unbounded && index == copy_count - 1) {
       add_edge(previous, copy.fragment.entry);
