@@ -157,3 +157,10 @@ SELECT (repeat('a', 62) || ' b')::bpchar::name, (repeat('a', 62) || ' b')::name
 SELECT '1 1.0'::date
 SELECT regexp_match('bbbbaabba', '(?:(a+?.*)?(?:.{0} ??b)(?:\Z.|\s+|\D+é{2}?a)*|(a\s{1}?){0})*b?é*', 'p')
 SELECT regexp_match('baabb', '(?:(a+?.*)?b)*'), regexp_match('abababc', '(?:(a|b|ab){0,3}c?)*')
+SELECT 'PT1.5H'::time
+SELECT 'PT1.5H'::timestamptz
+SELECT '2020-01-02 03:04 UTC.'::timestamptz
+SELECT '{"0"}'::interval
+SELECT '[1 day; 2 hours]'::interval
+SELECT '{1,2}'::interval
+SELECT '1/2'::interval

@@ -328,12 +328,12 @@ class DatetimeParser {
         input_.find_first_of("0123456789") == 0) {
       throw_unsupported(fmt::format("the labeled date or time field in \"{}\"", text_));
     }
-    const bool is_compound = input_.find_first_of("/+-0123456789") == 0;
+    const bool is_compound = input_.find_first_of("/+-.0123456789") == 0;
     input_ = start;
     const std::string_view name = consume_while(input_, [is_compound](char character) {
       return is_letter(character) ||
-             (is_compound && (is_digit(character) ||
-                              std::string_view("/_+-:").find(character) != std::string_view::npos));
+             (is_compound && (is_digit(character) || std::string_view("/_+-:.").find(character) !=
+                                                         std::string_view::npos));
     });
     const std::optional<TimeZone> zone = TimeZone::find_by_name(name);
     if (std::string_view rest = name.substr(word.size());

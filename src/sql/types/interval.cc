@@ -5,6 +5,7 @@
 #include <functional>
 #include <iterator>
 
+#include <absl/strings/ascii.h>
 #include <fast_float/fast_float.h>
 #include <fmt/format.h>
 
@@ -234,7 +235,9 @@ class IntervalParser {
 
   void skip_separators() {
     consume_while(input_, [](char character) {
-      return is_whitespace(character) || character == ',' || character == '@';
+      return is_whitespace(character) ||
+             (absl::ascii_ispunct(character) &&
+              std::string_view("+-./").find(character) == std::string_view::npos);
     });
   }
 
