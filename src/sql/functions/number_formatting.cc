@@ -66,7 +66,9 @@ Value get_numeric_argument(const FunctionCall& call, std::size_t digit_count, in
   if (digit_count > (call.function.argument_types[0].is(types::float4) ? 6U : 15U)) {
     throw_unsupported("a number format with more digits than the floating-point type has");
   }
-  return parse_numeric(fmt::format("{:.{}f}", call.get_double(0), scale));
+  // A NaN with its sign bit set would print as "-nan".
+  const double number = call.get_double(0);
+  return parse_numeric(std::isnan(number) ? "NaN" : fmt::format("{:.{}f}", number, scale));
 }
 
 Value format_number(const FunctionCall& call) {
