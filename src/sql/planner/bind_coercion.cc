@@ -80,6 +80,7 @@ ExpressionPtr Binder::try_coerce(const ExpressionPtr& expression, Type type,
   }
   if (expression->type.is(types::unknown) && expression->kind == ExpressionKind::parameter) {
     untyped_parameters_.erase(expression);
+    has_qualified_interval_parameter_ |= type.is(types::interval) && type.typmod >= 0;
     return try_coerce(infer_parameter_type(*expression, type.drop_typmod()), type, cast_context);
   }
   const std::optional<Cast> cast = find_cast(expression->type, type, cast_context);

@@ -42,6 +42,9 @@ class Binder {
   // Throws 42P18 if a type could not be inferred.
   std::vector<Type> take_parameter_types();
   [[nodiscard]] bool has_session_literals() const { return has_session_literals_; }
+  [[nodiscard]] bool has_qualified_interval_parameter() const {
+    return has_qualified_interval_parameter_;
+  }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
  private:
@@ -327,6 +330,7 @@ class Binder {
 
   const EvaluationContext* literal_context_;
   bool has_session_literals_ = false;
+  bool has_qualified_interval_parameter_ = false;
   bool is_standalone_ = false;
   bool is_writing_ = false;
   // Nonzero while the query of a view is bound.

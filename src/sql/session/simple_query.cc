@@ -81,8 +81,11 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
     }
     session.transaction.open_snapshot({.is_for_write = statement->is_writing});
     environment.plan_statement(statement);
-    return reads_only_plain_tables(*statement->plan, environment.get_catalog()) ? statement
-                                                                                : nullptr;
+    const Plan& plan = *statement->plan;
+    return !plan.has_qualified_interval_parameter &&
+                   reads_only_plain_tables(plan, environment.get_catalog())
+               ? statement
+               : nullptr;
   } catch (const SqlError& error) {
     rethrow_if_canceled(error);
     return nullptr;

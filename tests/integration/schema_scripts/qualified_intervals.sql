@@ -1,0 +1,17 @@
+CREATE TABLE delays (id integer PRIMARY KEY, delay interval day DEFAULT '90', pause interval minute);
+INSERT INTO delays VALUES (1, '91', '1');
+INSERT INTO delays VALUES (2, '92', '2');
+INSERT INTO delays VALUES (3, '93', '3');
+INSERT INTO delays VALUES (4, '94', '4');
+UPDATE delays SET pause = '11' WHERE id = 1;
+UPDATE delays SET pause = '12' WHERE id = 2;
+UPDATE delays SET pause = '13' WHERE id = 3;
+UPDATE delays SET pause = '14' WHERE id = 4;
+INSERT INTO delays VALUES (11, '1', '1'), (21, '1', '1');
+INSERT INTO delays VALUES (12, '2', '2'), (22, '2', '2');
+INSERT INTO delays VALUES (13, '3', '3'), (23, '3', '3');
+INSERT INTO delays VALUES (14, '4', '4'), (24, '4', '4');
+INSERT INTO delays (id) VALUES (5);
+ALTER TABLE delays ADD COLUMN grace interval hour DEFAULT '2';
+SELECT * FROM delays ORDER BY id;
+SELECT column_default FROM information_schema.columns WHERE table_name = 'delays' ORDER BY column_name;
