@@ -35,11 +35,17 @@ Differences were fixed between runs.
 | 1,013,231, from 400000 | 2 | `char(n)` trimmed before its truncation to `name`; the has-NULL flag of `trim_array`, now skipped |
 | 1,013,850, from 500000 | 1 | `1 1.0` accepted as a date |
 | 1,012,469, from 600000 | 3 | a capture group in an optional atom inside a loop (fixed); `PT1.5H` as a time; `{"0"}` as an interval |
+| 1,013,630, from 700000 | 1 | `to_char` of a negative NaN |
+| 1,013,630, the same seeds | 0 | |
+| 1,011,130, from 800000 | 13 | twelve from one wrong stored value, since fixed: a shared plan read `'90'` for an `interval day` column as seconds; the SQLSTATE of an array literal as a timestamp |
 
 No run on new seeds has been free of mismatches. Casting 40,000 texts of other types to date and time
 types gave 400 mismatches, and half as many after three rules for splitting fields were matched. Our
 parser decodes as it reads, where PostgreSQL first splits the whole text into fields; agreeing on
 all malformed text would take the same structure.
+
+The wrong stored value appeared only from the third statement of one shape on, when its literals become
+parameters. Looking for its relatives found the same error in column defaults.
 
 No run found wrong rows from a join, index scan, grouping or window. Almost everything was in text
 input. A hand-picked list of edge cases then found six regular-expression differences in its first run,
