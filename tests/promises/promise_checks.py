@@ -13,7 +13,13 @@ from promise_workloads import (
 )
 
 REFUSAL_SECONDS = 5.0
-CONSTRAINT_SQLSTATES = {"bank": "23514", "unique": "23505", "foreign-key": "23503"}
+WORKLOAD_SQLSTATES = {
+    "bank": "23514",
+    "unique": "23505",
+    "foreign-key": "23503",
+    "cancel": "57014",
+    "rewrite": "55P03",
+}
 # For each table whose first final column is the writing operation: its workload and kind prefix.
 WRITERS = {
     "increments": ("counter", ""),
@@ -28,7 +34,11 @@ WRITERS = {
 
 def check_outcomes(record: Record) -> Iterator[str]:
     """P1: a transaction took effect once if acknowledged, never if refused, else at most once."""
-    for table, (workload, kind) in WRITERS.items():
+    yield from check_writers(record, WRITERS)
+
+
+def check_writers(record: Record, writers: dict[str, tuple[str, str]]) -> Iterator[str]:
+    for table, (workload, kind) in writers.items():
         row_counts = Counter(row[0] for row in record.get_rows(table))
         for operation in record.select_operations(workload, kind):
             row_count = row_counts.pop(operation.identifier, 0)
@@ -43,7 +53,7 @@ def check_outcomes(record: Record) -> Iterator[str]:
 
 def check_sqlstates(record: Record) -> Iterator[str]:
     for operation in record.operations:
-        expected = {"25006", "57P03", CONSTRAINT_SQLSTATES.get(operation.workload)}
+        expected = {"25006", "57P03", WORKLOAD_SQLSTATES.get(operation.workload)}
         expected |= INDEFINITE_SQLSTATES | {"40001"}
         if not operation.is_write and operation.workload != "sequence":
             expected -= {"40001", "25006", "08007"}

@@ -12,7 +12,7 @@ import psycopg
 from cluster import Node
 
 # After these errors nothing was written, even if they answer a commit.
-DEFINITE_SQLSTATES = {"40001", "25006", "57P03", "23503", "23505", "23514"}
+DEFINITE_SQLSTATES = {"40001", "25006", "57P03", "57014", "23503", "23505", "23514"}
 # These leave a commit's outcome unknown. None is a broken connection.
 INDEFINITE_SQLSTATES = {"08007", "57P01", None}
 DEFAULT_SETTINGS = {

@@ -19,6 +19,13 @@ import psycopg
 from cluster import Cluster, Node, wait_until
 from promise_checks import CHECKS
 from promise_faults import FAULT_NAMES, Faults
+from promise_long_checks import LONG_CHECKS
+from promise_long_workloads import (
+    LONG_FINAL_QUERIES,
+    LONG_SCHEMA,
+    LONG_SINGLE_CLIENT_WORKLOADS,
+    LONG_TWO_CLIENT_WORKLOADS,
+)
 from promise_record import Client, Record
 from promise_workloads import (
     FINAL_QUERIES,
@@ -32,6 +39,9 @@ CLUSTER_SIZE = 5
 # The fixture has ports for 20 nodes.
 MAXIMUM_REPLACEMENT_COUNT = 15
 SETTINGS = {"drain_timeout": "100s", "log_retention_size": "16MiB"}
+ALL_SINGLE_CLIENT_WORKLOADS = SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS
+ALL_TWO_CLIENT_WORKLOADS = TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS
+ALL_WORKLOAD_NAMES = [*ALL_SINGLE_CLIENT_WORKLOADS, *ALL_TWO_CLIENT_WORKLOADS]
 
 
 def execute_with_retry(node: Node, sql: str) -> list[Any]:
@@ -51,14 +61,17 @@ def execute_with_retry(node: Node, sql: str) -> list[Any]:
 class Load:
     """One client thread for each workload and node."""
 
-    def __init__(self, cluster: Cluster, record: Record, seed: int, is_weakened: bool) -> None:
+    def __init__(
+        self, cluster: Cluster, record: Record, workloads: list[str], seed: int, is_weakened: bool
+    ) -> None:
+        self._workloads = workloads
         self._cluster = cluster
         self._record = record
         self._is_weakened = is_weakened
         self._is_stopping = threading.Event()
         self._threads = [
             threading.Thread(target=self._run_client, args=[name, index, seed], daemon=True)
-            for name in WORKLOAD_NAMES
+            for name in workloads
             for index in range(CLUSTER_SIZE)
         ]
         for thread in self._threads:
@@ -77,11 +90,11 @@ class Load:
         try:
             while not self._is_stopping.wait(generator.expovariate(1 / mean_delay)):
                 client = get_client(node_index, True)
-                if workload in SINGLE_CLIENT_WORKLOADS:
-                    SINGLE_CLIENT_WORKLOADS[workload](client, generator)
+                if workload in ALL_SINGLE_CLIENT_WORKLOADS:
+                    ALL_SINGLE_CLIENT_WORKLOADS[workload](client, generator)
                 else:
                     other_client = get_client(generator.randrange(CLUSTER_SIZE), False)
-                    TWO_CLIENT_WORKLOADS[workload](client, other_client, generator)
+                    ALL_TWO_CLIENT_WORKLOADS[workload](client, other_client, generator)
         except Exception:
             self._record.violations.append(f"client {workload} failed: {traceback.format_exc()}")
         for client in clients.values():
@@ -90,7 +103,7 @@ class Load:
     def wait_for_progress(self) -> None:
         """Waits until every workload has succeeded, and every node has committed a write."""
         first_index = len(self._record.operations)
-        expected = {*WORKLOAD_NAMES, *(node.name for node in self._cluster.nodes)}
+        expected = {*self._workloads, *(node.name for node in self._cluster.nodes)}
 
         def has_progressed() -> bool:
             done = [each for each in self._record.operations[first_index:] if each.outcome == "ok"]
@@ -107,18 +120,25 @@ class Load:
 
 
 def record_run(
-    directory: Path, fault_names: Iterable[str], seed: int, is_weakened: bool = False
+    directory: Path,
+    fault_names: Iterable[str],
+    seed: int,
+    is_weakened: bool = False,
+    is_long: bool = False,
 ) -> Record:
     """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
     record = Record()
+    schema = SCHEMA + LONG_SCHEMA if is_long else SCHEMA
+    workloads = ALL_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES
+    final_queries = FINAL_QUERIES | LONG_FINAL_QUERIES if is_long else FINAL_QUERIES
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
         cluster = stack.enter_context(Cluster(directory, CLUSTER_SIZE, SETTINGS, is_emulated=True))
         record.process_starts += [(node.name, time.monotonic()) for node in cluster.nodes]
-        cluster.initialize_cluster().nodes[0].execute_sql(SCHEMA)
+        cluster.initialize_cluster().nodes[0].execute_sql(schema)
         for node in cluster.nodes:
             execute_with_retry(node, FINAL_QUERIES["counters"])
-        load = Load(cluster, record, seed, is_weakened)
+        load = Load(cluster, record, workloads, seed, is_weakened)
         stack.callback(load.stop_clients)
         faults = Faults(cluster, record, Random(seed))
         load.wait_for_progress()
@@ -132,7 +152,7 @@ def record_run(
         load.join_clients()
         for node in cluster.nodes:
             record.final_rows[node.name] = {
-                table: execute_with_retry(node, query) for table, query in FINAL_QUERIES.items()
+                table: execute_with_retry(node, query) for table, query in final_queries.items()
             }
         cluster.verify_data()
         for node in cluster.nodes:
@@ -168,13 +188,13 @@ def main() -> int:
     print(f"seed={arguments.seed}")
     names = generate_fault_names(arguments.faults, arguments.seed, arguments.duration)
     with (directory / "log-tails.txt").open("w") as output, contextlib.redirect_stdout(output):
-        record = record_run(directory, names, arguments.seed, arguments.weaken)
+        record = record_run(directory, names, arguments.seed, arguments.weaken, is_long=True)
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
     print("outcomes:", dict(Counter(f"{o.outcome} {o.sqlstate}" for o in record.operations)))
     print("successes:", dict(Counter(o.workload for o in record.operations if o.outcome == "ok")))
     violation_count = 0
-    for check in CHECKS:
+    for check in CHECKS + LONG_CHECKS:
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")

@@ -1,0 +1,68 @@
+"""Checks that only the long run adds. Each yields its violations."""
+
+from collections.abc import Iterator
+
+from promise_checks import check_writers
+from promise_record import Record
+from promise_workloads import LEASE_SECONDS
+
+# The deadline of a row is rounded up by at most 2% of its ttl.
+MAXIMUM_LEASE_SECONDS = LEASE_SECONDS * 1.02
+LONG_WRITERS = {
+    "staged_writes": ("staged", ""),
+    "cancelled_writes": ("cancel", ""),
+    "scans": ("resend", "send"),
+    "rewritten_writes": ("rewrite", "increment"),
+}
+
+
+def check_long_outcomes(record: Record) -> Iterator[str]:
+    """P1 for staged, cancelled and resent writes, and for writes during a schema change."""
+    yield from check_writers(record, LONG_WRITERS)
+
+
+def check_totals(record: Record) -> Iterator[str]:
+    """No increment of those writes is lost, repeated or partly applied."""
+    for workload, total, expected in record.get_rows("totals"):
+        if total != expected:
+            yield f"the total of workload {workload} is {total}, expected {expected}"
+
+
+def check_equal_results(record: Record) -> Iterator[str]:
+    """Key look-ups, prefix scans, indexes and the writers' records agree in every snapshot."""
+    for operation in record.operations:
+        results = operation.values.get("results", [])
+        if any(result != results[0] for result in results):
+            yield f"the results of one snapshot differ in {operation}"
+
+
+def check_resends(record: Record) -> Iterator[str]:
+    """A resend that changes nothing succeeds only if the original is committed."""
+    stored_scans = {scan for _, scan in record.get_rows("scans")}
+    for operation in record.select_operations("resend", "send", "ok"):
+        if operation.values["scan"] not in stored_scans:
+            yield f"the scan does not exist: {operation}"
+    for read in record.select_operations("resend", "read", "ok"):
+        if read.values["row_count"] != 1:
+            yield f"an acknowledged scan is missing in {read}"
+
+
+def check_expiry_deadlines(record: Record) -> Iterator[str]:
+    """A linearizable read that starts after a row's rounded deadline does not see the row."""
+    deadlines = {
+        insert.identifier: insert.end_time + MAXIMUM_LEASE_SECONDS
+        for insert in record.select_operations("expiry", "insert", "ok")
+    }
+    for read in record.select_operations("expiry", "read", "ok"):
+        for row in read.values["rows"]:
+            if (delay := read.start_time - deadlines.get(row, read.start_time)) > 0:
+                yield f"row {row} is visible {delay:.3f} s late in operation {read.identifier}"
+
+
+LONG_CHECKS = [
+    check_long_outcomes,
+    check_totals,
+    check_equal_results,
+    check_resends,
+    check_expiry_deadlines,
+]
