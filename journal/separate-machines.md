@@ -22,23 +22,24 @@ two in p99, so variants were compared within one run where that was possible.
 
 Two details were wrong at first. With one login thread per node, 2,040 logins at a 3 ms round trip took
 50 s; twelve threads take 6 s. And 3% of spare connections carried under a quarter of a lost site's
-load, so the first fault run measured the clients' queue; `--spare-percent 20` carries all of it.
+load, so the first fault run measured the clients' queue; `--spare-percent 20` carried it when the cluster had capacity to spare.
 
 ## What the runs found
 
-No run lost a commit, forked or crashed. These cost availability or speed:
+No run lost a commit or forked. One node crashed, and the rest cost availability or speed:
 
 | Finding | Evidence | Change |
 |---|---|---|
 | A limit in a version 1 control group was ignored | A 16 GiB budget under a 560 MiB limit; the kernel killed the node | Both versions are read |
-| Dropped indexes made flushes quadratic | Two `DROP INDEX` a second beside the peak: `RowCache::begin_flush` tested every cached row against every range, and was 99.9% of the flush thread. A flush took 30 to 40 s, so the next had more ranges. Nodes left `synced`, SIGTERM timed out, and a restart replayed 2 to 5 million entries | `DiscardedRanges` uses binary search |
+| A full disk aborted the node | RocksDB's info log ended in mid-line; its next line fails an assertion in Debian's build | That file's write errors are dropped |
+| Dropped indexes made flushes quadratic | Two `DROP INDEX` a second beside the peak: `RowCache::begin_flush` tested every cached row against every range, and was 99.9% of the flush thread. A flush took 30 to 40 s, so the next had more ranges. Nodes left `synced`, SIGTERM timed out, and a restart replayed 2 to 5 million entries | `DiscardedRanges` uses binary search. That still left 3 s per flush for the sweep, which now runs once a minute on another thread |
 | Unrelated DDL starved hot rows | The sequencer declined a forwarded transaction if the catalog's version had changed. After one decline the retry's version was older still, so 35% of the depot counters waited over 10 s for as long as the DDL ran | It compares the statement's types |
 | A donor dropped its joiner's log | With 4 GB free, under 5% of the disk, the pin was ignored. The joiner installed 18.8 GB, found no log, and started again, forever | Pins yield only below 1 GiB |
 | A full disk stayed full | Behind the slow flushes, 2.3 GB of rows grew to 7.3 GB on a 7.8 GB disk, which left no room to compact | Compactions are sized by the disk, and start early when it is nearly full |
 | Reads from disk were bound by thread hand-offs | At 48,000 writes a second only 0.7 threads waited for the disk, while 3.8 readers were runnable and the SQL loops spent a fifth of their time on the pool's mutex | The fiber starts a read-ahead and retries |
 | The budget was exceeded under a small limit | 300 to 365 MiB resident against 280 | The caches shrink to fit; 220 to 255 MiB against 265 |
 
-The second and third came from the history recorder, whose DDL had only ever run beside a small load.
+The two with DDL came from the history recorder, whose DDL had only ever run beside a small load.
 
 ## Wrong guess: evicted code
 
@@ -46,3 +47,58 @@ The memory control group showed 100,000 major faults after two minutes of load, 
 program's code with `mlock2`. Nodes with and without the lock then had 47 to 52 faults each. The counter
 was cumulative, and the faults came from the earlier run that thrashed until it was killed. The change
 was dropped.
+
+A run with "row not found" for the highest parcels looked like lost data. The script had started the
+workload while the load was still running.
+
+## The tail at the peak
+
+The bad seconds at 60,000 writes a second coincide with 1,000 to 4,000 packets dropped by the
+sequencer's own network device, whose queue holds 7 ms of its output. I suspected the transport's 12 ms
+bursts, and its reduction of the window after one burst of loss. One build switched between four
+variants every 10 s, in two runs of 160 s:
+
+| Variant | Seconds of 36 with p99 over 100 ms | Saturation, writes/s |
+|---|---|---|
+| Unchanged | 12 / 19 | 66,500 / 88,900 |
+| Bursts of 1.5 ms | 5 / 22 | 76,000 / 87,200 |
+| No reduction for the first loss in 200 ms | 2 / 15 | 100,200 / 80,100 |
+| Both | 7 / 21 | 83,300 / 87,600 |
+
+The first run looked like a gain, and the second did not confirm it. On simulated links, an 8 ms outage
+every 300 ms gave the same latencies with and without the third variant. None was kept.
+
+Datagrams of 5,400 bytes raised saturation from 74,800 to 119,000 and 131,000, which shows that the
+limit is packets through the tunnel, not the nodes. That needs jumbo frames between sites, so it was not
+kept either. What would help on any network is fewer packets from the sequencer: it sends four copies
+of the log, two of them to east. At saturation the windows are also unfair to the longest round trip, so
+west falls behind first.
+
+## Slow catch-up at the peak
+
+After one cut of central, its nodes fetched 45,000 entries a second while 60,000 arrived, and needed 74
+and 83 s. I suspected that transfers yield too early, at 3 ms of queueing. Five more cuts on another
+cluster took 3.4 and 3.9 s at 10 ms, 4.0 s at 6 ms, and 4.0 and 3.2 s at 3 ms, so the threshold stayed.
+That cluster had no DDL and no earlier backlog, and did not reproduce the problem; the cause is open.
+
+## Large data, by commit
+
+| Commit | Data, GB | Change | Highest rate |
+|---|---|---|---|
+| `b13ff54` | 5.5 | | 43,000/s |
+| `207029a` | 5.5 | Retry from the fiber, smaller filter partitions | 52,300/s |
+| `4f55cc5`, 7 SQL threads | 5.5 | | 56,300/s |
+| `7866d38` | 17.6 | | 48,900/s |
+| `3f30edf` | 17.6 | Both, and blocks aligned to pages | Holds 60,000/s |
+
+The changes were not measured one at a time on these machines.
+
+## Open
+
+- A donor whose checkpoint fills its disk keeps donating and stalls its own clients. It should end the
+  transfer, or pause compaction.
+- A joiner whose installed snapshot is too old needs room for a second one.
+- Under overload the two central nodes passed the sequencer's role back and forth four times in 10 s,
+  each finding the other closer, probably because the sequencer's own queue inflates its round trips.
+- A bulk load into nodes with a 265 MiB budget changed the sequencer seven times in 30 s.
+- A starting node logs that a peer "is not in the configuration" until it has read its log.
