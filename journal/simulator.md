@@ -74,6 +74,14 @@ past the timestamp at which later commits were certified, does not exist: views 
 timestamp. Each of five planted bugs is found within ten seeds, among them the one in which the
 clock advances between certification and logging.
 
+## One seed in a million
+
+The next run of 1,000,000 seeds failed once, on progress (`mixed`, seed 144830). A sequencer handed over
+to a node that it heard more slowly than the others. It saw their promises first, concluded that it had
+lost its quorum, stood for the next epoch at once and deposed its successor. That repeated every 2 s, and
+a joiner never got to its snapshot. A sequencer that resigns during a handover now waits one election
+timeout before it stands. The same million seeds then passed.
+
 ## The Spin model
 
 The first version did not finish in 100 s. Three reductions brought the two searches to 1.5 and 2.1 million states: data entries only in the first epoch, no record of acknowledgements that precede the opening entry, and forgetting who acknowledged what is already stable. All eleven removed rules still give counterexamples.

@@ -39,6 +39,8 @@ class Election {
   // Precondition: the node is a follower without a live sequencer. `had_sequencer` says whether the
   // promised epoch had one.
   [[nodiscard]] bool should_start_candidacy(bool had_sequencer);
+  // Gives another node's election one timeout to finish.
+  void defer_candidacy() { deadline_ = context_.current_time + context_.options.election_timeout; }
   // Restarts the wait for a better candidate.
   void reset_eligibility() { eligible_time_.reset(); }
   [[nodiscard]] Epoch select_next_epoch() const;

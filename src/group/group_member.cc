@@ -387,6 +387,11 @@ void GroupMember::evaluate_candidate() {
 
 void GroupMember::evaluate_sequencer() {
   if (const std::optional<std::string_view> reason = handover_.find_resignation_reason()) {
+    // The others' promises to the successor can arrive before the successor's own request. A
+    // candidacy now would depose it.
+    if (handover_.get_successor()) {
+      election_.defer_candidacy();
+    }
     resign_role(*reason);
   } else if (handover_.is_later_epoch_needed()) {
     start_candidacy("a node has promised a later epoch");
