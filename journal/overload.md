@@ -47,3 +47,10 @@ so no admission control was added.
   second, with all peer routes flapping, and in several runs during the burst too. One sampled run showed no
   protocol thread stalled for 150 ms, which points at the datagram path or the emulator, or at the
   other work on those processors.
+  With most other work kept off the four processors, the same load and a closed loop caused no loss of a
+  node and about a dozen route changes per node, start-up included. So the other work is the likely cause.
+  The sequencer's role still moved twice between the two central nodes, whose round trips include their
+  queueing.
+
+Two later runs are in `docs/performance.md`. In the one with 70%, throughput under constant overload moved
+between 22,000 and 41,000 a second, so the ratio mostly compares two moments of a shared host.
