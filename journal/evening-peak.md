@@ -152,3 +152,15 @@ That is 175 to 205 us, so 150,000 a second needs 80 to 95% of the machine, and w
 under 100 ms depends on the host's other tenants. Latency is 4 to 5 ms above the network's floor: 0.6 ms
 for the client and the SQL, about 1 ms for the sync, and the rest in some twenty thread hand-offs and
 batch boundaries, of which no single one showed in the table of knobs.
+
+## What remains
+
+Two 5-minute runs had a p99 of 53 and 75 ms, with medians of 25 and 29 ms where quiet runs have 17. In
+the second the host was measurably contended; in the first, steal time was not recorded. Three 90 s runs
+on a quiet host had a p99 of 27 ms in the median second and 74 to 78 ms overall, from four or five seconds
+with commit gaps of 56 to 102 ms. An 80 s run on another machine had no such second, and 33 ms. With
+1 million parcels, single sites had 138 to 334 ms while commits elsewhere went on, which points at one
+node's SQL loops rather than the disk.
+
+Next: keep the trace of long loop iterations, with disk and steal counters per second, running through
+several 5-minute runs, so that each slow second has a recorded cause.
