@@ -130,6 +130,7 @@ def record_result(options, label, report=None, **fields):
             "read_p99_ms": [types[name]["p99_ms"] for name in types if "tracking" in name],
             "gap_ms": report["longest_commit_gap_ms"],
             "cpu_us": round(report["cpu_microseconds_per_write"]["servers"] or 0),
+            "steal_ms": round(report["steal_ms_per_second"]),
         }
     summary |= fields
     print(

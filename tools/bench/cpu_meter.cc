@@ -32,16 +32,19 @@ Duration read_process_tree_time(pid_t process_id) {
   return total;
 }
 
-Duration read_machine_time() {
+CpuUsage read_machine_totals() {
   std::string label;
   std::int64_t user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, irq = 0, soft_irq = 0;
+  std::int64_t steal = 0;
   std::ifstream("/proc/stat") >> label >> user >> nice >> system >> idle >> io_wait >> irq >>
-      soft_irq;
-  return convert_ticks(user + nice + system + irq + soft_irq);
+      soft_irq >> steal;
+  return {.machine = convert_ticks(user + nice + system + irq + soft_irq),
+          .steal = convert_ticks(steal)};
 }
 
 CpuUsage read_totals(const std::vector<Endpoint>& endpoints) {
-  CpuUsage totals{.client = read_process_tree_time(getpid()), .machine = read_machine_time()};
+  CpuUsage totals = read_machine_totals();
+  totals.client = read_process_tree_time(getpid());
   for (const Endpoint& endpoint : endpoints) {
     if (!endpoint.pid_file.empty()) {
       pid_t process_id = 0;
@@ -61,6 +64,7 @@ void CpuMeter::take_sample() {
   CpuUsage totals = read_totals(endpoints_);
   usage_.client += totals.client - previous_totals_.client;
   usage_.machine += totals.machine - previous_totals_.machine;
+  usage_.steal += totals.steal - previous_totals_.steal;
   for (const auto& [name, total] : totals.servers) {
     usage_.servers[name] += std::max(total - previous_totals_.servers[name], Duration::zero());
   }

@@ -12,6 +12,8 @@ namespace quorate::bench {
 struct CpuUsage {
   Duration client{};
   Duration machine{};
+  // Time in which a virtual processor was runnable but the hypervisor ran something else.
+  Duration steal{};
   // By node name, for endpoints that have a pid_file. Includes child processes.
   std::map<std::string, Duration> servers;
 };

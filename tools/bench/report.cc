@@ -84,13 +84,16 @@ Json build_document(const Options& options, const RunResult& run,
                     const std::vector<NodeCheck>& checks, const Ledger& ledger) {
   // The rate counts what ended within the measured period, so overload cannot inflate it.
   std::uint64_t completed_count = 0;
+  Duration steal_time{};
   Json seconds = Json::array();
   for (const SecondSummary& second : run.seconds) {
     completed_count += second.completed_count;
+    steal_time += second.steal_time;
     seconds.push_back({{"count", second.completed_count},
                        {"failure_count", second.failure_count},
                        {"p50_ms", to_milliseconds(second.p50)},
-                       {"p99_ms", to_milliseconds(second.p99)}});
+                       {"p99_ms", to_milliseconds(second.p99)},
+                       {"steal_ms", to_milliseconds(second.steal_time)}});
   }
   const double duration_seconds = std::chrono::duration<double>(options.duration).count();
   const WallTime start_time = run.schedule.to_wall_time(run.schedule.measurement_start);
@@ -106,6 +109,8 @@ Json build_document(const Options& options, const RunResult& run,
       {"deleted_event_count", run.statistics.deleted_event_count},
       {"lost_connection_count", run.statistics.lost_connection_count},
       {"failure_reasons", run.statistics.failure_reasons},
+      {"steal_ms_per_second",
+       std::chrono::duration<double, std::milli>(steal_time).count() / duration_seconds},
       {"cpu_microseconds_per_write", describe_cpu(run.cpu, completed_count)}};
   document.update(describe_nodes(options, run, [](const Endpoint&) { return true; }));
   for (const Endpoint& endpoint : options.endpoints) {
@@ -165,6 +170,8 @@ std::string format_table(const Json& document) {
   text += fmt::format("CPU per write: servers {}, client {} us, whole machine {} us\n",
                       cpu["servers"].is_null() ? "unknown" : format_number(cpu["servers"]) + " us",
                       format_number(cpu["client"]), format_number(cpu["machine"]));
+  text +=
+      fmt::format("Steal time: {} ms per second\n", format_number(document["steal_ms_per_second"]));
   for (const auto& [reason, count] : document["failure_reasons"].items()) {
     text += fmt::format("Failures: {} x {}\n", count.dump(), reason);
   }

@@ -70,7 +70,7 @@ void RunResult::merge_from(const RunResult& other) {
     second = {second.completed_count + addend.completed_count,
               second.failure_count + addend.failure_count,
               get_higher_latency(second.p50, addend.p50),
-              get_higher_latency(second.p99, addend.p99)};
+              get_higher_latency(second.p99, addend.p99), second.steal_time + addend.steal_time};
   }
   cpu.client += other.cpu.client;
   cpu.machine += other.cpu.machine;
@@ -115,10 +115,12 @@ RunResult run_workload(const Options& options, const Backend& backend, Ledger& l
   for (MonotonicTime time = schedule.start; time <= schedule.end; time += 1s) {
     std::this_thread::sleep_until(time);
     if (time > schedule.start) {
-      const SecondSummary summary = report_progress(workers, time - schedule.measurement_start);
+      SecondSummary summary = report_progress(workers, time - schedule.measurement_start);
       if (cpu_meter) {
-        result.seconds.push_back(summary);
+        const Duration previous_steal_time = cpu_meter->get_usage().steal;
         cpu_meter->take_sample();
+        summary.steal_time = cpu_meter->get_usage().steal - previous_steal_time;
+        result.seconds.push_back(summary);
       }
     }
     if (time == schedule.measurement_start) {

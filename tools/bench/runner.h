@@ -18,8 +18,10 @@ struct SecondSummary {
   std::uint64_t failure_count = 0;
   std::optional<Duration> p50;
   std::optional<Duration> p99;
+  // Summed over the processors of the clients' machines.
+  Duration steal_time{};
 
-  void serialize(auto& archive) { archive(completed_count, failure_count, p50, p99); }
+  void serialize(auto& archive) { archive(completed_count, failure_count, p50, p99, steal_time); }
 };
 
 struct RunResult {
