@@ -3,32 +3,73 @@
 #include <cstddef>
 #include <fstream>
 
+#include <jemalloc/jemalloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/types.h>
 #include <unistd.h>
 
+#include "server/heap_reserve.h"
+
 // Null in tests and under sanitizers, which do not link jemalloc.
-extern "C" __attribute__((weak)) int mallctl(const char* name, void* old_value,
-                                             std::size_t* old_size, void* new_value,
-                                             std::size_t new_size);
+#pragma weak mallctl
 
 // jemalloc reads this before main(), and cannot enable huge pages later. Most of a transaction's
 // time is cache and TLB misses. An arena for each thread would cost 25 MiB.
-extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,narenas:16";
+const char* malloc_conf = "thp:always,metadata_thp:auto,narenas:16";
 
 namespace quorate {
 namespace {
 
 // Below this, a partly used huge page for each thread is a large share of the budget.
 constexpr std::uint64_t min_huge_page_budget = std::uint64_t{2} << 30U;
+constexpr std::size_t huge_page_size = std::size_t{2} << 20U;
 // The resident part of the program and its libraries.
 constexpr std::uint64_t program_size = std::uint64_t{32} << 20U;
 
 template <typename T>
 void set_option(const char* name, T value) {
-  if (const int error = mallctl(name, nullptr, nullptr, &value, sizeof(value)); error != 0) {
+  if (const int error = mallctl(name, nullptr, nullptr, static_cast<void*>(&value), sizeof(T));
+      error != 0) {
     spdlog::warn("cannot configure the allocator: option={} errno={}", name, error);
+  }
+}
+
+template <typename T>
+T get_option(const char* name) {
+  T value{};
+  std::size_t size = sizeof(T);
+  mallctl(name, static_cast<void*>(&value), &size, nullptr, 0);
+  return value;
+}
+
+// Makes the arenas grow by the blocks of a HeapReserve, which is never destroyed.
+void install_heap_reserve() {
+  static extent_hooks_t* const default_hooks = get_option<extent_hooks_t*>("arena.0.extent_hooks");
+  static HeapReserve& reserve = *new HeapReserve([] {
+    bool is_zeroed = true;
+    bool is_committed = true;
+    return default_hooks->alloc(default_hooks, nullptr, HeapReserve::block_size, huge_page_size,
+                                &is_zeroed, &is_committed, 0);
+  });
+  static extent_hooks_t hooks = [] {
+    extent_hooks_t result = *default_hooks;
+    result.alloc = [](extent_hooks_t*, void* address, std::size_t size, std::size_t alignment,
+                      bool* is_zeroed, bool* is_committed, unsigned arena_index) {
+      if (address == nullptr && size == HeapReserve::block_size && alignment <= huge_page_size) {
+        if (void* block = reserve.take_block()) {
+          *is_zeroed = *is_committed = true;
+          return block;
+        }
+      }
+      return default_hooks->alloc(default_hooks, address, size, alignment, is_zeroed, is_committed,
+                                  arena_index);
+    };
+    return result;
+  }();
+  for (unsigned index = 0; index < get_option<unsigned>("opt.narenas"); ++index) {
+    set_option(fmt::format("arena.{}.extent_hooks", index).c_str(), &hooks);
+    set_option(fmt::format("arena.{}.retain_grow_limit", index).c_str(), HeapReserve::block_size);
   }
 }
 
@@ -44,10 +85,7 @@ std::int64_t read_anonymous_memory_size() {
 // Pages that the allocator keeps for reuse. The index 4096 means all arenas.
 std::int64_t read_unused_page_count() {
   set_option("epoch", std::uint64_t{0});  // Refreshes the statistics.
-  std::size_t page_count = 0;
-  std::size_t size = sizeof(page_count);
-  mallctl("stats.arenas.4096.pdirty", &page_count, &size, nullptr, 0);
-  return static_cast<std::int64_t>(page_count);
+  return static_cast<std::int64_t>(get_option<std::size_t>("stats.arenas.4096.pdirty"));
 }
 
 }  // namespace
@@ -57,7 +95,9 @@ void configure_allocator(std::uint64_t memory_budget) {
     return;
   }
   const bool is_large = memory_budget >= min_huge_page_budget;
-  if (!is_large) {
+  if (is_large) {
+    install_heap_reserve();
+  } else {
     prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   }
   // Freed pages are kept this long, because faulting them in again is slow in a virtual machine.

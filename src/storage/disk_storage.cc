@@ -38,6 +38,8 @@ constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
 // A flush has seconds to spare, unlike the clients and the applier that may share its processor.
 constexpr int flush_niceness = 5;
 constexpr std::chrono::milliseconds poll_interval{200};
+// Several poll intervals of commits at the highest rate.
+constexpr std::size_t max_populated_ahead_size = std::size_t{64} << 20U;
 constexpr std::chrono::milliseconds full_disk_retry_interval{2000};
 
 struct UnflushedTable {
@@ -540,7 +542,12 @@ void DiskStorage::run_memory_thread() {
   std::unique_lock lock(mutex_);
   while (!changed_.wait_for(lock, poll_interval, [this] { return is_stopping_; })) {
     std::shared_ptr<RowCache> cache = cache_;
+    std::shared_ptr<RecentTable> active_rows = active_.rows;
+    const std::size_t used_size = active_.used_size;
     lock.unlock();
+    // Spares the applier the page faults of a table that is not a recycled one.
+    std::exchange(active_rows, nullptr)
+        ->populate(std::min({2 * used_size, used_size + max_populated_ahead_size, table_size_}));
     auto size = static_cast<std::int64_t>(memory_plan_.cache_size);
     if (options_.measure_free_memory) {
       const auto usage = static_cast<std::int64_t>(cache->get_memory_usage() +

@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "common/assert.h"
+#include "common/page_population.h"
 
 namespace quorate {
 namespace {
@@ -37,10 +38,10 @@ MemoryRegion::~MemoryRegion() {
 }
 
 void MemoryRegion::populate(std::size_t size) {
-  constexpr std::size_t min_page_size = 4096;
-  for (std::size_t offset = 0; offset < size; offset += min_page_size) {
-    volatile char& byte = data_[offset];
-    byte = byte;
+  const std::scoped_lock lock(population_mutex_);
+  if (size = std::min(size, size_); size > populated_size_) {
+    populate_pages({data_ + populated_size_, data_ + size});
+    populated_size_ = size;
   }
 }
 
@@ -79,6 +80,8 @@ absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
   if (fdatasync(descriptor) != 0) {
     return make_error();
   }
+  const std::scoped_lock lock(population_mutex_);
+  populated_size_ = size_;
   // A failed MAP_FIXED may have removed the old mapping, so it cannot be reported and survived.
   const void* mapping = mmap(data_, used_size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, 0);
   QUORATE_ASSERT(mapping == data_, "cannot map used_size={} bytes: {}", used_size,

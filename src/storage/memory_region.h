@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <mutex>
 
 #include <absl/status/status.h>
 
@@ -21,7 +22,8 @@ class MemoryRegion {
   [[nodiscard]] char* get_data() const { return data_; }
   [[nodiscard]] std::size_t get_size() const { return size_; }
 
-  // Takes the page faults of the first `size` bytes now. Precondition: no other thread uses them.
+  // Takes the page faults of the first `size` bytes now, unless an earlier call has or the region
+  // is spilled. Concurrent users are unaffected.
   void populate(std::size_t size);
   // Backs the region with huge pages from now on, pages already touched included, where the kernel
   // can. Concurrent users are unaffected.
@@ -34,6 +36,8 @@ class MemoryRegion {
  private:
   char* data_;
   std::size_t size_;
+  std::mutex population_mutex_;
+  std::size_t populated_size_ = 0;
 };
 
 }  // namespace quorate
