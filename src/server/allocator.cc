@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <fstream>
+#include <span>
 
 #include <jemalloc/jemalloc.h>
 #include <spdlog/spdlog.h>
@@ -29,8 +30,8 @@ constexpr std::uint64_t program_size = std::uint64_t{32} << 20U;
 
 template <typename T>
 void set_option(const char* name, T value) {
-  if (const int error = mallctl(name, nullptr, nullptr, static_cast<void*>(&value), sizeof(T));
-      error != 0) {
+  const auto bytes = std::as_writable_bytes(std::span(&value, 1));
+  if (const int error = mallctl(name, nullptr, nullptr, bytes.data(), bytes.size()); error != 0) {
     spdlog::warn("cannot configure the allocator: option={} errno={}", name, error);
   }
 }
@@ -38,8 +39,9 @@ void set_option(const char* name, T value) {
 template <typename T>
 T get_option(const char* name) {
   T value{};
-  std::size_t size = sizeof(T);
-  mallctl(name, static_cast<void*>(&value), &size, nullptr, 0);
+  const auto bytes = std::as_writable_bytes(std::span(&value, 1));
+  std::size_t size = bytes.size();
+  mallctl(name, bytes.data(), &size, nullptr, 0);
   return value;
 }
 
