@@ -10,6 +10,17 @@ constexpr Duration log_pin_timeout = std::chrono::hours(1);
 
 }  // namespace
 
+// Applied entries are stable, so no later epoch can replace them. A log that ends before them
+// awaits its reset after a snapshot, and may hold a deposed sequencer's entries.
+absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition applied,
+                                                   SequenceNumber first_sequence_number) {
+  if (first_sequence_number > applied.sequence_number || log.get_state().last_position < applied) {
+    return SharedBytes();
+  }
+  const absl::StatusOr<SharedBytes> bytes = log.read(first_sequence_number, chunk_size);
+  return bytes.ok() ? truncate_batches(*bytes, applied.sequence_number) : bytes;
+}
+
 absl::StatusOr<BackupDescription> BackupSource::begin_backup() {
   if (checkpoints_.size() >= max_checkpoint_count) {
     return absl::ResourceExhaustedError(
@@ -52,16 +63,8 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
   }
   replica_.pin_log(request.first_sequence_number);
   last_log_read_time_ = clock_.get_monotonic_time();
-
-  // Applied entries are stable, so no later epoch can replace them. A log that ends before them
-  // awaits its reset after a snapshot, and may hold a deposed sequencer's entries.
-  const LogPosition applied = storage_.get_applied_state().position;
-  if (request.first_sequence_number > applied.sequence_number ||
-      log_.get_state().last_position < applied) {
-    return SharedBytes();
-  }
-  const absl::StatusOr<SharedBytes> bytes = log_.read(request.first_sequence_number, chunk_size);
-  return bytes.ok() ? truncate_batches(*bytes, applied.sequence_number) : bytes;
+  return read_committed_batches(log_, storage_.get_applied_state().position,
+                                request.first_sequence_number);
 }
 
 void BackupSource::release_abandoned_resources() {

@@ -9,6 +9,11 @@
 
 namespace quorate {
 
+// Returns whole batches of `log` from first_sequence_number through at most `applied`, the
+// storage's position. The result is empty while no such batch is known to be committed.
+absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition applied,
+                                                   SequenceNumber first_sequence_number);
+
 // Serves checkpoints and applied log entries to `quorate backup` and `quorate archive`. Methods
 // block on the disk. Not thread-safe.
 class BackupSource {

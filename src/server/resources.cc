@@ -7,18 +7,18 @@
 #include <unistd.h>
 
 namespace quorate {
-namespace {
 
-std::uint64_t read_memory_limit() {
+std::uint64_t read_memory_limit(const std::filesystem::path& root_directory) {
   auto limit = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  std::ifstream memberships("/proc/self/cgroup");
+  std::ifstream memberships(root_directory / "proc/self/cgroup");
   for (std::string line; std::getline(memberships, line);) {
     // A line is ID:CONTROLLERS:/GROUP. Version 2 of control groups lists no controller.
     const bool is_version_2 = line.starts_with("0::/");
     if (!is_version_2 && line.find(":memory:/") == std::string::npos) {
       continue;
     }
-    const char* root = is_version_2 ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
+    const std::filesystem::path root =
+        root_directory / (is_version_2 ? "sys/fs/cgroup" : "sys/fs/cgroup/memory");
     const char* file_name = is_version_2 ? "memory.max" : "memory.limit_in_bytes";
     for (std::filesystem::path group = line.substr(line.find('/') + 1);;
          group = group.parent_path()) {
@@ -34,13 +34,11 @@ std::uint64_t read_memory_limit() {
   return limit;
 }
 
-}  // namespace
-
 NodeResources compute_resources(const NodeSettings& settings, std::size_t host_node_count) {
   constexpr std::uint64_t min_memory_budget = std::uint64_t{256} << 20U;
   const std::size_t processor_count = std::thread::hardware_concurrency() / host_node_count;
   return {.memory_budget = settings.memory_budget.value_or(
-              std::max(read_memory_limit() / 2 / host_node_count, min_memory_budget)),
+              std::max(read_memory_limit("/") / 2 / host_node_count, min_memory_budget)),
           .sql_thread_count = settings.sql_thread_count.value_or(
               std::clamp<std::size_t>(processor_count / 2, 1, 16)),
           .storage_thread_count = std::clamp<std::size_t>(processor_count / 2, 2, 8)};

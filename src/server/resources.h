@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 
 #include "server/configuration.h"
 
@@ -25,6 +26,10 @@ struct NodeResources {
   // The most that any one queue or small cache may take.
   [[nodiscard]] std::size_t get_buffer_limit() const { return memory_budget / 32; }
 };
+
+// The least of this host's memory and the limits of the process's control groups and their
+// ancestors, which are read from proc and sys under `root_directory`.
+std::uint64_t read_memory_limit(const std::filesystem::path& root_directory);
 
 // Fills unset settings from this host's memory and processors, control-group limits included,
 // shared equally by `host_node_count` nodes.

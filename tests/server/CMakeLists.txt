@@ -1,1 +1,1 @@
-quorate_add_tests(quorate_server)
+quorate_add_tests(quorate_server quorate_simulated_file_system)

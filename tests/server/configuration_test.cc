@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "server/errors.h"
-#include "server/resources.h"
 
 namespace quorate {
 namespace {
@@ -121,11 +120,6 @@ TEST(ConfigurationTest, RefusesTooManyNodesAndDeepNesting) {
     dotted_key += ".a";
   }
   EXPECT_THROW(parse_text(dotted_key + " = 1"), OperationError);
-}
-
-TEST(ResourcesTest, DefaultBudgetIsSharedByTheNodesOfAHost) {
-  EXPECT_EQ(compute_resources({}, 2).memory_budget, compute_resources({}, 1).memory_budget / 2);
-  EXPECT_EQ(compute_resources({.memory_budget = 1U << 30U}, 5).memory_budget, 1U << 30U);
 }
 
 }  // namespace

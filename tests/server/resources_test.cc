@@ -1,0 +1,57 @@
+#include "server/resources.h"
+
+#include <cstdlib>
+#include <fstream>
+
+#include <gtest/gtest.h>
+
+namespace quorate {
+namespace {
+
+TEST(ResourcesTest, DefaultBudgetIsSharedByTheNodesOfAHost) {
+  EXPECT_EQ(compute_resources({}, 2).memory_budget, compute_resources({}, 1).memory_budget / 2);
+  EXPECT_EQ(compute_resources({.memory_budget = 1U << 30U}, 5).memory_budget, 1U << 30U);
+}
+
+class MemoryLimitTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(mkdtemp(root_directory.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(root_directory); }
+
+  void write_file(const std::filesystem::path& path, std::string_view text) const {
+    std::filesystem::create_directories(root_directory / path.parent_path());
+    std::ofstream(root_directory / path) << text << '\n';
+  }
+
+  std::string root_directory = testing::TempDir() + "memory-limit-XXXXXX";
+};
+
+TEST_F(MemoryLimitTest, Version1LimitIsTheLeastOfTheMemoryGroupAndItsAncestors) {
+  const std::uint64_t host_memory_size = read_memory_limit(root_directory);
+  write_file("proc/self/cgroup", "5:cpu,cpuacct:/other\n4:memory:/slice/node\n0::/slice/node");
+  write_file("sys/fs/cgroup/memory/other/memory.limit_in_bytes", "1000");
+  // The kernel's value for a group without a limit.
+  write_file("sys/fs/cgroup/memory/slice/node/memory.limit_in_bytes", "9223372036854771712");
+  EXPECT_EQ(read_memory_limit(root_directory), host_memory_size);
+  write_file("sys/fs/cgroup/memory/slice/memory.limit_in_bytes", "600000000");
+  EXPECT_EQ(read_memory_limit(root_directory), 600'000'000U);
+  write_file("sys/fs/cgroup/memory/slice/node/memory.limit_in_bytes", "500000000");
+  EXPECT_EQ(read_memory_limit(root_directory), 500'000'000U);
+}
+
+// A container sees its own group at the root of the mount, whatever the group's path is.
+TEST_F(MemoryLimitTest, Version1LimitOfAContainerIsAtTheRoot) {
+  write_file("proc/self/cgroup", "4:memory:/docker/0123");
+  write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "400000000");
+  EXPECT_EQ(read_memory_limit(root_directory), 400'000'000U);
+}
+
+TEST_F(MemoryLimitTest, Version2GroupWithoutALimitHasItsParents) {
+  write_file("proc/self/cgroup", "0::/slice/node");
+  write_file("sys/fs/cgroup/slice/node/memory.max", "max");
+  write_file("sys/fs/cgroup/slice/memory.max", "300000000");
+  EXPECT_EQ(read_memory_limit(root_directory), 300'000'000U);
+}
+
+}  // namespace
+}  // namespace quorate
