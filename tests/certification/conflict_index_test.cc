@@ -106,6 +106,27 @@ TEST(ConflictIndexTest, VerdictsMatchALinearSearchWithinTheMemoryLimit) {
   }
 }
 
+// A cleanup that runs periodically over the whole index pauses certification, and makes the
+// snapshots in flight too old.
+TEST(ConflictIndexTest, SustainedCommitsEvictInSmallStepsAndKeepRecentSnapshots) {
+  constexpr std::size_t memory_limit = std::size_t{8} << 20U;
+  constexpr std::size_t max_eviction_size = std::size_t{1} << 20U;
+  constexpr std::uint64_t snapshot_age = 40'000;
+  ConflictIndex index({}, memory_limit);
+  std::uint64_t eviction_count = 0;
+  for (std::uint64_t number = 1; number <= 400'000; ++number) {
+    std::string mutations;
+    append_mutation(mutations, {.key = fmt::format("key{:020}", number * 2'654'435'761)});
+    const std::size_t previous_usage = index.get_memory_usage();
+    const SequenceNumber previous_horizon = index.get_horizon();
+    index.record(mutations, {number});
+    eviction_count += index.get_horizon() > previous_horizon ? 1 : 0;
+    ASSERT_LE(previous_usage, index.get_memory_usage() + max_eviction_size) << number;
+    ASSERT_LE(index.get_horizon().value, number - std::min(number, snapshot_age));
+  }
+  EXPECT_GT(eviction_count, 20U);
+}
+
 TEST(ConflictIndexTest, RowThatExpiresAtTheBatchTimestampConflicts) {
   const ConflictIndex index({}, 4096);
   const WallTime deadline(Duration(100));
