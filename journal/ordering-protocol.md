@@ -52,3 +52,8 @@ so this adds reads but no round trip.
 which would hide a slow disk from that node's clients. With five nodes in three sites the local
 acknowledgement is part of the fastest quorum anyway, and waiting keeps the storage from ever being
 ahead of the log except after a snapshot.
+
+**The only node of a cluster waits 15 s for its disk, not 0.7 s.** The stall timeout exists so that a
+working quorum can replace a sequencer. With one node it only turned a slow commit into an unknown outcome
+after 2.7 s, which an ordinary write-back burst can cause. No timeout at all was rejected: a client of a
+dead disk would wait forever, and `/ready` would keep reporting success.
