@@ -163,6 +163,34 @@ def measure_peak(options):
         record_result(options, "peak", report, memory_mib=read_peak_memory(cluster), epoch=epoch)
 
 
+def sample_resources(node):
+    process_directory = Path(f"/proc/{node.process.pid}")
+    status = (process_directory / "status").read_text()
+    metrics = node.get_metrics()
+    return {
+        "resident_mib": int(status.split("VmRSS:")[1].split()[0]) >> 10,
+        "descriptors": len(os.listdir(process_directory / "fd")),
+        "storage_mib": int(metrics["quorate_storage_disk_bytes"]) >> 20,
+        "log_mib": int(metrics["quorate_log_bytes"]) >> 20,
+        "view_changes": int(metrics["quorate_view_changes_total"]),
+    }
+
+
+def measure_soak(options):
+    """One run at --rate, with each minute's lowest and highest resource use of any node."""
+    with create_cluster(options) as cluster:
+        load = start_quorate_load(options, cluster)
+        for minute in range(1, options.duration // 60 + 1):
+            samples = []
+            for _ in range(12):
+                samples += map(sample_resources, cluster.nodes)
+                time.sleep(4.9)
+            columns = {name: [sample[name] for sample in samples] for name in samples[0]}
+            ranges = {name: [min(values), max(values)] for name, values in columns.items()}
+            record_result(options, f"minute {minute}", **ranges)
+        record_result(options, "soak", collect_report(load))
+
+
 def measure_capacity(options):
     """T2 and T3: rising rates until p99 exceeds 100 ms, then saturation."""
     with create_cluster(options) as cluster:
@@ -175,34 +203,65 @@ def measure_capacity(options):
         record_result(options, "quorate saturated", report, memory_mib=read_peak_memory(cluster))
 
 
+def set_affinity(process, processors):
+    command = ["taskset", "-acp", ",".join(map(str, processors)), str(process.pid)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def count_recovery_seconds(seconds, max_p99_ms):
+    """Returns the index of the first of three consecutive seconds within max_p99_ms, or None."""
+    is_fast = [(each["p99_ms"] or float("inf")) <= max_p99_ms for each in seconds]
+    return next((index for index in range(len(seconds)) if sum(is_fast[index:][:3]) == 3), None)
+
+
 def measure_overload(options):
-    """Half the capacity, twice the capacity for 15 s, then half again."""
-    burst_seconds = 15
+    """Twice the capacity for 20 s, then half of it, with and without a backlog in the clients.
+
+    The nodes get only --node-processor-count processors, so that they saturate before the clients.
+    """
+    burst_seconds = 20
+    node_processors = PROCESSORS[: options.node_processor_count]
+    other_processors = PROCESSORS[options.node_processor_count :]
+
+    def run_load(*flags, **values):
+        load = start_quorate_load(options, cluster, *flags, threads=4, **values)
+        set_affinity(load.process, other_processors)
+        return collect_report(load)
+
+    def measure_saturation(connection_count):
+        values = {"connections": connection_count, "warmup": 5, "duration": burst_seconds}
+        report = run_load("--closed-loop", "--skip-check", **values)
+        record_result(options, "saturated", report, connections=connection_count)
+        return round(report["writes_per_second"])
+
     with create_cluster(options) as cluster:
-        for node in cluster.nodes if options.node_processors else []:
-            command = ["taskset", "-acp", options.node_processors, str(node.process.pid)]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        load = start_quorate_load(options, cluster, "--closed-loop", "--skip-check", duration=10)
-        report = collect_report(load)
-        record_result(options, "saturated", report)
-        capacity = round(report["writes_per_second"])
-        load = start_quorate_load(options, cluster, "--skip-check", rate=capacity // 2, duration=10)
-        report = collect_report(load)
-        record_result(options, "half the capacity", report)
-        recovered_p50_ms = 2 * report["writes"]["p50_ms"]
-        values = {"rate": capacity // 2, "burst_factor": 4, "burst_duration": burst_seconds}
-        report = collect_report(start_quorate_load(options, cluster, duration=35, **values))
-        burst, later = report["seconds"][:burst_seconds], report["seconds"][burst_seconds:]
-        is_recovered = [(each["p50_ms"] or float("inf")) <= recovered_p50_ms for each in later]
-        record_result(
-            options,
-            "overload",
-            report,
-            goodput_share=round(sum(each["count"] for each in burst) / burst_seconds / capacity, 2),
-            recovery_seconds=is_recovered.index(True) if any(is_recovered) else None,
-            memory_mib=read_peak_memory(cluster),
-            epoch=cluster.find_sequencer().get_status()["epoch"],
+        for node in cluster.nodes:
+            set_affinity(node.process, node_processors)
+        # Fills the caches, and the events' retention period.
+        run_load("--closed-loop", "--skip-check", duration=30)
+        # All connections in a closed loop are an overload already, so fewer might achieve more.
+        capacity, connection_count = max(
+            (measure_saturation(count), count) for count in (1250, 2500, 5000, 10_200)
         )
+        usual = run_load("--skip-check", rate=capacity // 2, duration=15)
+        record_result(options, "half the capacity", usual)
+        for label, flags in {"overload": ["--queue-timeout", 100], "with backlog": []}.items():
+            values = {"rate": capacity // 2, "burst_factor": 4, "burst_duration": burst_seconds}
+            report = run_load(*flags, duration=burst_seconds + (15 if flags else 35), **values)
+            burst, later = report["seconds"][:burst_seconds], report["seconds"][burst_seconds:]
+            capacities = [capacity, measure_saturation(connection_count)]
+            capacity = capacities[-1]
+            goodput = sum(each["count"] for each in burst) / burst_seconds
+            record_result(
+                options,
+                label,
+                report,
+                capacities=capacities,
+                goodput_share=round(goodput / max(capacities), 2),
+                recovery_seconds=count_recovery_seconds(later, 2 * usual["writes"]["p99_ms"]),
+                memory_mib=read_peak_memory(cluster),
+                epoch=cluster.find_sequencer().get_status()["epoch"],
+            )
 
 
 def measure_large_transaction(options):
@@ -367,6 +426,7 @@ def measure_transfer(options):
 
 SCENARIOS = {
     "peak": measure_peak,
+    "soak": measure_soak,
     "capacity": measure_capacity,
     "overload": measure_overload,
     "large-transaction": measure_large_transaction,
@@ -389,7 +449,7 @@ def main():
     parser.add_argument("--duration", type=int, default=300, help="seconds per run")
     parser.add_argument("--parcels", type=int, default=10_000_000)
     parser.add_argument("--loss-percent", type=float, default=0.1)
-    parser.add_argument("--node-processors", help="for overload: a list for taskset, such as 0-3")
+    parser.add_argument("--node-processor-count", type=int, default=3, help="for overload")
     parser.add_argument("--large-mib", type=int, default=1000)
     parser.add_argument("--large-row-size", type=int, default=1000)
     parser.add_argument("--memory-budget", help="per node; by default a tenth of this machine's")

@@ -99,7 +99,7 @@ Transaction Generator::draw_transaction(std::size_t home_node_index, MonotonicTi
         transaction.timestamp - resend_candidate_->timestamp < options_.retention / 4) {
       transaction = *std::exchange(resend_candidate_, std::nullopt);
       transaction.type = TransactionType::resend;
-      transaction.may_have_committed = false;
+      transaction.may_have_committed = transaction.is_started = false;
     } else {
       transaction.type = TransactionType::scan;
     }

@@ -115,6 +115,11 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   add_seconds_option(app, "--transaction-timeout", options.transaction_timeout, 1,
                      "Seconds after which a transaction is no longer attempted or awaited");
   app.add_option_function<int>(
+         "--queue-timeout",
+         [&options](int value) { options.queue_timeout = std::chrono::milliseconds(value); },
+         "Milliseconds after which an arrival that has found no idle connection fails")
+      ->check(CLI::PositiveNumber);
+  app.add_option_function<int>(
          "--poll-interval", [&options](int value) { options.poll_interval = Duration(value); },
          "Least microseconds between iterations of an event loop")
       ->check(CLI::Range(0, 100'000))

@@ -47,6 +47,8 @@ struct Options {
   Duration warmup = std::chrono::seconds(5);
   Duration duration = std::chrono::seconds(60);
   Duration transaction_timeout = std::chrono::seconds(10);
+  // How long an arrival waits for its first connection.
+  Duration queue_timeout = Duration::max();
   Duration poll_interval{200};
   bool has_failover = true;
 

@@ -35,6 +35,7 @@ struct Transaction {
   std::uint8_t step_index = 0;
   // An earlier attempt ended with an unknown outcome.
   bool may_have_committed = false;
+  bool is_started = false;
   std::size_t home_node_index = 0;
   MonotonicTime scheduled_time;
 

@@ -110,8 +110,11 @@ void Worker::dispatch_transactions() {
   for (std::size_t node_index = 0; node_index < queues_.size(); ++node_index) {
     std::deque<Transaction>& queue = queues_[node_index];
     while (!queue.empty()) {
-      if (current_time_ - queue.front().scheduled_time > options_.transaction_timeout) {
-        fail_transaction(queue.front(), "not committed within --transaction-timeout");
+      const Duration wait = current_time_ - queue.front().scheduled_time;
+      const bool is_dropped = !queue.front().is_started && wait > options_.queue_timeout;
+      if (is_dropped || wait > options_.transaction_timeout) {
+        fail_transaction(queue.front(), is_dropped ? "no idle connection within --queue-timeout"
+                                                   : "not committed within --transaction-timeout");
         queue.pop_front();
         continue;
       }
@@ -121,6 +124,7 @@ void Worker::dispatch_transactions() {
       }
       Transaction& transaction = connection->transaction.emplace(queue.front());
       queue.pop_front();
+      transaction.is_started = true;
       if (transaction.type == TransactionType::linearizable_tracking) {
         transaction.parcel.scan_count =
             ledger_.get_scan_counts().get_minimum(transaction.parcel_id);
