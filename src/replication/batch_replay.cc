@@ -107,13 +107,6 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
   return result;
 }
 
-void append_staged_spans(std::vector<KeySpan>& spans, std::string_view staged_mutations) {
-  auto staged = decode<StagedMutations>(staged_mutations);
-  for (StagedMutations::Block& block : staged.blocks) {
-    spans.push_back({std::move(block.first_key), std::move(block.last_key)});
-  }
-}
-
 OrderedTail extract_commits(std::span<const Batch> batches) {
   OrderedTail tail;
   for (const Batch& batch : batches) {
@@ -124,7 +117,7 @@ OrderedTail extract_commits(std::span<const Batch> batches) {
          ++index) {
       const Entry entry = read_entry(decoder);
       if (entry.kind == EntryKind::staged_commit) {
-        append_staged_spans(tail.staged_spans, entry.detail);
+        tail.staged_commits.push_back(decode<StagedMutations>(entry.detail));
       }
       if (!entry.mutations.empty()) {
         tail.commits.push_back({header.first_sequence_number + index,

@@ -28,10 +28,8 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
                                            BootId local_boot, Storage& storage,
                                            MarkerHandler& handle_marker);
 
-// Returns the commits with mutations, and the spans of the staged ones. Throws DecodeError.
+// Returns the commits with mutations, and the staged ones. Throws DecodeError.
 OrderedTail extract_commits(std::span<const Batch> batches);
-// Appends the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
-void append_staged_spans(std::vector<KeySpan>& spans, std::string_view staged_mutations);
 
 // The storage's metadata is the payload of the last view entry applied. Throws DecodeError.
 View decode_applied_view(const StorageState& state);

@@ -5,9 +5,22 @@
 #include <spdlog/spdlog.h>
 
 #include "common/assert.h"
-#include "replication/batch_replay.h"
 
 namespace quorate {
+namespace {
+
+// Returns the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
+std::vector<KeySpan> decode_staged_spans(std::string_view staged_mutations) {
+  auto staged = decode<StagedMutations>(staged_mutations);
+  std::vector<KeySpan> spans;
+  spans.reserve(staged.blocks.size());
+  for (StagedMutations::Block& block : staged.blocks) {
+    spans.push_back({std::move(block.first_key), std::move(block.last_key)});
+  }
+  return spans;
+}
+
+}  // namespace
 
 EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                            SequenceNumber opening_sequence_number, WallTime timestamp,
@@ -64,7 +77,7 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   std::vector<KeySpan> staged_spans;
   try {
     if (is_staged) {
-      append_staged_spans(staged_spans, submission.body.get_view());
+      staged_spans = decode_staged_spans(submission.body.get_view());
     }
     verdict = conflict_index_.certify(submission.read_set.get_view(),
                                       is_staged ? std::string_view() : submission.body.get_view(),

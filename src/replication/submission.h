@@ -14,6 +14,7 @@
 #include "certification/write_set.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
+#include "storage/staged_mutations.h"
 
 namespace quorate {
 
@@ -82,9 +83,8 @@ struct OrderedTail {
   // The timestamp of the next entry, unless the clock advances first.
   WallTime timestamp;
   std::vector<OrderedCommit> commits;
-  // Only from Replica::read_applied_commits(): they contain the keys of the staged commits, which
-  // `commits` lacks.
-  std::vector<KeySpan> staged_spans;
+  // Only from Replica::read_applied_commits(). `commits` has their fragments, not their mutations.
+  std::vector<StagedMutations> staged_commits;
 };
 
 // The sequencer of one epoch, as a forwarded request's handler sees it. Thread-safe. Outlives its

@@ -6,7 +6,7 @@
 namespace quorate {
 
 std::string StagedMutations::make_fragment_key(std::uint64_t offset) const {
-  return fmt::format("{}{:016x}{:016x}", '\xFE', stage_id, offset);
+  return fmt::format("{}{:016x}{:016x}", fragment_key_prefix, stage_id, offset);
 }
 
 std::string StagedMutations::encode_all_discards() const {

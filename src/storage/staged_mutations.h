@@ -14,6 +14,8 @@
 
 namespace quorate {
 
+inline constexpr char fragment_key_prefix = '\xFE';
+
 // Describes a stream of encoded puts and removes, in ascending key order.
 struct StagedMutations {
   // Whole mutations, in one or more fragments.

@@ -42,15 +42,18 @@ bool KeyIntervalSet::intersects(const KeyIntervalSet& other) const {
 }
 
 bool KeyIntervalSet::intersects(const WriteBuffer& writes) const {
-  const WriteBuffer::LatestWrites& latest_writes = writes.get_latest_writes();
-  if (latest_writes.size() <= intervals_.size()) {
-    return std::ranges::any_of(latest_writes,
-                               [this](const auto& write) { return contains(write.first); });
+  const WriteIndex& index = writes.get_index();
+  if (index.estimate_key_count() > intervals_.size()) {
+    return std::ranges::any_of(intervals_, [&](const KeyInterval& interval) {
+      return index.contains_key_in({interval.begin, interval.end});
+    });
   }
-  return std::ranges::any_of(intervals_, [&](const KeyInterval& interval) {
-    const auto next = latest_writes.lower_bound(interval.begin);
-    return next != latest_writes.end() && next->first < interval.end;
-  });
+  for (WriteIndex::Reader reader = index.read_entries(); const auto entry = reader.read_next();) {
+    if (contains(entry->key)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace quorate

@@ -37,9 +37,9 @@ class ReadSet {
   // Calls `visit` with each read that no mutation covers.
   void visit_reads(const auto& visit) const {
     visit_recorded_reads(visit);
-    for (const auto& [key, write] : writes_.get_latest_writes()) {
-      if (write == nullptr) {
-        visit(CertifiedRead{.key = key});
+    for (auto reader = writes_.get_index().read_entries(); const auto entry = reader.read_next();) {
+      if (entry->latest_write == nullptr) {
+        visit(CertifiedRead{.key = entry->key});
       }
     }
   }
@@ -50,7 +50,7 @@ class ReadSet {
 
  private:
   [[nodiscard]] bool is_covered_by_write(const CertifiedRead& read) const {
-    return read.kind != ReadKind::range && writes_.get_latest_writes().contains(read.key) &&
+    return read.kind != ReadKind::range && writes_.contains_key(read.key) &&
            !writes_.is_merged(read.key);
   }
 

@@ -37,7 +37,7 @@ void wait_if_deferred(TransactionClient* client, const auto& defer) {
 // Returns the key itself if the transaction certified it alone, or else the range that contains it.
 KeyInterval find_certified_interval(const Transaction::State& transaction, std::string_view key) {
   std::optional<CertifiedRead> found;
-  if (!transaction.writes.get_latest_writes().contains(key)) {
+  if (!transaction.writes.contains_key(key)) {
     transaction.reads.visit_recorded_reads([&](const CertifiedRead& read) {
       if (read.kind == ReadKind::range ? !found && KeyRange{read.key, read.range_end}.contains(key)
                                        : read.key == key) {
@@ -57,7 +57,7 @@ CommitReservation::CommitReservation(Transaction::State& transaction, MonotonicT
   }
   transaction.record_cursor_ranges();
   const auto certifies_interval = [&](const KeyInterval& interval) {
-    return transaction.writes.get_latest_writes().contains(interval.begin) ||
+    return transaction.writes.contains_key(interval.begin) ||
            transaction.reads.has_early_read_at(interval.begin);
   };
   history_ = transaction.manager.losses

@@ -59,9 +59,9 @@ class Validator {
 
   void validate_writes(const WriteBuffer& writes) {
     std::vector<std::string_view> keys;
-    for (const auto& [key, write] : writes.get_latest_writes()) {
-      if (write == nullptr || !writes.is_merged(key)) {
-        keys.push_back(key);
+    for (auto reader = writes.get_index().read_entries(); const auto entry = reader.read_next();) {
+      if (writes.is_certified(*entry)) {
+        keys.push_back(entry->key);
       }
       if (keys.size() == key_group_size) {
         validate_key_group(keys);

@@ -1,6 +1,8 @@
 #include "transaction/revalidator.h"
 
+#include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "transaction/revalidation.h"
 #include "transaction/snapshot_reads.h"
@@ -10,8 +12,19 @@ namespace {
 
 // Fewer rows are compared sooner than a reader thread has read the log.
 constexpr std::uint64_t min_large_row_count = 1024;
+// Checking this much log takes about as long as reading one key in two snapshots.
+constexpr std::uint64_t log_size_per_key = 2048;
 
 }  // namespace
+
+void Revalidator::restart() {
+  base_snapshot_.reset();
+  certified_keys_.reset();
+  independent_fragment_sizes_.clear();
+  sequence_number_ = transaction_.snapshot->get_sequence_number();
+  const std::uint64_t key_count = transaction_.writes.get_index().estimate_key_count();
+  remaining_log_size_ = key_count >= min_large_row_count ? key_count * log_size_per_key : 0;
+}
 
 std::shared_ptr<const Snapshot> Revalidator::get_latest_snapshot() const {
   std::shared_ptr<const Snapshot> latest = transaction_.manager.storage.get_snapshot();
@@ -30,13 +43,20 @@ SequenceNumber Revalidator::advance_snapshot() {
     throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
   }
   ++transaction_.manager.revalidation_count;
-  if (!is_large_ || !follow_log()) {
-    const std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
-    is_large_ = revalidate(transaction_.reads, transaction_.writes, *transaction_.snapshot,
-                           *latest) >= min_large_row_count;
-    sequence_number_ = latest->get_sequence_number();
+  if (remaining_log_size_ == 0 || !follow_log()) {
+    compare_snapshots();
   }
   return sequence_number_;
+}
+
+void Revalidator::compare_snapshots() {
+  base_snapshot_ = get_latest_snapshot();
+  const bool is_large = revalidate(transaction_.reads, transaction_.writes, *transaction_.snapshot,
+                                   *base_snapshot_) >= min_large_row_count;
+  sequence_number_ = base_snapshot_->get_sequence_number();
+  independent_fragment_sizes_.clear();
+  // Another comparison would end as far behind as this one.
+  remaining_log_size_ = is_large ? std::numeric_limits<std::uint64_t>::max() : 0;
 }
 
 // Each pass covers the commits that were applied during the previous one, while those get fewer.
@@ -46,6 +66,10 @@ bool Revalidator::follow_log() {
     const std::uint64_t lag = latest - sequence_number_;
     if (lag >= std::exchange(previous_lag, lag) || lag == 0) {
       return true;
+    }
+    // An entry costs about as much as a key, however small it is.
+    if (lag > remaining_log_size_ / log_size_per_key) {
+      return false;
     }
     while (sequence_number_ < latest) {
       transaction_.throw_if_interrupted();
@@ -58,54 +82,70 @@ bool Revalidator::follow_log() {
   }
 }
 
-Revalidator::ReadKeys Revalidator::collect_read_keys() const {
-  std::vector<KeyInterval> observed;
-  std::vector<KeyInterval> referenced;
-  transaction_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
-    (read.kind == ReadKind::existence ? referenced : observed)
-        .push_back(KeyInterval::from_read(read));
-  });
-  return {KeyIntervalSet(std::move(observed)), KeyIntervalSet(std::move(referenced))};
-}
-
 bool Revalidator::check_next_commits(SequenceNumber last_sequence_number) {
   const std::optional<OrderedTail> tail =
       transaction_.manager.channel->read_applied_commits(sequence_number_, last_sequence_number);
   if (!tail) {
     return false;
   }
-  if (!read_keys_) {
-    read_keys_ = collect_read_keys();
+  if (!certified_keys_) {
+    certified_keys_.emplace(transaction_.reads, transaction_.writes);
   }
-  const WriteBuffer& writes = transaction_.writes;
-  std::vector<KeyInterval> staged_intervals;
-  staged_intervals.reserve(tail->staged_spans.size());
-  for (const KeySpan& span : tail->staged_spans) {
-    staged_intervals.push_back({span.first_key, span.last_key + '\0'});
-  }
-  if (const KeyIntervalSet staged_keys(std::move(staged_intervals));
-      staged_keys.intersects(writes) || staged_keys.intersects(read_keys_->observed) ||
-      staged_keys.intersects(read_keys_->referenced)) {
-    return false;
-  }
-  const auto is_certified_write = [&](std::string_view key) {
-    const auto found = writes.get_latest_writes().find(key);
-    return found != writes.get_latest_writes().end() &&
-           (found->second == nullptr || !writes.is_merged(key));
-  };
   for (const OrderedCommit& commit : tail->commits) {
-    for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
-      const std::string_view key = mutation.key;
-      if (mutation.kind != MutationKind::discard_range &&
-          (is_certified_write(key) || read_keys_->observed.contains(key) ||
-           (mutation.kind == MutationKind::remove && read_keys_->referenced.contains(key)))) {
-        throw ConflictError(std::string(key), commit.sequence_number,
-                            transaction_.snapshot->get_sequence_number());
-      }
+    const std::string_view mutations = commit.mutations.get_view();
+    if (mutations.size() > remaining_log_size_) {
+      return false;
     }
+    remaining_log_size_ -= mutations.size();
+    if (const auto key = certified_keys_->find_conflict(mutations)) {
+      throw ConflictError(std::string(*key), commit.sequence_number,
+                          transaction_.snapshot->get_sequence_number());
+    }
+    check_fragments(mutations);
+  }
+  if (!std::ranges::all_of(tail->staged_commits, [this](const StagedMutations& staged) {
+        return is_commit_independent(staged);
+      })) {
+    return false;
   }
   sequence_number_ = tail->last_sequence_number;
   return true;
+}
+
+// The storage discards fragments with their commit, so they are checked as they pass.
+void Revalidator::check_fragments(std::string_view mutations) {
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    if (!mutation.key.starts_with(fragment_key_prefix)) {
+      return;
+    }
+    if (is_fragment_independent(mutation.value)) {
+      independent_fragment_sizes_.emplace(mutation.key, mutation.value.size());
+    }
+  }
+}
+
+// The result is meaningful only if the fragment turns out to be a whole block.
+bool Revalidator::is_fragment_independent(std::string_view fragment) const {
+  try {
+    return !certified_keys_->find_conflict(fragment);
+  } catch (const DecodeError&) {
+    return false;
+  }
+}
+
+bool Revalidator::is_commit_independent(const StagedMutations& staged) {
+  const Snapshot& base_snapshot = base_snapshot_ ? *base_snapshot_ : *transaction_.snapshot;
+  std::string fragment;
+  std::uint64_t offset = 0;
+  return std::ranges::all_of(staged.blocks, [&](const StagedMutations::Block& block) {
+    const std::string key = staged.make_fragment_key(offset);
+    const std::uint64_t size = block.end_offset - std::exchange(offset, block.end_offset);
+    const auto checked = independent_fragment_sizes_.extract(key);
+    return (checked && checked.mapped() == size) ||
+           !certified_keys_->intersects({block.first_key, block.last_key + '\0'}) ||
+           (read_row(base_snapshot, key, &fragment).is_present() && fragment.size() == size &&
+            is_fragment_independent(fragment));
+  });
 }
 
 }  // namespace quorate

@@ -1,48 +1,52 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <string>
 
-#include "transaction/key_interval_set.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "transaction/certified_keys.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
 
 // Moves a transaction that the sequencer could not certify to a later snapshot. Comparing its keys
-// can take longer than the sequencer remembers, so a large one is compared once and then checked
-// against the log, at a cost that depends only on the commits since.
+// in two snapshots can take longer than the sequencer remembers, so a large one is checked against
+// the log where possible, at a cost that depends only on the commits since.
 class Revalidator {
  public:
-  explicit Revalidator(Transaction::State& transaction)
-      : transaction_(transaction), sequence_number_(transaction.snapshot->get_sequence_number()) {}
+  explicit Revalidator(Transaction::State& transaction) : transaction_(transaction) { restart(); }
 
   // Returns a recent sequence number at which the transaction's reads hold and its written keys are
   // unchanged. Throws ConflictError if there is none. Suspends the fiber.
   SequenceNumber advance_snapshot();
   // Call after the certified keys have changed.
-  void restart() {
-    is_large_ = false;
-    read_keys_.reset();
-  }
+  void restart();
 
  private:
-  struct ReadKeys {
-    // Conflict with every write.
-    KeyIntervalSet observed;
-    // Conflict with a removal.
-    KeyIntervalSet referenced;
-  };
-
   [[nodiscard]] std::shared_ptr<const Snapshot> get_latest_snapshot() const;
-  // Return false if the log lacks the commits, or a staged one may have written a certified key.
+  void compare_snapshots();
+  // Return false if the log lacks the commits or exceeds remaining_log_size_, or if a staged commit
+  // may have written a certified key.
   [[nodiscard]] bool follow_log();
   [[nodiscard]] bool check_next_commits(SequenceNumber last_sequence_number);
-  [[nodiscard]] ReadKeys collect_read_keys() const;
+  void check_fragments(std::string_view mutations);
+  [[nodiscard]] bool is_fragment_independent(std::string_view fragment) const;
+  [[nodiscard]] bool is_commit_independent(const StagedMutations& staged);
 
   Transaction::State& transaction_;
+  // The transaction is valid at this sequence number.
   SequenceNumber sequence_number_;
-  bool is_large_ = false;
-  std::optional<ReadKeys> read_keys_;
+  // The log has been checked from this snapshot to sequence_number_.
+  std::shared_ptr<const Snapshot> base_snapshot_;
+  // The bytes of log that are cheaper to check than two snapshots are to compare.
+  std::uint64_t remaining_log_size_ = 0;
+  std::optional<CertifiedKeys> certified_keys_;
+  // By key: the fragments in the checked log that hold whole mutations, none of them conflicting.
+  absl::flat_hash_map<std::string, std::size_t> independent_fragment_sizes_;
 };
 
 }  // namespace quorate

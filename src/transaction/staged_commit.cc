@@ -23,18 +23,19 @@ StagedCommit::StagedCommit(Transaction::State& state)
   StagedMutationsBuilder builder(generate_random_id(), expiry_, {});
   state.writes.visit_discards([&](const Mutation& discard) { builder.add_mutation(discard); });
   KeyCover cover(max_read_set_size / 2);
-  const WriteBuffer::LatestWrites& writes = state.writes.get_latest_writes();
-  for (auto next = writes.begin(); next != writes.end() || builder.get_pending_size() > 0;) {
+  WriteIndex::Reader reader = state.writes.get_index().read_entries();
+  for (auto next = reader.read_next(); next || builder.get_pending_size() > 0;) {
     std::string fragments;
-    // The values may have been spilled to a file.
+    // The writes may have been spilled to files.
     run_on_reader_thread([&] {
-      for (; next != writes.end() && builder.get_pending_size() < fragment_write_set_size; ++next) {
-        cover.add_key(next->first);
-        if (next->second != nullptr) {
-          builder.add_mutation(next->second->mutation);
+      for (; next && builder.get_pending_size() < fragment_write_set_size;
+           next = reader.read_next()) {
+        cover.add_key(next->key);
+        if (next->latest_write != nullptr) {
+          builder.add_mutation(next->latest_write->mutation);
         }
       }
-      if (next == writes.end()) {
+      if (!next) {
         builder.finish_block();
       }
       fragments = builder.take_fragments(fragment_write_set_size);

@@ -25,6 +25,8 @@ constexpr int max_false_conflict_count = 3;
 constexpr Duration staged_reservation_timeout = std::chrono::milliseconds(500);
 // Larger transactions are not worth running on the sequencer before they have lost.
 constexpr std::size_t max_hot_transaction_key_count = 32;
+// The keys that a spilling transaction holds in memory. A larger tree would only miss the cache.
+constexpr std::size_t max_spilling_tree_size = std::size_t{16} << 20U;
 // Every point read tests each of them.
 constexpr std::size_t max_empty_range_count = 8;
 
@@ -35,7 +37,7 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     if (mode.intent != ReadIntent::existence && state.writes.is_merged(key)) {
       state.reads.add({.key = key});
     }
-    const StoredRow row = write->get_row();
+    const StoredRow row = make_uncommitted_row(*write);
     if (value != nullptr) {
       value->assign(row.value);
     }
@@ -64,12 +66,13 @@ void add_write(Transaction::State& state, const Mutation& mutation,
   // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
   WriteBuffer& writes = state.writes;
   state.write_memory.grow_to(
-      writes.get_allocated_size() + std::min(writes.get_encoded_size(), staging_threshold),
+      writes.get_memory_size() + std::min(writes.get_encoded_size(), staging_threshold),
       state.client);
-  const std::filesystem::path& spill_directory = state.manager.write_memory.spill_directory;
-  if (state.write_memory.is_exempt() && !spill_directory.empty() &&
-      writes.get_value_arena().has_full_region()) [[unlikely]] {
-    run_on_reader_thread([&] { writes.get_value_arena().spill_full_regions(spill_directory); });
+  const WriteMemoryPool& pool = state.manager.write_memory;
+  const std::size_t max_tree_size = std::min(pool.capacity / 4, max_spilling_tree_size);
+  if (state.write_memory.is_exempt() && !pool.spill_directory.empty() &&
+      writes.is_spill_due(max_tree_size)) [[unlikely]] {
+    run_on_reader_thread([&] { writes.spill_to_files(pool.spill_directory, max_tree_size); });
   }
 }
 
@@ -235,8 +238,7 @@ Cursor Transaction::scan_prefix(std::string_view prefix, ScanDirection direction
 
 std::uint64_t Transaction::estimate_range_size(KeyRange range) const {
   const WriteBuffer& writes = state_->writes;
-  const bool has_written_rows =
-      writes.scan(range, ScanDirection::forward, writes.get_position()) != nullptr;
+  const bool has_written_rows = writes.get_index().contains_key_in(range);
   return state_->snapshot->estimate_size(range) +
          (has_written_rows ? writes.get_encoded_size() : 0);
 }
@@ -405,12 +407,16 @@ std::size_t Transaction::get_written_byte_count() const {
 }
 
 bool Transaction::has_written_hot_key() const {
-  const auto& writes = state_->writes.get_latest_writes();
-  return writes.size() <= max_hot_transaction_key_count &&
-         std::ranges::any_of(writes, [this](const auto& key_and_write) {
-           return state_->manager.contention.renew_if_hot(key_and_write.first,
-                                                          get_snapshot_timestamp());
-         });
+  const WriteIndex& index = state_->writes.get_index();
+  if (index.estimate_key_count() > max_hot_transaction_key_count) {
+    return false;
+  }
+  for (WriteIndex::Reader reader = index.read_entries(); const auto entry = reader.read_next();) {
+    if (state_->manager.contention.renew_if_hot(entry->key, get_snapshot_timestamp())) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Transaction::is_forwarded() const {

@@ -9,7 +9,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t max_heap_size = std::size_t{4} << 20U;
 constexpr std::size_t region_size = std::size_t{4} << 20U;
 
 }  // namespace
@@ -23,7 +22,7 @@ WriteArena::~WriteArena() {
 
 void* WriteArena::do_allocate(std::size_t size, std::size_t alignment) {
   requested_size_ += size;
-  if (requested_size_ <= max_heap_size) [[likely]] {
+  if (requested_size_ <= max_heap_size_) [[likely]] {
     return heap_.allocate(size, alignment);
   }
   std::size_t offset =
@@ -37,13 +36,32 @@ void* WriteArena::do_allocate(std::size_t size, std::size_t alignment) {
   return regions_.back().memory->get_data() + offset;
 }
 
+std::string_view WriteArena::copy_bytes(std::string_view bytes) {
+  if (bytes.empty()) {
+    return {};
+  }
+  auto* copy = static_cast<char*>(allocate(bytes.size(), 1));
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
+}
+
+void WriteArena::spill_next_region(const std::filesystem::path& directory) {
+  Region& region = regions_[spilled_region_count_++];
+  if (const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
+      !status.ok()) {
+    spdlog::warn("uncommitted writes stay in memory error={}", status.ToString());
+  }
+}
+
 void WriteArena::spill_full_regions(const std::filesystem::path& directory) {
-  for (; has_full_region(); ++spilled_region_count_) {
-    Region& region = regions_[spilled_region_count_];
-    if (const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
-        !status.ok()) {
-      spdlog::warn("uncommitted writes stay in memory error={}", status.ToString());
-    }
+  while (has_full_region()) {
+    spill_next_region(directory);
+  }
+}
+
+void WriteArena::spill_all_regions(const std::filesystem::path& directory) {
+  while (spilled_region_count_ < regions_.size()) {
+    spill_next_region(directory);
   }
 }
 

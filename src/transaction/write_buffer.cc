@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 
 #include "runtime/fiber.h"
 #include "transaction/limits.h"
 
 namespace quorate {
 namespace {
-
-using Write = WriteBuffer::Write;
 
 constexpr SequenceNumber uncommitted_version{std::numeric_limits<std::uint64_t>::max()};
 constexpr std::size_t map_node_size = 64;
@@ -20,41 +19,33 @@ std::size_t get_max_encoded_size(const Mutation& mutation) {
          (mutation.expiry != no_expiry ? sizeof(WallTime) : 0);
 }
 
-std::string_view copy_bytes(WriteArena& arena, std::string_view bytes) {
-  if (bytes.empty()) {
-    return {};
-  }
-  auto* copy = static_cast<char*>(arena.allocate(bytes.size(), 1));
-  std::ranges::copy(bytes, copy);
-  return {copy, bytes.size()};
-}
-
-const Write* find_version(const Write* write, WritePosition position) {
+const BufferedWrite* find_version(const BufferedWrite* write, WritePosition position) {
   while (write != nullptr && write->position >= position.write_count) {
     write = write->previous_version;
   }
   return write;
 }
 
-// Holds its bounds as keys of the map, because later writes may be inserted next to them.
 class WriteIterator final : public RowIterator {
  public:
-  using MapIterator = WriteBuffer::LatestWrites::const_iterator;
-
-  // `first` and `last` are both inclusive, in scan order.
-  WriteIterator(MapIterator first, MapIterator last, ScanDirection direction,
+  WriteIterator(const WriteIndex& index, KeyRange range, ScanDirection direction,
                 WritePosition position)
-      : current_(first), last_(last), direction_(direction), position_(position) {}
+      : index_(index),
+        begin_(range.begin),
+        end_(range.end),
+        direction_(direction),
+        position_(position) {}
 
   const StoredRow* read_next() override {
-    while (!is_exhausted_) {
-      const Write* write = find_version(current_->second, position_);
-      is_exhausted_ = current_ == last_;
-      if (!is_exhausted_) {
-        std::advance(current_, direction_ == ScanDirection::forward ? 1 : -1);
+    if (!reader_ || spill_count_ != index_.get_spill_count()) {
+      position_reader();
+    }
+    while (const std::optional<WriteIndexEntry> entry = reader_->read_next()) {
+      if (direction_ == ScanDirection::forward ? entry->key >= end_ : entry->key < begin_) {
+        break;
       }
-      if (write != nullptr) {
-        row_ = write->get_row();
+      if (const BufferedWrite* write = find_version(entry->latest_write, position_)) {
+        row_ = make_uncommitted_row(*write);
         return &row_;
       }
     }
@@ -63,37 +54,37 @@ class WriteIterator final : public RowIterator {
   [[nodiscard]] absl::Status get_status() const override { return absl::OkStatus(); }
 
  private:
-  MapIterator current_;
-  MapIterator last_;
+  // Continues after row_, if there is one.
+  void position_reader() {
+    if (!row_.key.empty() && direction_ == ScanDirection::forward) {
+      begin_.assign(row_.key).push_back('\0');
+    } else if (!row_.key.empty()) {
+      end_ = row_.key;
+    }
+    reader_ = index_.read_entries(direction_ == ScanDirection::forward ? begin_ : end_, direction_);
+    spill_count_ = index_.get_spill_count();
+  }
+
+  const WriteIndex& index_;
+  std::string begin_;
+  std::string end_;
   ScanDirection direction_;
   WritePosition position_;
-  bool is_exhausted_ = false;
+  std::optional<WriteIndex::Reader> reader_;
+  std::uint64_t spill_count_ = 0;
   StoredRow row_;
 };
 
 }  // namespace
 
-StoredRow WriteBuffer::Write::get_row() const {
+StoredRow make_uncommitted_row(const BufferedWrite& write) {
+  const Mutation& mutation = write.mutation;
   return {mutation.key, mutation.value,
           mutation.kind == MutationKind::put ? RowVersion{uncommitted_version, mutation.expiry}
                                              : RowVersion{}};
 }
 
-WriteBuffer::WriteBuffer()
-    : latest_writes_(*new(key_arena_.allocate(sizeof(LatestWrites))) LatestWrites(&key_arena_)) {}
-
-WriteBuffer::LatestWrites::iterator WriteBuffer::seek_key(std::string_view key) const {
-  const bool is_unchanged =
-      (last_position_ == latest_writes_.end() || !is_key_less(last_position_->first, key)) &&
-      (last_position_ == latest_writes_.begin() ||
-       is_key_less(std::prev(last_position_)->first, key));
-  if (!is_unchanged) {
-    last_position_ = latest_writes_.lower_bound(key);
-  }
-  return last_position_;
-}
-
-void WriteBuffer::count_write(const Write& write, int sign) {
+void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
   std::size_t growth = get_max_encoded_size(write.mutation);
   if (write.previous_version != nullptr) {
     growth -= get_max_encoded_size(write.previous_version->mutation);
@@ -118,27 +109,25 @@ void WriteBuffer::add(Mutation mutation, std::string_view increment) {
         fmt::format("transaction's writes use more than the limit of {} MiB of memory",
                     max_write_buffer_size >> 20U));
   }
-  allocated_size_ += size + increment.size() + sizeof(Write) + map_node_size;
+  allocated_size_ += size + increment.size() + sizeof(BufferedWrite) + map_node_size;
 
-  mutation.key = copy_bytes(key_arena_, mutation.key);
-  mutation.value = copy_bytes(value_arena_, mutation.value);
-  auto* write = new (value_arena_.allocate(sizeof(Write), alignof(Write)))
-      Write{.mutation = mutation,
-            .increment = copy_bytes(value_arena_, increment),
-            .position = next_position_++,
-            .previous_write = last_write_};
+  mutation.key = arena_.copy_bytes(mutation.key);
+  mutation.value = arena_.copy_bytes(mutation.value);
+  auto* write = new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite)))
+      BufferedWrite{.mutation = mutation,
+                    .increment = arena_.copy_bytes(increment),
+                    .position = next_position_++,
+                    .previous_write = last_write_};
   if (mutation.kind != MutationKind::discard_range) {
-    auto latest = seek_key(mutation.key);
-    const bool is_new_key = latest == latest_writes_.end() || latest->first != mutation.key;
-    if (is_new_key) {
-      latest = latest_writes_.emplace_hint(latest, mutation.key, nullptr);
-    }
-    write->previous_version = std::exchange(latest->second, write);
-    if (increment.empty()) {
-      std::erase(merged_keys_, mutation.key);
-    } else if (is_new_key && merged_keys_.size() < max_merged_key_count) {
-      merged_keys_.push_back(mutation.key);
-    }
+    index_.insert_write(mutation.key, [&](const std::optional<WriteIndexEntry>& previous) {
+      write->previous_version = previous ? previous->latest_write : nullptr;
+      if (increment.empty()) {
+        std::erase(merged_keys_, mutation.key);
+      } else if (!previous && merged_keys_.size() < max_merged_key_count) {
+        merged_keys_.push_back(mutation.key);
+      }
+      return write;
+    });
   }
   last_write_ = write;
   count_write(*write, 1);
@@ -149,37 +138,37 @@ void WriteBuffer::roll_back_to(WritePosition position) {
        last_write_ = last_write_->previous_write) {
     count_write(*last_write_, -1);
     if (last_write_->mutation.kind != MutationKind::discard_range) {
-      latest_writes_[last_write_->mutation.key] = last_write_->previous_version;
+      index_.undo_write(*last_write_);
     }
   }
 }
 
-const Write* WriteBuffer::find(std::string_view key, WritePosition position) const {
-  const auto found = seek_key(key);
-  return found == latest_writes_.end() || found->first != key
-             ? nullptr
-             : find_version(found->second, position);
+const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition position) const {
+  const std::optional<WriteIndexEntry> entry = index_.find_entry(key);
+  return entry ? find_version(entry->latest_write, position) : nullptr;
 }
 
 std::unique_ptr<RowIterator> WriteBuffer::scan(KeyRange range, ScanDirection direction,
                                                WritePosition position) const {
-  auto first = latest_writes_.lower_bound(range.begin);
-  if (position.write_count == 0 || first == latest_writes_.end() || first->first >= range.end) {
-    return nullptr;
+  return position.write_count > 0 && index_.contains_key_in(range)
+             ? std::make_unique<WriteIterator>(index_, range, direction, position)
+             : nullptr;
+}
+
+void WriteBuffer::spill_to_files(const std::filesystem::path& directory,
+                                 std::size_t max_tree_size) {
+  arena_.spill_full_regions(directory);
+  if (index_.get_tree_memory_size() > max_tree_size) {
+    index_.spill_tree(directory, next_position_);
   }
-  auto last = std::prev(latest_writes_.lower_bound(range.end));
-  if (direction == ScanDirection::reverse) {
-    std::swap(first, last);
-  }
-  return std::make_unique<WriteIterator>(first, last, direction, position);
 }
 
 std::string WriteBuffer::encode_mutations() const {
   std::string mutations;
   mutations.reserve(encoded_size_);
-  for (const auto& [key, write] : latest_writes_) {
-    if (write != nullptr) {
-      append_mutation(mutations, write->mutation);
+  for (WriteIndex::Reader reader = index_.read_entries(); const auto entry = reader.read_next();) {
+    if (entry->latest_write != nullptr) {
+      append_mutation(mutations, entry->latest_write->mutation);
     }
     yield_if_time_slice_expired();
   }

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <map>
+#include <filesystem>
 #include <memory>
-#include <memory_resource>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,33 +12,16 @@
 #include "storage/snapshot.h"
 #include "transaction/transaction.h"
 #include "transaction/write_arena.h"
+#include "transaction/write_index.h"
 
 namespace quorate {
 
-// Every version that one transaction wrote. Views stay valid until it is destroyed.
+// The row as its own transaction sees it. A removal is a row that is not present.
+[[nodiscard]] StoredRow make_uncommitted_row(const BufferedWrite& write);
+
+// Every version that one transaction wrote.
 class WriteBuffer {
  public:
-  struct Write {
-    Mutation mutation;
-    // See Transaction::put_increment(). Empty for other writes.
-    std::string_view increment;
-    // Positions are not reused after a rollback.
-    std::uint32_t position = 0;
-    const Write* previous_version = nullptr;
-    const Write* previous_write = nullptr;
-
-    [[nodiscard]] StoredRow get_row() const;
-  };
-  struct KeyOrder {
-    bool operator()(std::string_view left, std::string_view right) const {
-      return is_key_less(left, right);
-    }
-  };
-  // Null for a key whose writes were all rolled back.
-  using LatestWrites = std::pmr::map<std::string_view, const Write*, KeyOrder>;
-
-  WriteBuffer();
-
   // Copies the mutation's bytes. Throws TransactionLimitError.
   void add(Mutation mutation, std::string_view increment = {});
   void roll_back_to(WritePosition position);
@@ -47,7 +29,7 @@ class WriteBuffer {
 
   // Both see the writes before `position`. The iterator includes removals, as absent rows, and may
   // be null if there are no writes in `range`.
-  [[nodiscard]] const Write* find(std::string_view key, WritePosition position) const;
+  [[nodiscard]] const BufferedWrite* find(std::string_view key, WritePosition position) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   WritePosition position) const;
 
@@ -58,19 +40,30 @@ class WriteBuffer {
   [[nodiscard]] bool is_merged(std::string_view key) const {
     return std::ranges::find(merged_keys_, key) != merged_keys_.end();
   }
+  // Whether a concurrent write of the entry's key conflicts.
+  [[nodiscard]] bool is_certified(const WriteIndexEntry& entry) const {
+    return entry.latest_write == nullptr || !is_merged(entry.key);
+  }
   // Turns all increments so far into ordinary writes.
   void stop_merging() { merged_keys_.clear(); }
 
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
-  [[nodiscard]] const LatestWrites& get_latest_writes() const { return latest_writes_; }
+  // Includes a key whose writes were all rolled back.
+  [[nodiscard]] bool contains_key(std::string_view key) const {
+    return index_.find_entry(key).has_value();
+  }
+  [[nodiscard]] const WriteIndex& get_index() const { return index_; }
   // An upper bound on the size of encode_mutations().
   [[nodiscard]] std::size_t get_encoded_size() const { return encoded_size_; }
-  [[nodiscard]] std::size_t get_allocated_size() const { return allocated_size_; }
+  // Before any spill.
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return arena_.get_requested_size() + index_.get_tree_memory_size();
+  }
   [[nodiscard]] std::string encode_mutations() const;
   // Calls `visit` with each discard_range mutation.
   void visit_discards(const auto& visit) const {
-    const Write* write = last_write_;
+    const BufferedWrite* write = last_write_;
     for (std::int64_t remaining_count = discard_count_; remaining_count > 0;
          write = write->previous_write) {
       if (write->mutation.kind == MutationKind::discard_range) {
@@ -79,23 +72,22 @@ class WriteBuffer {
       }
     }
   }
-  // Holds everything but the keys and their index, and never changes what it holds.
-  [[nodiscard]] WriteArena& get_value_arena() { return value_arena_; }
+
+  [[nodiscard]] bool is_spill_due(std::size_t max_tree_size) const {
+    return arena_.has_full_region() || index_.get_tree_memory_size() > max_tree_size;
+  }
+  // Blocks. Moves all but max_tree_size bytes and a few megabytes to files in `directory`. That
+  // invalidates readers of get_index(), but no write and no result of scan().
+  void spill_to_files(const std::filesystem::path& directory, std::size_t max_tree_size);
 
  private:
-  // The first key that is not less than `key`. Takes constant time after the same key or its
-  // predecessor.
-  [[nodiscard]] LatestWrites::iterator seek_key(std::string_view key) const;
-  void count_write(const Write& write, int sign);
+  void count_write(const BufferedWrite& write, int sign);
 
-  WriteArena key_arena_;
-  WriteArena value_arena_;
-  // Lives in key_arena_ and is never destroyed, which would visit every node.
-  LatestWrites& latest_writes_;
-  // The last result of seek_key().
-  mutable LatestWrites::iterator last_position_ = latest_writes_.end();
+  WriteIndex index_;
+  // Holds the writes and their bytes, and never changes them.
+  WriteArena arena_;
   std::vector<std::string_view> merged_keys_;
-  const Write* last_write_ = nullptr;
+  const BufferedWrite* last_write_ = nullptr;
   std::uint32_t next_position_ = 0;
   std::int64_t catalog_write_count_ = 0;
   std::int64_t discard_count_ = 0;

@@ -16,7 +16,7 @@ struct WriteMemoryPool {
   std::size_t capacity = std::numeric_limits<std::size_t>::max();
   std::size_t used_size = 0;
   bool has_exempt_transaction = false;
-  // For the values of the exempt transaction. If empty, they stay in memory.
+  // For the writes of the exempt transaction. If empty, they stay in memory.
   std::filesystem::path spill_directory;
 };
 

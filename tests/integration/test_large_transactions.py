@@ -1,7 +1,9 @@
 """Transactions whose writes exceed one log entry."""
 
+import contextlib
 import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -72,6 +74,33 @@ def test_a_write_between_its_keys_is_not_a_conflict(cluster):
         large.execute(INSERT.replace("SELECT i,", "SELECT 2 * i,"), (10 * STAGED_ROW_COUNT,))
         cluster.nodes[1].execute_sql("INSERT INTO blobs VALUES (12345, 'small')")
     assert count_blobs(cluster.nodes[2]) == 10 * STAGED_ROW_COUNT + 1
+
+
+def test_parallel_batches_with_interleaved_index_keys_conflict_only_on_a_shared_key(cluster):
+    cluster.nodes[0].execute_sql("CREATE TABLE tagged (id int PRIMARY KEY, tag int UNIQUE, b text)")
+    insert = (
+        "INSERT INTO tagged SELECT %(batch)s * 100000 + i, "
+        "CASE WHEN i = 5000 AND %(batch)s < 2 THEN -1 ELSE 6 * i + %(batch)s END, repeat('x', 300) "
+        "FROM generate_series(1, 10000) i"
+    )
+
+    def try_commit(connection):
+        try:
+            connection.commit()
+        except psycopg.errors.SerializationFailure:
+            return False
+        return True
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(6) as pool:
+        connections = []
+        for batch, node in enumerate(2 * cluster.nodes):
+            node.execute_sql("SELECT id FROM tagged")
+            connections.append(stack.enter_context(node.open_connection(autocommit=False)))
+            connections[-1].execute(insert, {"batch": batch})
+        has_committed = list(pool.map(try_commit, connections))
+    assert sorted(has_committed[:2]) == [False, True] and all(has_committed[2:])
+    assert cluster.nodes[0].execute_sql("SELECT count(DISTINCT tag) FROM tagged") == [(50_000,)]
+    cluster.verify_data()
 
 
 def test_survives_the_sequencer_and_a_full_restart(cluster):

@@ -21,8 +21,10 @@ inline std::string format_key(std::size_t key_index) {
 }
 
 inline bool is_in_staged_span(const OrderedTail& tail, std::string_view key) {
-  return std::ranges::any_of(tail.staged_spans, [&](const KeySpan& span) {
-    return span.first_key <= key && key <= span.last_key;
+  return std::ranges::any_of(tail.staged_commits, [&](const StagedMutations& staged) {
+    return std::ranges::any_of(staged.blocks, [&](const StagedMutations::Block& block) {
+      return block.first_key <= key && key <= block.last_key;
+    });
   });
 }
 

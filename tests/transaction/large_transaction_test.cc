@@ -25,6 +25,24 @@ class ContendedChannel final : public CommitChannel {
     append_mutation(mutations, mutation);
     append_commit(mutations);
   }
+  // Commits fragments that put `keys`, which ascend.
+  StagedMutations append_fragments(const std::vector<std::string>& keys,
+                                   StagedMutationsBuilder::Sizes sizes = {}) {
+    StagedMutationsBuilder builder(log_.size(), no_expiry, sizes);
+    for (const std::string& key : keys) {
+      builder.add_mutation({.key = key, .value = "staged"});
+    }
+    builder.finish_block();
+    append_commit(builder.take_fragments(builder.get_pending_size()));
+    return builder.get_staged_mutations();
+  }
+  void append_staged_commit(const StagedMutations& staged) {
+    log_.emplace_back();
+    staged_commits_[get_last_sequence_number()] = {staged};
+    EXPECT_TRUE(
+        storage_.apply_staged_mutations(staged, {{Epoch{1}, get_last_sequence_number()}}).ok());
+    forget_commits();
+  }
   void forget_commits() { index_ = ConflictIndex(get_last_sequence_number(), index_size); }
 
   [[nodiscard]] NodeState get_state() const override { return NodeState::synced; }
@@ -54,13 +72,12 @@ class ContendedChannel final : public CommitChannel {
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber) const override {
     ++log_read_count;
-    return OrderedTail{after + 1, {}, {{after + 1, log_.at(after.value)}}, staged_spans};
+    return OrderedTail{
+        after + 1, {}, {{after + 1, log_.at(after.value)}}, staged_commits_[after + 1]};
   }
   void set_forwarded_request_handler(ForwardedRequestHandler) override {}
 
   std::function<void(int submission_number)> overtake;
-  // Reported with every entry of the log.
-  std::vector<KeySpan> staged_spans;
   int submission_count = 0;
   int marker_count = 0;
   mutable int log_read_count = 0;
@@ -80,6 +97,7 @@ class ContendedChannel final : public CommitChannel {
 
   Storage& storage_;
   std::vector<SharedBytes> log_;
+  mutable std::map<SequenceNumber, std::vector<StagedMutations>> staged_commits_;
   ConflictIndex index_{{}, index_size};
 };
 
@@ -134,24 +152,65 @@ TEST_F(LargeTransactionTest, LogRevealsEachKindOfConflict) {
   }
 }
 
-TEST_F(LargeTransactionTest, LogIsFollowedOnlyPastStagedCommitsOfOtherKeys) {
-  channel->overtake = [&](int submission_number) {
-    if (submission_number <= 2) {
-      channel->append_mutation_entry({.key = "other"});
-      channel->forget_commits();
+// A staged commit of the odd keys, which lie between those of begin_load(), and one further key.
+class InterleavedStagedCommitTest : public LargeTransactionTest,
+                                    public testing::WithParamInterface<bool> {
+ protected:
+  // Returns the conflicting key, or "". The parameter says whether the fragments precede the load.
+  std::string commit_load_after(const std::string& further_key,
+                                StagedMutationsBuilder::Sizes sizes = {}) {
+    std::set<std::string> keys = {further_key};
+    for (int index = 0; index < 3000; ++index) {
+      keys.insert(fmt::format("row{:06}", 2 * index + 1));
     }
-  };
-  // The second revalidation covers two entries.
-  for (const auto& [span, expected_read_count] : {std::pair{KeySpan{"a", "b"}, 2},
-                                                  {{"row000001", "row000002"}, 1},
-                                                  {{"s", "t"}, 1},
-                                                  {{"parent", "parent"}, 1}}) {
+    const auto append_fragments = [&] {
+      return channel->append_fragments({keys.begin(), keys.end()}, sizes);
+    };
+    const StagedMutations early_fragments = GetParam() ? append_fragments() : StagedMutations{};
     channel->submission_count = channel->log_read_count = 0;
-    channel->staged_spans = {span};
-    begin_load(1100, 1).commit();
-    EXPECT_EQ(channel->log_read_count, expected_read_count) << span.first_key;
+    channel->overtake = [&](int submission_number) {
+      if (submission_number == 1) {
+        channel->append_staged_commit(GetParam() ? early_fragments : append_fragments());
+      }
+    };
+    channel->append_mutation_entry({MutationKind::remove, "scanned1"});
+    try {
+      begin_load(3000, 1).commit();
+      return "";
+    } catch (const ConflictError& conflict) {
+      return conflict.key;
+    }
+  }
+  // A comparison of snapshots would start at the staged commit, before the rejection's entry.
+  [[nodiscard]] bool has_read_whole_log() const {
+    return channel->log_read_count == (GetParam() ? 2 : 3);
+  }
+};
+
+TEST_P(InterleavedStagedCommitTest, OtherKeysNeedNoComparisonOfSnapshots) {
+  for (const std::string key : {"a", "parent", "row999999", "t"}) {
+    EXPECT_EQ(commit_load_after(key), "");
+    EXPECT_TRUE(has_read_whole_log()) << key;
   }
 }
+
+TEST_P(InterleavedStagedCommitTest, EachCertifiedKeyConflicts) {
+  for (const std::string key : {"row000000", "row003000", "row005998", "scanned1"}) {
+    EXPECT_EQ(commit_load_after(key), key);
+  }
+}
+
+// The first fragment of such a block holds whole mutations, and only the odd keys.
+TEST_P(InterleavedStagedCommitTest, BlockOfSeveralFragmentsIsNotJudgedByItsFirst) {
+  std::string mutation;
+  append_mutation(mutation, {.key = "row000001", .value = "staged"});
+  const StagedMutationsBuilder::Sizes sizes{.max_fragment_size = 10 * mutation.size()};
+  EXPECT_EQ(commit_load_after("row000100", sizes), "row000100");
+  EXPECT_EQ(commit_load_after("a", sizes), "");
+  EXPECT_FALSE(has_read_whole_log());
+}
+
+INSTANTIATE_TEST_SUITE_P(FragmentsPrecedeSnapshot, InterleavedStagedCommitTest, testing::Bool());
 
 TEST_F(LargeTransactionTest, ReservesItsRangesAgainstSteadyWritesBetweenItsKeys) {
   channel->overtake = [&](int) {

@@ -1,0 +1,175 @@
+#include "transaction/write_index.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+// A run is merged once the newer ones together are this many times its size.
+constexpr std::size_t merge_size_ratio = 3;
+
+}  // namespace
+
+WriteIndex::Reader::Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
+                           std::size_t first_run_index)
+    : index_(&index),
+      is_forward_(direction == ScanDirection::forward),
+      node_(bound.empty() ? index.tree_->begin() : index.tree_->lower_bound(bound)) {
+  if (!is_forward_) {
+    step_back_in_tree();
+  }
+  for (std::size_t run_index = index.runs_.size(); run_index > first_run_index; --run_index) {
+    const SortedRun& run = *index.runs_[run_index - 1];
+    run_positions_.push_back({&run, run.find_lower_bound(bound) - (is_forward_ ? 0 : 1)});
+  }
+}
+
+void WriteIndex::Reader::step_back_in_tree() {
+  node_ = node_ == index_->tree_->begin() ? index_->tree_->end() : std::prev(node_);
+}
+
+std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
+  const auto peek_entry = [](const RunPosition& position) {
+    return position.index < position.run->get_entry_count()
+               ? &position.run->get_entry(position.index)
+               : nullptr;
+  };
+  std::optional<WriteIndexEntry> next;
+  if (node_ != index_->tree_->end()) {
+    next = {node_->first, node_->second};
+  }
+  // Of equal keys, the newest is found first.
+  RunPosition* source = nullptr;
+  for (RunPosition& position : run_positions_) {
+    const WriteIndexEntry* entry = peek_entry(position);
+    if (entry == nullptr) {
+      continue;
+    }
+    const int order = next ? entry->key.compare(next->key) : 0;
+    if (!next || (is_forward_ ? order < 0 : order > 0)) {
+      next = *entry;
+      source = &position;
+    } else if (order == 0) {
+      // A newer entry hides it, whether or not that is the next one.
+      position.index += is_forward_ ? 1 : -1;
+    }
+  }
+  if (!next) {
+    return std::nullopt;
+  }
+  if (source != nullptr) {
+    source->index += is_forward_ ? 1 : -1;
+  } else if (is_forward_) {
+    ++node_;
+  } else {
+    step_back_in_tree();
+  }
+  next->latest_write = index_->skip_undone_writes(next->latest_write);
+  return next;
+}
+
+WriteIndex::WriteIndex() {
+  create_tree();
+}
+
+void WriteIndex::create_tree() {
+  WriteArena& arena = arena_.emplace();
+  tree_ = new (arena.allocate(sizeof(Tree))) Tree(&arena);
+  last_node_ = tree_->end();
+}
+
+WriteIndex::Tree::iterator WriteIndex::seek_key(std::string_view key) const {
+  const bool is_unchanged =
+      (last_node_ == tree_->end() || !is_key_less(last_node_->first, key)) &&
+      (last_node_ == tree_->begin() || is_key_less(std::prev(last_node_)->first, key));
+  if (!is_unchanged) {
+    last_node_ = tree_->lower_bound(key);
+  }
+  return last_node_;
+}
+
+// The tree has its own copy of the key, so that a comparison never reads a spilled page.
+void WriteIndex::insert_node(Tree::iterator successor, std::string_view key,
+                             const BufferedWrite* write) {
+  tree_->emplace_hint(successor, arena_->copy_bytes(key), write);
+}
+
+void WriteIndex::undo_write(const BufferedWrite& write) {
+  if (write.position >= spilled_write_count_) {
+    tree_->at(write.mutation.key) = write.previous_version;
+    return;
+  }
+  while (!undone_ranges_.empty() && undone_ranges_.back().begin >= write.position) {
+    undone_ranges_.pop_back();
+  }
+  undone_ranges_.push_back({write.position, spilled_write_count_});
+}
+
+const BufferedWrite* WriteIndex::skip_undone_writes(const BufferedWrite* write) const {
+  for (; write != nullptr && !undone_ranges_.empty(); write = write->previous_version) {
+    const auto range =
+        std::ranges::upper_bound(undone_ranges_, write->position, {}, &PositionRange::end);
+    if (range == undone_ranges_.end() || write->position < range->begin) {
+      break;
+    }
+  }
+  return write;
+}
+
+std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) const {
+  if (runs_.empty()) [[likely]] {
+    return std::nullopt;
+  }
+  const KeyHash hash(key);
+  for (std::size_t run_index = runs_.size(); run_index > 0; --run_index) {
+    if (const WriteIndexEntry* entry = runs_[run_index - 1]->find_entry(key, hash)) {
+      return WriteIndexEntry{entry->key, skip_undone_writes(entry->latest_write)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<WriteIndexEntry> WriteIndex::find_entry(std::string_view key) const {
+  const auto node = seek_key(key);
+  return node != tree_->end() && node->first == key
+             ? WriteIndexEntry{node->first, skip_undone_writes(node->second)}
+             : find_in_runs(key);
+}
+
+bool WriteIndex::contains_key_in(KeyRange range) const {
+  const auto node = tree_->lower_bound(range.begin);
+  return (node != tree_->end() && node->first < range.end) ||
+         std::ranges::any_of(runs_, [&](const auto& run) {
+           const std::size_t index = run->find_lower_bound(range.begin);
+           return index < run->get_entry_count() && run->get_entry(index).key < range.end;
+         });
+}
+
+std::size_t WriteIndex::estimate_key_count() const {
+  std::size_t key_count = tree_->size();
+  for (const auto& run : runs_) {
+    key_count += run->get_entry_count();
+  }
+  return key_count;
+}
+
+void WriteIndex::spill_tree(const std::filesystem::path& directory, std::uint32_t write_count) {
+  std::size_t first_merged_index = runs_.size();
+  std::size_t newer_entry_count = tree_->size();
+  for (std::size_t run_index = runs_.size(); run_index > 0; --run_index) {
+    const std::size_t entry_count = runs_[run_index - 1]->get_entry_count();
+    if (merge_size_ratio * entry_count <= newer_entry_count) {
+      first_merged_index = run_index - 1;
+    }
+    newer_entry_count += entry_count;
+  }
+  Reader reader(*this, {}, ScanDirection::forward, first_merged_index);
+  auto run = std::make_unique<const SortedRun>([&] { return reader.read_next(); }, directory);
+  runs_.resize(first_merged_index + 1);
+  runs_.back() = std::move(run);
+  create_tree();
+  spilled_write_count_ = write_count;
+  ++spill_count_;
+}
+
+}  // namespace quorate
