@@ -121,7 +121,8 @@ class FaultCluster(Cluster):
         assert self.clients.stop_clients(), "a client never got its reply"
         self.clients.read_final_state()
         history = self.clients.history
-        assert self.clients.errors + find_violations(history)[:10] == []
+        violations = self.clients.errors + find_violations(history)[:10]
+        assert not violations, "\n".join(violations)
         self.verify_data()
         outcomes = [transaction.outcome for transaction in history.transactions]
         print({outcome.value: outcomes.count(outcome) for outcome in Outcome})
