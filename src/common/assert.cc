@@ -13,6 +13,7 @@ thread_local std::string_view assertion_context;
 }  // namespace
 
 void fail_assertion(const char* file, int line, const char* condition, std::string_view message) {
+  spdlog::default_logger_raw()->flush();
   fmt::print(stderr, "{}:{}: assertion `{}` failed: {} {}\n", file, line, condition, message,
              assertion_context);
   std::abort();

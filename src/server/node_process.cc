@@ -2,12 +2,14 @@
 
 #include <csignal>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include "server/allocator.h"
+#include "server/background_log_sink.h"
 #include "server/node.h"
 
 namespace quorate {
@@ -36,20 +38,27 @@ sigset_t block_control_signals() {
   return signals;
 }
 
+void install_logger(spdlog::sink_ptr sink, const std::string& level) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("quorate", std::move(sink)));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(level));
+  // The process may exit right after such a message.
+  spdlog::flush_on(spdlog::level::critical);
+}
+
 }  // namespace
 
 void configure_logging(const std::string& level) {
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
-      "quorate", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(spdlog::level::from_str(level));
+  install_logger(std::make_shared<spdlog::sinks::stderr_sink_mt>(), level);
 }
 
 void run_node_process(const Configuration& configuration, std::string_view node_name) {
   const NodeConfiguration& node_configuration = configuration.get_node(node_name);
-  configure_logging(node_configuration.settings.log_level);
   raise_open_file_limit();
   const sigset_t signals = block_control_signals();
+  install_logger(BackgroundLogSink::start_sink(STDERR_FILENO),
+                 node_configuration.settings.log_level);
+  const absl::Cleanup flush_messages = [] { spdlog::default_logger_raw()->flush(); };
   configure_allocator(compute_resources(node_configuration.settings,
                                         configuration.count_nodes_on_host(node_configuration))
                           .memory_budget);

@@ -93,6 +93,7 @@ def test_a_snapshot_converges_although_it_outlasts_the_retention(cluster):
     wait_for_transfer(joiner, "snapshot")
     cluster.write_bulk_rows(cluster.get_node("west-1"), 256)
     cluster.check_history()
+    wait_until(lambda: "snapshot installed" in joiner.read_log(), "the snapshot is logged")
     assert joiner.read_log().count("snapshot installed") == 1
 
 

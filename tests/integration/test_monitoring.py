@@ -1,5 +1,6 @@
 """The HTTP endpoints, the metrics, the alert rules and the status page."""
 
+import fcntl
 import http.client
 import os
 import re
@@ -91,6 +92,21 @@ def test_tolerated_failures_follow_the_membership(cluster):
     cluster.nodes[2].start_process()
     assert "unreachable" not in cluster.run_command("status", "--wait", 120).stdout
     wait_for_tolerated_count(1)
+
+
+@pytest.mark.sanitizer
+def test_node_commits_and_stops_while_its_standard_error_is_blocked(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    [node] = cluster.nodes
+    pipe_path = tmp_path / "pipe"
+    os.mkfifo(pipe_path)
+    with open(pipe_path, "r+b", buffering=0) as pipe:
+        pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        node.start_process(["sh", "-c", 'exec "$@" 2>"$0"', str(pipe_path)])
+        node.wait_for_state("uninitialized")
+        cluster.initialize_cluster()
+        node.execute_sql("CREATE TABLE items (id int)")
+        node.stop_process()
 
 
 @pytest.mark.sanitizer

@@ -56,6 +56,7 @@ def test_killed_node_loses_no_commit_and_rejoins_incrementally(create_cluster, r
     benchmark.wait_for_progress(2)
     last_missed = cluster.find_sequencer().get_status()["applied_sequence_number"]
     cluster.start_nodes([node])
+    wait_until(lambda: node.read_log().count("recovered: ") == 2, "the recovery is logged")
     last_held = int(re.findall(r"recovered: .* last_position=\(\d+, (\d+)\)", node.read_log())[-1])
     transfer = node.get_status()["last_transfer"]
     assert transfer["kind"] == "incremental"
