@@ -15,6 +15,7 @@ import os
 import random
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -215,50 +216,54 @@ def count_recovery_seconds(seconds, max_p99_ms):
 
 
 def measure_overload(options):
-    """Twice the capacity for 20 s, then half of it, with and without a backlog in the clients.
+    """Three bursts of twice the capacity, each between two measurements of the capacity.
 
     The nodes get only --node-processor-count processors, so that they saturate before the clients.
+    Those drop what finds no idle connection, or else recovery would measure their own backlog.
     """
-    burst_seconds = 20
-    node_processors = PROCESSORS[: options.node_processor_count]
-    other_processors = PROCESSORS[options.node_processor_count :]
+    # Long enough for several flushes and compactions.
+    burst_seconds = 60
 
     def run_load(*flags, **values):
         load = start_quorate_load(options, cluster, *flags, threads=4, **values)
-        set_affinity(load.process, other_processors)
+        set_affinity(load.process, PROCESSORS[options.node_processor_count :])
         return collect_report(load)
 
-    def measure_saturation(connection_count):
-        values = {"connections": connection_count, "warmup": 5, "duration": burst_seconds}
+    def measure_saturation(connection_count, duration):
+        values = {"connections": connection_count, "duration": duration}
         report = run_load("--closed-loop", "--skip-check", **values)
         record_result(options, "saturated", report, connections=connection_count)
         return round(report["writes_per_second"])
 
     with create_cluster(options) as cluster:
         for node in cluster.nodes:
-            set_affinity(node.process, node_processors)
+            set_affinity(node.process, PROCESSORS[: options.node_processor_count])
         # Fills the caches, and the events' retention period.
         run_load("--closed-loop", "--skip-check", duration=30)
         # All connections in a closed loop are an overload already, so fewer might achieve more.
-        capacity, connection_count = max(
-            (measure_saturation(count), count) for count in (1250, 2500, 5000, 10_200)
-        )
-        usual = run_load("--skip-check", rate=capacity // 2, duration=15)
+        connection_count = max((2500, 5000, 10_200), key=lambda each: measure_saturation(each, 30))
+        capacities = [measure_saturation(connection_count, burst_seconds)]
+        usual = run_load("--skip-check", rate=capacities[0] // 2, duration=30)
         record_result(options, "half the capacity", usual)
-        for label, flags in {"overload": ["--queue-timeout", 100], "with backlog": []}.items():
-            values = {"rate": capacity // 2, "burst_factor": 4, "burst_duration": burst_seconds}
-            report = run_load(*flags, duration=burst_seconds + (15 if flags else 35), **values)
+        for _ in range(3):
+            report = run_load(
+                rate=capacities[-1] // 2,
+                burst_factor=4,
+                burst_duration=burst_seconds,
+                duration=burst_seconds + 30,
+                queue_timeout=options.queue_timeout,
+            )
+            capacities.append(measure_saturation(connection_count, burst_seconds))
             burst, later = report["seconds"][:burst_seconds], report["seconds"][burst_seconds:]
-            capacities = [capacity, measure_saturation(connection_count)]
-            capacity = capacities[-1]
-            goodput = sum(each["count"] for each in burst) / burst_seconds
+            goodput = statistics.mean(each["count"] for each in burst)
             record_result(
                 options,
-                label,
+                "overload",
                 report,
-                capacities=capacities,
-                goodput_share=round(goodput / max(capacities), 2),
+                capacities=capacities[-2:],
+                goodput_share=round(goodput / statistics.mean(capacities[-2:]), 2),
                 recovery_seconds=count_recovery_seconds(later, 2 * usual["writes"]["p99_ms"]),
+                later_p99_ms=[each["p99_ms"] and round(each["p99_ms"]) for each in later],
                 memory_mib=read_peak_memory(cluster),
                 epoch=cluster.find_sequencer().get_status()["epoch"],
             )
@@ -449,7 +454,8 @@ def main():
     parser.add_argument("--duration", type=int, default=300, help="seconds per run")
     parser.add_argument("--parcels", type=int, default=10_000_000)
     parser.add_argument("--loss-percent", type=float, default=0.1)
-    parser.add_argument("--node-processor-count", type=int, default=3, help="for overload")
+    parser.add_argument("--node-processor-count", type=int, default=4, help="for overload")
+    parser.add_argument("--queue-timeout", type=int, default=100, help="for overload; milliseconds")
     parser.add_argument("--large-mib", type=int, default=1000)
     parser.add_argument("--large-row-size", type=int, default=1000)
     parser.add_argument("--memory-budget", help="per node; by default a tenth of this machine's")
