@@ -15,6 +15,7 @@ from pathlib import Path
 from random import Random
 
 from cluster import Cluster
+from datetime_texts import generate_datetime_statement
 from expressions import ExpressionChecker
 from literals import ENUM_LABELS, TIME_ZONES
 from oracle import Oracle, Statement
@@ -25,6 +26,7 @@ from tables import DivergenceError, TableChecker
 EXPRESSIONS_PER_SEED = 1200
 TABLE_STEPS_PER_SEED = 500
 PATTERNS_PER_SEED = 200
+DATETIME_TEXTS_PER_SEED = 200
 
 
 @dataclass
@@ -68,6 +70,8 @@ def check_seed(postgres_address: str, quorate_address: str, seed: int) -> Report
         tables.check_contents()
     for _ in range(PATTERNS_PER_SEED):
         oracle.compare_statement(generate_pattern_statement(random))
+    for _ in range(DATETIME_TEXTS_PER_SEED):
+        oracle.compare_statement(generate_datetime_statement(random))
     for sql in ["DROP TABLE IF EXISTS t0, t1, t2", "DROP TYPE priority"]:
         oracle.compare_statement(Statement(sql, "drop"))
     oracle.close_connections()

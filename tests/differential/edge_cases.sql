@@ -164,3 +164,15 @@ SELECT '{"0"}'::interval
 SELECT '[1 day; 2 hours]'::interval
 SELECT '{1,2}'::interval
 SELECT '1/2'::interval
+SELECT '{"0",2147483646}'::timestamptz
+SELECT 'P20240102'::interval, 'PT040506'::interval, 'P00010203T040506'::interval, 'P1e2D'::interval
+SELECT 'P1Y1Y'::interval, 'PT'::interval, '1:00 1.5 days'::interval, '1 2 hours'::interval
+SELECT '1 ago'::interval
+SELECT 'P1d'::interval
+SELECT '04:05 Europe/Berlin'::time
+SELECT '04:05 Etc/GMT+3'::time, '2024-01-02 04:05 Europe/Berlin'::time, '99.008 BC'::date
+SELECT '2024-01-02 040506-08'::timestamptz, '2024-01-02 2599'::timestamp, '240102 0405'::timestamp
+SELECT '04:05 2024-01-02'::timestamp
+SELECT 'PM:9:81432'::interval
+SELECT 'cest 2005-02-15'::date
+SELECT '2 millenniums'::interval, '2002-03-29 epoch t0405'::timestamp

@@ -1,437 +1,471 @@
 // Text input of date, time, timestamp and timestamptz under DateStyle "ISO, MDY".
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <optional>
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
-#include <fast_float/fast_float.h>
 
 #include "sql/types/datetime.h"
+#include "sql/types/datetime_tokens.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
 
-constexpr std::size_t max_input_size = 256;
+// See DatetimeTokenList::split_text().
+constexpr std::size_t date_or_time_byte_limit = 129;
+constexpr std::size_t timestamp_byte_limit = 153;
 
-bool is_ignored_punctuation(char character) {
-  return absl::ascii_ispunct(character) && character != '+' && character != '-' && character != '.';
-}
+// The parts of a value. A text may give each only once.
+using FieldSet = unsigned;
+constexpr FieldSet year_field = 1U << 0U;
+constexpr FieldSet month_field = 1U << 1U;
+constexpr FieldSet day_field = 1U << 2U;
+constexpr FieldSet time_field = 1U << 3U;
+constexpr FieldSet zone_field = 1U << 4U;
+constexpr FieldSet weekday_field = 1U << 5U;
+constexpr FieldSet meridiem_field = 1U << 6U;
+constexpr FieldSet era_field = 1U << 7U;
+constexpr FieldSet special_value_field = 1U << 8U;
+constexpr FieldSet daylight_saving_field = 1U << 9U;
+constexpr FieldSet date_fields = year_field | month_field | day_field;
 
-bool is_date_separator(char character) {
-  return character == '-' || character == '/' || character == '.';
-}
-
-// Matches a full English name or its first three letters. `word` is in lower case.
-std::optional<int> find_name_index(std::span<const std::string_view> names, std::string_view word) {
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    const std::string name = convert_to_lower_case(names[index]);
-    if (word == name || word == name.substr(0, 3)) {
-      return static_cast<int>(index);
-    }
-  }
-  return std::nullopt;
+// The value of the digits that start `text`, saturated.
+int convert_leading_digits(std::string_view text) {
+  return consume_integer<int>(text).value_or(std::numeric_limits<int>::max());
 }
 
 class DatetimeParser {
  public:
   DatetimeParser(std::string_view text, Type type, const EvaluationContext& context)
-      : text_(text), input_(text), type_(type), context_(context) {}
+      : text_(text), type_(type), is_time_only_(type.is(types::time)), context_(context) {}
 
   std::int64_t parse_value() {
-    if (text_.size() > max_input_size) {
-      throw_invalid_syntax();
+    DatetimeTokenList token_list;
+    require_syntax(token_list.split_text(text_, is_time_only_ || type_.is(types::date)
+                                                    ? date_or_time_byte_limit
+                                                    : timestamp_byte_limit));
+    tokens_ = token_list.get_tokens();
+    for (; token_index_ < tokens_.size(); ++token_index_) {
+      parse_token(tokens_[token_index_]);
     }
-    while (true) {
-      consume_while(input_, [](char character) {
-        return is_whitespace(character) || is_ignored_punctuation(character);
-      });
-      if (input_.empty()) {
-        return build_value();
-      }
-      if (is_digit(input_[0])) {
-        parse_numeric_field();
-      } else if (is_letter(input_[0])) {
-        parse_word();
-      } else {
-        parse_signed_field();
-      }
-    }
+    resolve_date();
+    resolve_meridiem();
+    return is_time_only_ ? build_time() : build_date_or_timestamp();
   }
 
  private:
+  // What a keyword has announced the next number to be.
+  enum class Label : std::uint8_t { none, time, unsupported_field, invalid_field };
+
   [[noreturn]] void throw_invalid_syntax() const {
     const std::string type_name = type_.is(types::timestamp) ? "timestamp"
-                                  : type_.is(types::time)    ? "time"
+                                  : is_time_only_            ? "time"
                                                              : format_type(type_.drop_typmod());
     throw_sql_error(SqlState::invalid_datetime_format, "invalid input syntax for type {}: \"{}\"",
                     type_name, text_);
   }
 
-  [[noreturn]] void throw_field_overflow() const {
-    throw_sql_error(SqlState::datetime_field_overflow, "date/time field value out of range: \"{}\"",
-                    text_);
-  }
-
-  template <typename Field>
-  void set_once(std::optional<Field>& field, const std::type_identity_t<Field>& value) const {
-    if (field) {
+  void require_syntax(bool is_valid) const {
+    if (!is_valid) {
       throw_invalid_syntax();
     }
-    field = value;
   }
 
-  [[nodiscard]] int convert_digits(std::string_view digits) const {
-    int value = 0;
-    const auto error = std::from_chars(digits.data(), digits.data() + digits.size(), value).ec;
-    if (error == std::errc::result_out_of_range) {
-      throw_field_overflow();
-    }
-    if (error != std::errc()) {
-      throw_invalid_syntax();
-    }
-    return value;
-  }
-
-  int consume_number() { return convert_digits(consume_while(input_, is_digit)); }
-
-  std::int64_t consume_fraction() {
-    const char* const start = input_.data();
-    if (!consume_character(input_, '.')) {
-      return 0;
-    }
-    consume_while(input_, is_digit);
-    double fraction = 0;
-    fast_float::from_chars(start, input_.data(), fraction);
-    return std::llrint(fraction * microseconds_per_second);
-  }
-
-  void set_time(std::int64_t hour, int minute, int second, std::int64_t fraction) {
-    const std::int64_t time =
-        ((hour * 60 + minute) * 60 + second) * microseconds_per_second + fraction;
-    is_time_out_of_range_ = minute > 59 || second > 60 || time > microseconds_per_day;
-    set_once(time_, time);
-  }
-
-  void check_time_range() const {
-    if (is_time_out_of_range_) {
-      throw_field_overflow();
+  void require_range(bool is_in_range) const {
+    if (!is_in_range) {
+      throw_sql_error(SqlState::datetime_field_overflow,
+                      "date/time field value out of range: \"{}\"", text_);
     }
   }
 
-  void parse_time(int first_number) {
-    const int second_number = consume_number();
-    if (input_.starts_with('.')) {
-      set_time(0, first_number, second_number, consume_fraction());
-    } else if (consume_character(input_, ':')) {
-      const int second = consume_number();
-      set_time(first_number, second_number, second, consume_fraction());
+  [[nodiscard]] bool has_fields(FieldSet fields) const { return (fields_ & fields) == fields; }
+
+  void add_fields(FieldSet fields) {
+    require_syntax((fields_ & fields) == 0);
+    fields_ |= fields;
+  }
+
+  void parse_token(const DatetimeToken& token) {
+    switch (token.kind) {
+      case DatetimeTokenKind::number:
+        return parse_number_token(token.text);
+      case DatetimeTokenKind::clock_time:
+        return parse_clock_token(token.text);
+      case DatetimeTokenKind::signed_number:
+        parse_zone_offset(token.text);
+        return add_fields(zone_field);
+      case DatetimeTokenKind::word:
+        return parse_word(token.text);
+      case DatetimeTokenKind::compound:
+        return parse_compound_token(token.text);
+    }
+  }
+
+  // Whether the input of a time starts with a date, which its zone may need.
+  [[nodiscard]] bool is_at_date_before_zone() const {
+    return token_index_ == 0 && tokens_.size() > 1 &&
+           tokens_.back().kind == DatetimeTokenKind::compound;
+  }
+
+  void consume_time_label() {
+    require_syntax(label_ == Label::none || label_ == Label::time);
+    label_ = Label::none;
+  }
+
+  void refuse_labeled_field() const {
+    if (label_ == Label::unsupported_field) {
+      throw_unsupported(fmt::format("the labeled date or time field in \"{}\"", text_));
+    }
+  }
+
+  void parse_compound_token(std::string_view token) {
+    bool is_labeled = false;
+    if (is_time_only_) {
+      if (is_at_date_before_zone() || (token_index_ == 0 && tokens_.size() > 1 &&
+                                       tokens_[1].kind == DatetimeTokenKind::clock_time)) {
+        return parse_date(token);
+      }
+    } else if (label_ != Label::none) {
+      refuse_labeled_field();
+      consume_time_label();
+      is_labeled = true;
+    } else if (!has_fields(month_field | day_field)) {
+      return parse_date(token);
+    }
+    if (is_labeled || is_digit(token[0])) {
+      // A compact time and a negative offset, as in "040506-08".
+      const std::size_t sign_offset = token.find('-');
+      require_syntax(!has_fields(time_field) && sign_offset != std::string_view::npos);
+      parse_zone_offset(token.substr(sign_offset));
+      parse_compact_number(token.substr(0, sign_offset), !is_time_only_);
+    } else if (zone_ = TimeZone::find_by_name(token); !zone_) {
+      throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized", token);
+    }
+    add_fields(zone_field);
+  }
+
+  void parse_clock_token(std::string_view token) {
+    if (!is_time_only_) {
+      consume_time_label();
+    }
+    const std::errc error = parse_clock_time(token, false, time_);
+    require_syntax(error != std::errc::invalid_argument);
+    require_range(error == std::errc() && time_.hours <= std::numeric_limits<int>::max());
+    if (!is_time_only_) {
+      require_time_of_day();
+    }
+    add_fields(time_field);
+  }
+
+  void parse_number_token(std::string_view token) {
+    const std::size_t point_offset = token.find('.');
+    const bool has_point = point_offset != std::string_view::npos;
+    const bool has_date_field = (fields_ & date_fields) != 0;
+    if (label_ != Label::none) {
+      std::string_view digits = token;
+      require_range(consume_integer<int>(digits).has_value());
+      refuse_labeled_field();
+      consume_time_label();
+      parse_compact_number(token, false);
+      special_timestamp_.reset();
+    } else if (has_point && (is_time_only_ ? is_at_date_before_zone() : !has_date_field)) {
+      parse_date(token);
+    } else if (is_time_only_ || (has_point && point_offset > 2) ||
+               (token.size() >= 6 && !(has_date_field && has_fields(time_field)))) {
+      parse_compact_number(token, !is_time_only_);
     } else {
-      set_time(first_number, second_number, 0, 0);
+      parse_date_number(token, has_month_name_);
     }
-    check_time_range();
   }
 
-  void set_year(std::string_view digits) {
-    set_once(year_, convert_digits(digits));
-    has_two_digit_year_ = digits.size() <= 2;
+  // Reads "19990108", "0405" or "040506.7".
+  void parse_compact_number(std::string_view token, bool may_be_date) {
+    const std::string_view digits = token.substr(0, token.find('.'));
+    if (digits.size() < token.size()) {
+      std::string_view fraction = token.substr(digits.size() + 1);
+      set_fraction(token.substr(digits.size(), consume_while(fraction, is_digit).size() + 1));
+    } else if (may_be_date && !has_fields(date_fields) && digits.size() >= 6) {
+      date_ = {convert_leading_digits(digits.substr(0, digits.size() - 4)),
+               convert_leading_digits(digits.substr(digits.size() - 4, 2)),
+               convert_leading_digits(digits.substr(digits.size() - 2))};
+      has_two_digit_year_ |= digits.size() == 6;
+      return add_fields(date_fields);
+    }
+    require_syntax(digits.size() == 4 || digits.size() == 6);
+    time_.hours = convert_leading_digits(digits.substr(0, 2));
+    time_.minutes = convert_leading_digits(digits.substr(2, 2));
+    time_.seconds = convert_leading_digits(digits.substr(4));
+    add_fields(time_field);
+  }
+
+  void set_fraction(std::string_view text) {
+    const std::optional<double> fraction = parse_fraction(text);
+    require_syntax(fraction.has_value());
+    time_.microseconds = std::llrint(*fraction * microseconds_per_second);
   }
 
   // Assigns a number to the next date field, in month, day, year order unless a year comes first.
-  void add_date_number(std::string_view digits) {
-    const bool is_long = digits.size() >= 3;
-    if (year_ && !month_ && !day_ && digits.size() == 3 && convert_digits(digits) >= 1 &&
-        convert_digits(digits) <= 366) {
-      // A day of the year, as in "1999.008".
-      set_date(join_date({*std::exchange(year_, std::nullopt), 1, convert_digits(digits)}));
-      has_day_of_year_ = true;
-    } else if (!year_ && (is_long || (month_ && day_))) {
-      if (month_ && !day_ && !has_month_name_) {
-        day_ = convert_digits(digits);
-      } else {
-        set_year(digits);
-      }
-    } else if (!month_) {
-      month_ = convert_digits(digits);
+  void parse_date_number(std::string_view token, bool has_month_name) {
+    std::string_view fraction = token;
+    const std::optional<int> number = consume_integer<int>(fraction);
+    require_range(number.has_value());
+    require_syntax(fraction.size() < token.size());
+    if (!fraction.empty()) {
+      set_fraction(fraction);
+    }
+    const bool is_long = token.size() >= 3;
+    const FieldSet known = fields_ & date_fields;
+    if (known == date_fields) {
+      parse_compact_number(token, false);
+    } else if (known == year_field && token.size() == 3 && *number >= 1 && *number <= 366) {
+      day_of_year_ = *number;
+      add_fields(month_field | day_field);
+    } else if (known == (month_field | day_field) ||
+               (is_long && (known == 0 || (known == month_field && has_month_name)))) {
+      date_.year = *number;
+      has_two_digit_year_ = !is_long;
+      add_fields(year_field);
+    } else if (!has_fields(month_field)) {
+      date_.month = *number;
+      add_fields(month_field);
     } else {
-      set_once(day_, convert_digits(digits));
+      date_.day = *number;
+      add_fields(day_field);
     }
   }
 
-  void set_month_name(int month_index) {
-    // In "8 January", the number that was taken for a month is the day.
-    if (month_ && !has_month_name_ && !day_) {
-      day_ = std::exchange(month_, std::nullopt);
-    }
-    set_once(month_, month_index + 1);
-    has_month_name_ = true;
-  }
-
-  // Reads the fields that follow the first one in "1999-01-08" or "08-Jan-1999".
-  void parse_remaining_date_fields() {
-    const char separator = input_[0];
-    while (consume_character(input_, separator)) {
-      if (const std::string_view word = consume_while(input_, is_letter); word.empty()) {
-        add_date_number(consume_while(input_, is_digit));
-      } else if (const auto index = find_name_index(month_names, convert_to_lower_case(word))) {
-        set_month_name(*index);
+  // Reads "1999-01-08", "08-jan-1999" or "1999.008".
+  void parse_date(std::string_view token) {
+    absl::InlinedVector<std::string_view, 4> numbers;
+    bool has_month_name = false;
+    for (std::size_t count = 0; !token.empty() && count < DatetimeTokenList::max_token_count;
+         ++count) {
+      consume_while(token, [](char character) { return !absl::ascii_isalnum(character); });
+      require_syntax(!token.empty());
+      if (is_digit(token[0])) {
+        numbers.push_back(consume_while(token, is_digit));
       } else {
-        throw_invalid_syntax();
+        const auto keyword = find_datetime_keyword(consume_while(token, is_letter));
+        require_syntax(keyword && keyword->kind == DatetimeKeywordKind::month);
+        date_.month = keyword->value;
+        has_month_name = true;
+        add_fields(month_field);
       }
+      // Any character separates, even a digit after a month's name.
+      token.remove_prefix(token.empty() ? 0 : 1);
     }
-    if (!has_date()) {
-      throw_invalid_syntax();
+    for (const std::string_view number : numbers) {
+      parse_date_number(number, has_month_name);
     }
+    require_syntax((fields_ & ~zone_field) == date_fields);
   }
 
-  // Whether the number before input_ starts a date such as 1.8.1999, rather than having a fraction.
-  [[nodiscard]] bool is_at_dotted_date() const {
-    std::string_view rest = input_;
-    return consume_character(rest, '.') &&
-           (consume_while(rest, is_digit).empty() || rest.starts_with('.'));
-  }
-
-  void parse_numeric_field() {
-    const std::string_view digits = consume_while(input_, is_digit);
-    if (consume_character(input_, ':')) {
-      parse_time(convert_digits(digits));
-      return;
-    }
-    const bool has_separator = !input_.empty() && is_date_separator(input_[0]);
-    const bool expects_time =
-        has_date() || (type_.is(types::time) && input_.find_first_of("-/") != 0);
-    if (expects_time && (digits.size() == 4 || digits.size() == 6)) {
-      set_time(convert_digits(digits.substr(0, 2)), convert_digits(digits.substr(2, 2)),
-               digits.size() == 6 ? convert_digits(digits.substr(4)) : 0, consume_fraction());
-    } else if (!is_at_dotted_date() && ((type_.is(types::time) && expects_time) ||
-                                        (input_.starts_with('.') && (year_ || month_)))) {
-      throw_invalid_syntax();
-    } else if (!has_separator && digits.size() >= 6 && !year_ && !month_) {
-      set_year(digits.substr(0, digits.size() - 4));
-      month_ = convert_digits(digits.substr(digits.size() - 4, 2));
-      day_ = convert_digits(digits.substr(digits.size() - 2));
-    } else {
-      add_date_number(digits);
-      if (has_separator) {
-        parse_remaining_date_fields();
-      }
-    }
-  }
-
-  void parse_signed_field() {
-    if (input_[0] != '+' && input_[0] != '-') {
-      throw_invalid_syntax();
-    }
-    const bool is_negative = consume_sign(input_);
-    consume_while(input_, is_whitespace);
-    if (is_negative && !input_.empty() && is_letter(input_[0])) {
-      if (convert_to_lower_case(consume_while(input_, is_letter)) != "infinity") {
-        throw_invalid_syntax();
-      }
-      set_once(special_timestamp_, negative_infinite_timestamp);
-      return;
-    }
-    const std::string_view digits = consume_while(input_, is_digit);
-    // Seven digits are already out of range.
-    int hours = convert_digits(digits.substr(0, 7));
+  // Reads "+8", "-0800" or "+05:30:15".
+  void parse_zone_offset(std::string_view token) {
+    std::string_view rest = token.substr(1);
+    const auto consume_part = [&rest] { return consume_integer<int>(rest).value_or(-1); };
+    int hours = consume_part();
     int minutes = 0;
     int seconds = 0;
-    if (consume_character(input_, ':')) {
-      minutes = consume_number();
-      seconds = consume_character(input_, ':') ? consume_number() : 0;
-    } else if (digits.size() > 2 && input_.find_first_of(".-") != 0) {
+    if (consume_character(rest, ':')) {
+      minutes = consume_part();
+      seconds = consume_character(rest, ':') ? consume_part() : 0;
+    } else if (rest.empty() && token.size() > 3) {
       minutes = hours % 100;
       hours /= 100;
     }
-    if (hours > 15 || minutes > 59 || seconds > 59) {
+    if (std::min({hours, minutes, seconds}) < 0 || hours > 15 || minutes > 59 || seconds > 59) {
       throw_sql_error(SqlState::invalid_time_zone_displacement_value,
                       "time zone displacement out of range: \"{}\"", text_);
     }
-    if (zone_ || input_.find_first_of(".-") == 0) {
-      throw_invalid_syntax();
-    }
-    set_once(offset_seconds_, ((hours * 60 + minutes) * 60 + seconds) * (is_negative ? -1 : 1));
+    require_syntax(rest.empty());
+    offset_seconds_ = ((hours * 60 + minutes) * 60 + seconds) * (token[0] == '-' ? -1 : 1);
   }
 
-  [[nodiscard]] std::int64_t get_local_now() const {
-    return convert_utc_to_local(convert_to_timestamp(context_.transaction_time),
-                                context_.time_zone);
-  }
-
-  void set_date(std::int64_t date) {
-    const CalendarDate fields = split_date(date);
-    set_once(year_, fields.year);
-    set_once(month_, fields.month);
-    set_once(day_, fields.day);
-  }
-
-  bool try_parse_keyword(std::string_view word) {
-    // In a time, PostgreSQL accepts the ISO separator after a date only before a zone name.
-    if (word == "t" && type_.is(types::time) && year_ &&
-        input_.find('/') == std::string_view::npos) {
-      throw_invalid_syntax();
+  void parse_word(std::string_view word) {
+    if (const std::optional<DatetimeKeyword> keyword = find_datetime_keyword(word)) {
+      return apply_keyword(*keyword);
     }
-    if (word == "t" || word == "at" || word == "on" || word == "ad") {
-      return true;
-    }
-    if (word == "bc") {
-      is_bc_ = true;
-    } else if (word == "am" || word == "pm") {
-      set_once(is_afternoon_, word == "pm");
-    } else if (word == "infinity") {
-      set_once(special_timestamp_, infinite_timestamp);
-    } else if (word == "epoch") {
-      set_once(special_timestamp_, unix_epoch_date * microseconds_per_day);
-    } else if (word == "now") {
-      set_date(get_date_part(get_local_now()));
-      set_once(time_, get_time_part(get_local_now()));
-      set_once(offset_seconds_, context_.time_zone.get_offset_at_utc(
-                                    convert_to_timestamp(context_.transaction_time)));
-    } else if (word == "today" || word == "tomorrow" || word == "yesterday") {
-      set_date(get_date_part(get_local_now()) + (word == "today"      ? 0
-                                                 : word == "tomorrow" ? 1
-                                                                      : -1));
-    } else if (word == "allballs") {
-      set_once(time_, 0);
-      set_once(offset_seconds_, 0);
-    } else if (word == "z") {
-      set_once(offset_seconds_, 0);
-    } else if (const auto index = find_name_index(month_names, word == "sept" ? "sep" : word)) {
-      set_month_name(*index);
-      if (!input_.empty() && is_date_separator(input_[0])) {
-        parse_remaining_date_fields();
-      } else if (type_.is(types::time)) {
-        throw_invalid_syntax();
-      }
+    if (word == "z") {
+      offset_seconds_ = 0;
     } else {
-      return find_name_index(weekday_names, word) || word == "tues" || word == "weds" ||
-             word == "thur" || word == "thurs";
+      zone_ = TimeZone::find_by_name(word);
+      require_syntax(zone_.has_value());
     }
-    return true;
+    add_fields(zone_field | (is_daylight_saving_abbreviation(word) ? daylight_saving_field : 0));
   }
 
-  void parse_word() {
-    const std::string_view start = input_;
-    const std::string_view word = consume_while(input_, is_letter);
-    if ((word == "j" || word == "J") && !input_.empty() && std::ranges::all_of(input_, is_digit)) {
-      throw_unsupported("a Julian day number as input");
+  void apply_keyword(DatetimeKeyword keyword) {
+    using enum DatetimeKeywordKind;
+    switch (keyword.kind) {
+      case month:
+        return set_month_name(keyword.value);
+      case weekday:
+        require_syntax(!is_time_only_);
+        return add_fields(weekday_field);
+      case meridiem:
+        is_afternoon_ = keyword.value != 0;
+        return add_fields(meridiem_field);
+      case era:
+        is_bc_ = keyword.value != 0;
+        return add_fields(era_field);
+      case relative_day:
+        require_syntax(!is_time_only_);
+        return set_current_date(keyword.value);
+      case now:
+        return set_current_time();
+      case midnight_utc:
+        time_ = {.microseconds = time_.microseconds};
+        offset_seconds_ = 0;
+        special_timestamp_.reset();
+        return add_fields(time_field | zone_field);
+      case epoch:
+        return set_special_timestamp(unix_epoch_date * microseconds_per_day);
+      case infinity:
+        return set_special_timestamp(keyword.value > 0 ? infinite_timestamp
+                                                       : negative_infinite_timestamp);
+      case time_separator:
+        require_syntax((is_time_only_ || has_fields(date_fields)) &&
+                       token_index_ + 1 < tokens_.size() &&
+                       tokens_[token_index_ + 1].kind != DatetimeTokenKind::word &&
+                       tokens_[token_index_ + 1].kind != DatetimeTokenKind::signed_number);
+        label_ = Label::time;
+        return;
+      case field_label:
+        label_ = keyword.value != 0 ? Label::unsupported_field : Label::invalid_field;
+        return;
+      case daylight_saving:
+        throw_unsupported("the time zone modifier DST");
+      case filler:
+        return;
     }
-    // As in PostgreSQL, "PM-08:00" after a date is one POSIX zone.
-    const bool is_posix_zone = has_date() && input_.starts_with('-');
-    if (!is_posix_zone && try_parse_keyword(convert_to_lower_case(word))) {
-      return;
-    }
-    if (word.size() == 1 && word.find_first_of("ymdhsYMDHS") == 0 &&
-        input_.find_first_of("0123456789") == 0) {
-      throw_unsupported(fmt::format("the labeled date or time field in \"{}\"", text_));
-    }
-    const bool is_compound = input_.find_first_of("/+-.0123456789") == 0;
-    input_ = start;
-    const std::string_view name = consume_while(input_, [is_compound](char character) {
-      return is_letter(character) ||
-             (is_compound && (is_digit(character) || std::string_view("/_+-:.").find(character) !=
-                                                         std::string_view::npos));
-    });
-    const std::optional<TimeZone> zone = TimeZone::find_by_name(name);
-    if (std::string_view rest = name.substr(word.size());
-        !zone && !consume_while(rest, is_digit).empty() &&
-        !consume_while(rest, is_letter).empty() && std::ranges::all_of(rest, is_digit)) {
-      throw_unsupported(fmt::format("the POSIX time zone with daylight saving \"{}\"", name));
-    }
-    if (!zone && name != word && ((month_ && day_) || type_.is(types::time))) {
-      throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
-                      convert_to_lower_case(name));
-    }
-    if (!zone || offset_seconds_) {
-      throw_invalid_syntax();
-    }
-    set_once(zone_, *zone);
   }
 
-  [[nodiscard]] bool has_date() const { return year_ && month_ && day_; }
+  void set_month_name(int month) {
+    require_syntax(!is_time_only_);
+    // In "8 January", the number that was taken for a month is the day.
+    if ((fields_ & (month_field | day_field)) == month_field && !has_month_name_ &&
+        date_.month >= 1 && date_.month <= 31) {
+      date_.day = date_.month;
+      add_fields(day_field);
+    } else {
+      add_fields(month_field);
+    }
+    date_.month = month;
+    has_month_name_ = true;
+  }
+
+  void set_special_timestamp(std::int64_t timestamp) {
+    require_syntax(!is_time_only_);
+    special_timestamp_ = timestamp;
+    add_fields(special_value_field);
+  }
+
+  [[nodiscard]] std::int64_t get_utc_now() const {
+    return convert_to_timestamp(context_.transaction_time);
+  }
+
+  void set_current_date(int day_offset) {
+    date_ = split_date(get_date_part(convert_utc_to_local(get_utc_now(), context_.time_zone)) +
+                       day_offset);
+    special_timestamp_.reset();
+    add_fields(date_fields);
+  }
+
+  void set_current_time() {
+    const std::int64_t time =
+        get_time_part(convert_utc_to_local(get_utc_now(), context_.time_zone));
+    time_ = {time / microseconds_per_hour, static_cast<int>(time / microseconds_per_minute % 60),
+             static_cast<int>(time / microseconds_per_second % 60), time % microseconds_per_second};
+    add_fields(time_field);
+    if (!is_time_only_) {
+      set_current_date(0);
+      offset_seconds_ = context_.time_zone.get_offset_at_utc(get_utc_now());
+      add_fields(zone_field);
+    }
+  }
+
+  void resolve_date() {
+    if (has_fields(year_field)) {
+      require_range(date_.year > 0 || (has_two_digit_year_ && !is_bc_));
+      if (is_bc_) {
+        date_.year = 1 - date_.year;
+      } else if (has_two_digit_year_) {
+        date_.year += date_.year < 70 ? 2000 : 1900;
+      }
+    }
+    if (day_of_year_ != 0) {
+      date_ = split_date(join_date({date_.year, 1, day_of_year_}));
+    }
+    require_range(date_.month >= 1 && date_.month <= 12 && date_.day >= 1 && date_.day <= 31);
+    require_range(!has_fields(date_fields) || is_valid_date(date_));
+  }
+
+  void resolve_meridiem() {
+    if (has_fields(meridiem_field)) {
+      require_range(time_.hours <= 12);
+      time_.hours = time_.hours % 12 + (is_afternoon_ ? 12 : 0);
+    }
+  }
+
+  [[nodiscard]] std::int64_t get_time() const {
+    return ((time_.hours * 60 + time_.minutes) * 60 + time_.seconds) * microseconds_per_second +
+           time_.microseconds;
+  }
+
+  void require_time_of_day() const {
+    require_range(time_.hours <= 24 && time_.minutes <= 59 && time_.seconds <= 60 &&
+                  get_time() <= microseconds_per_day);
+  }
 
   [[nodiscard]] std::int64_t build_time() const {
-    // For a compact time such as "9723", PostgreSQL reports errors in later fields first.
-    check_time_range();
-    std::int64_t time = time_.value_or(0);
-    if (is_afternoon_) {
-      if (time >= 13 * microseconds_per_hour) {
-        throw_field_overflow();
-      }
-      time %= 12 * microseconds_per_hour;
-      time += *is_afternoon_ ? 12 * microseconds_per_hour : 0;
-    }
-    return time;
+    require_time_of_day();
+    require_syntax(has_fields(time_field) &&
+                   (!zone_ || has_fields(date_fields) || zone_->has_fixed_offset()));
+    return get_time();
   }
 
-  [[nodiscard]] std::int64_t build_date() const {
-    if ((month_ && (*month_ < 1 || *month_ > 12)) || (day_ && (*day_ < 1 || *day_ > 31))) {
-      throw_field_overflow();
-    }
-    if (!has_date()) {
-      throw_invalid_syntax();
-    }
-    if (has_day_of_year_ && (is_bc_ || has_two_digit_year_)) {
-      throw_unsupported("a day of the year with a two-digit or BC year");
-    }
-    std::int64_t year = *year_;
-    if (has_two_digit_year_ && !is_bc_) {
-      year += year < 70 ? 2000 : 1900;
-    }
-    const CalendarDate fields{is_bc_ ? 1 - year : year, *month_, *day_};
-    if (year == 0 || !is_valid_date(fields)) {
-      throw_field_overflow();
-    }
-    return join_date(fields);
-  }
-
-  [[nodiscard]] std::int64_t build_value() const {
-    if (type_.is(types::time)) {
-      if (!time_ || special_timestamp_) {
-        throw_invalid_syntax();
-      }
-      if (year_ || month_) {
-        std::ignore = build_date();
-      }
-      return build_time();
-    }
+  [[nodiscard]] std::int64_t build_date_or_timestamp() const {
     if (special_timestamp_) {
       return type_.is(types::date) ? convert_timestamp_to_date(*special_timestamp_)
                                    : *special_timestamp_;
     }
-    const std::int64_t date = build_date();
-    const std::int64_t time = build_time();
+    require_syntax(has_fields(date_fields));
+    const std::int64_t date = join_date(date_);
     if (type_.is(types::date)) {
       return check_date_range(date);
     }
     if (type_.is(types::timestamp)) {
-      return make_timestamp(date, time);
+      return make_timestamp(date, get_time());
     }
     if (offset_seconds_) {
-      return make_timestamp(date, time - *offset_seconds_ * microseconds_per_second);
+      return make_timestamp(date, get_time() - *offset_seconds_ * microseconds_per_second);
     }
-    return convert_local_to_utc(make_timestamp(date, time), zone_ ? *zone_ : context_.time_zone);
+    return convert_local_to_utc(make_timestamp(date, get_time()),
+                                zone_ ? *zone_ : context_.time_zone);
   }
 
   std::string_view text_;
-  std::string_view input_;
   Type type_;
+  bool is_time_only_;
   const EvaluationContext& context_;
-  std::optional<std::int64_t> year_;
-  std::optional<int> month_;
-  std::optional<int> day_;
-  std::optional<std::int64_t> time_;
-  std::optional<bool> is_afternoon_;
+  std::span<const DatetimeToken> tokens_;
+  std::size_t token_index_ = 0;
+  Label label_ = Label::none;
+  FieldSet fields_ = 0;
+  CalendarDate date_;
+  int day_of_year_ = 0;
+  ClockTime time_;
   std::optional<std::int32_t> offset_seconds_;
   std::optional<TimeZone> zone_;
   std::optional<std::int64_t> special_timestamp_;
   bool has_two_digit_year_ = false;
   bool has_month_name_ = false;
-  bool has_day_of_year_ = false;
-  bool is_time_out_of_range_ = false;
+  bool is_afternoon_ = false;
   bool is_bc_ = false;
 };
 

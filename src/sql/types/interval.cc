@@ -5,8 +5,6 @@
 #include <functional>
 #include <iterator>
 
-#include <absl/strings/ascii.h>
-#include <fast_float/fast_float.h>
 #include <fmt/format.h>
 
 #include "sql/types/datetime.h"
@@ -15,8 +13,6 @@
 
 namespace quorate::sql {
 namespace {
-
-constexpr std::size_t max_input_size = 512;
 
 // Bits of a typmod's field mask.
 constexpr std::int32_t month_bit = 1 << 1;
@@ -81,269 +77,6 @@ Interval scale_interval(const Interval& interval, const std::function<double(dou
       static_cast<std::int64_t>(microseconds));
 }
 
-class IntervalParser {
- public:
-  IntervalParser(std::string_view text, std::int32_t typmod) : text_(text), typmod_(typmod) {}
-
-  Interval parse_value() {
-    if (text_.size() > max_input_size) {
-      throw_invalid_syntax();
-    }
-    const std::string lower_case_text = convert_to_lower_case(text_);
-    input_ = lower_case_text;
-    if (text_.starts_with('P')) {
-      parse_iso_8601();
-    } else {
-      parse_verbose();
-    }
-    if (seen_units_ == 0) {
-      throw_invalid_syntax();
-    }
-    const int sign = is_negated_ ? -1 : 1;
-    const Int128 limit = std::numeric_limits<std::int32_t>::max();
-    const auto exceeds = [](Int128 value, Int128 maximum) {
-      return value > maximum || value < -maximum - 1;
-    };
-    if (exceeds(years_ * sign, limit) || exceeds(months_ * sign, limit) ||
-        exceeds(days_ * sign, limit) ||
-        exceeds(microseconds_ * sign, std::numeric_limits<std::int64_t>::max())) {
-      throw_field_overflow();
-    }
-    return make_interval((years_ * 12 + months_) * sign, days_ * sign, microseconds_ * sign);
-  }
-
- private:
-  struct Quantity {
-    Int128 whole = 0;
-    double fraction = 0;
-  };
-
-  [[noreturn]] void throw_invalid_syntax() const {
-    throw_sql_error(SqlState::invalid_datetime_format,
-                    "invalid input syntax for type interval: \"{}\"", text_);
-  }
-
-  [[noreturn]] void throw_field_overflow() const {
-    throw_sql_error(SqlState::interval_field_overflow, "interval field value out of range: \"{}\"",
-                    text_);
-  }
-
-  void mark_unit(TimeUnit unit) {
-    const unsigned bit = 1U << static_cast<unsigned>(unit);
-    if ((seen_units_ & bit) != 0) {
-      throw_invalid_syntax();
-    }
-    seen_units_ |= bit;
-  }
-
-  Quantity consume_quantity(int sign) {
-    const char* const start = input_.data();
-    Quantity quantity;
-    for (const char digit : consume_while(input_, is_digit)) {
-      quantity.whole = quantity.whole * 10 + (digit - '0');
-      if (quantity.whole > Int128{1} << 63U) {
-        throw_field_overflow();
-      }
-    }
-    if (const char* const point = input_.data(); consume_character(input_, '.')) {
-      consume_while(input_, is_digit);
-      fast_float::from_chars(point, input_.data(), quantity.fraction);
-    }
-    if (input_.data() == start) {
-      throw_invalid_syntax();
-    }
-    return {quantity.whole * sign, quantity.fraction * sign};
-  }
-
-  void add_time(const Quantity& quantity, std::int64_t unit_microseconds) {
-    const double fraction = quantity.fraction * static_cast<double>(unit_microseconds);
-    // An exact half is rounded toward zero.
-    const double rounded = std::copysign(std::ceil(std::abs(fraction) - 0.5), fraction);
-    microseconds_ += quantity.whole * unit_microseconds + static_cast<std::int64_t>(rounded);
-  }
-
-  void add_fractional_days(double days) {
-    days_ += static_cast<int>(days);
-    add_time({0, days - std::trunc(days)}, microseconds_per_day);
-  }
-
-  void add_years(const Quantity& quantity, int unit_years) {
-    years_ += quantity.whole * unit_years;
-    months_ += std::llrint(quantity.fraction * unit_years * 12);
-  }
-
-  void add_quantity(const Quantity& quantity, TimeUnit unit) {
-    mark_unit(unit);
-    switch (unit) {
-      case TimeUnit::microsecond:
-        return add_time(quantity, 1);
-      case TimeUnit::millisecond:
-        return add_time(quantity, 1000);
-      case TimeUnit::second:
-        if (quantity.fraction != 0) {
-          mark_unit(TimeUnit::millisecond);
-          mark_unit(TimeUnit::microsecond);
-        }
-        return add_time(quantity, microseconds_per_second);
-      case TimeUnit::minute:
-        return add_time(quantity, microseconds_per_minute);
-      case TimeUnit::hour:
-        return add_time(quantity, microseconds_per_hour);
-      case TimeUnit::day:
-        days_ += quantity.whole;
-        return add_fractional_days(quantity.fraction);
-      case TimeUnit::week:
-        days_ += quantity.whole * 7;
-        return add_fractional_days(quantity.fraction * 7);
-      case TimeUnit::month:
-        months_ += quantity.whole;
-        return add_fractional_days(quantity.fraction * days_per_month);
-      case TimeUnit::year:
-        return add_years(quantity, 1);
-      case TimeUnit::decade:
-        return add_years(quantity, 10);
-      case TimeUnit::century:
-        return add_years(quantity, 100);
-      case TimeUnit::millennium:
-        return add_years(quantity, 1000);
-      case TimeUnit::quarter:
-        throw_invalid_syntax();
-    }
-  }
-
-  // Reads what follows the first colon of "H:M", "H:M:S" or "M:S.f".
-  void parse_time(Quantity hours, int sign) {
-    Quantity minutes = consume_quantity(sign);
-    Quantity seconds;
-    if (consume_character(input_, ':')) {
-      seconds = consume_quantity(sign);
-    } else if (minutes.fraction != 0 || get_field_mask(typmod_) == (minute_bit | second_bit)) {
-      seconds = std::exchange(minutes, std::exchange(hours, {}));
-    }
-    if (hours.fraction != 0 || minutes.fraction != 0) {
-      throw_invalid_syntax();
-    }
-    if (minutes.whole * sign > 59 || seconds.whole * sign > 60) {
-      throw_field_overflow();
-    }
-    add_quantity(hours, TimeUnit::hour);
-    add_quantity(minutes, TimeUnit::minute);
-    add_quantity({seconds.whole, 0}, TimeUnit::second);
-    mark_unit(TimeUnit::millisecond);
-    add_quantity({std::llrint(seconds.fraction * 1e6), 0}, TimeUnit::microsecond);
-  }
-
-  void skip_separators() {
-    consume_while(input_, [](char character) {
-      return is_whitespace(character) ||
-             (absl::ascii_ispunct(character) &&
-              std::string_view("+-./").find(character) == std::string_view::npos);
-    });
-  }
-
-  // Whether the next field is a time or a number of hours, which makes a bare number a day count.
-  [[nodiscard]] bool is_followed_by_hours() const {
-    std::string_view rest = input_;
-    std::ignore = consume_sign(rest);
-    consume_while(rest, [](char character) { return is_digit(character) || character == '.'; });
-    consume_while(rest, is_whitespace);
-    if (rest.empty()) {
-      return get_smallest_field(typmod_).unit == TimeUnit::hour;
-    }
-    return rest.starts_with(':') ||
-           find_time_unit(consume_while(rest, is_letter)) == TimeUnit::hour;
-  }
-
-  void parse_quantity_field() {
-    const int sign = consume_sign(input_) ? -1 : 1;
-    consume_while(input_, is_whitespace);
-    const Quantity quantity = consume_quantity(sign);
-    if (consume_character(input_, ':')) {
-      parse_time(quantity, sign);
-      return;
-    }
-    if (consume_character(input_, '-')) {
-      const Quantity months = consume_quantity(sign);
-      // For a timestamp with "T" or a zone, PostgreSQL reports the syntax before the month's range.
-      if (input_.starts_with('-') &&
-          input_.find_first_not_of("0123456789:. ", 1) != std::string_view::npos) {
-        throw_invalid_syntax();
-      }
-      if (months.whole * sign > 11) {
-        throw_field_overflow();
-      }
-      if (quantity.fraction != 0 || months.fraction != 0 || input_.starts_with('-')) {
-        throw_invalid_syntax();
-      }
-      add_quantity({quantity.whole * 12 + months.whole, 0}, TimeUnit::month);
-      return;
-    }
-    skip_separators();
-    if (input_.empty() || input_.starts_with("ago")) {
-      add_quantity(quantity, get_smallest_field(typmod_).unit);
-    } else if (!is_letter(input_[0])) {
-      add_quantity(quantity,
-                   is_followed_by_hours() ? TimeUnit::day : get_smallest_field(typmod_).unit);
-    } else if (const auto unit = find_time_unit(consume_while(input_, is_letter))) {
-      add_quantity(quantity, *unit);
-    } else {
-      throw_invalid_syntax();
-    }
-  }
-
-  void parse_verbose() {
-    for (skip_separators(); !input_.empty(); skip_separators()) {
-      if (!is_letter(input_[0])) {
-        parse_quantity_field();
-      } else if (consume_while(input_, is_letter) == "ago") {
-        is_negated_ = true;
-      } else {
-        throw_invalid_syntax();
-      }
-    }
-  }
-
-  void parse_iso_8601() {
-    input_.remove_prefix(1);
-    bool is_time_part = false;
-    // Counts the fields of the alternative format, "P0001-02-03T04:05:06", in the current part.
-    std::size_t field_index = 0;
-    while (!input_.empty()) {
-      if (consume_character(input_, 't')) {
-        is_time_part = true;
-        field_index = 0;
-        continue;
-      }
-      const Quantity quantity = consume_quantity(consume_character(input_, '-') ? -1 : 1);
-      using enum TimeUnit;
-      static constexpr TimeUnit units[2][4] = {{year, month, day, week}, {hour, minute, second}};
-      const std::string_view designators = is_time_part ? "hms" : "ymdw";
-      std::size_t unit_index =
-          input_.empty() ? std::string_view::npos : designators.find(input_[0]);
-      if (unit_index != std::string_view::npos) {
-        input_.remove_prefix(1);
-        field_index = 3;
-      } else if (field_index < 3 && (input_.empty() || input_[0] == 't' ||
-                                     consume_character(input_, is_time_part ? ':' : '-'))) {
-        unit_index = field_index++;
-      } else {
-        throw_invalid_syntax();
-      }
-      add_quantity(quantity, units[is_time_part ? 1 : 0][unit_index]);
-    }
-  }
-
-  std::string_view text_;
-  std::int32_t typmod_;
-  std::string_view input_;
-  unsigned seen_units_ = 0;
-  bool is_negated_ = false;
-  Int128 years_ = 0;
-  Int128 months_ = 0;
-  Int128 days_ = 0;
-  Int128 microseconds_ = 0;
-};
-
 }  // namespace
 
 std::optional<TimeUnit> find_time_unit(std::string_view name) {
@@ -357,12 +90,14 @@ std::optional<TimeUnit> find_time_unit(std::string_view name) {
       {" year years y yr yrs ", year},
       {" week weeks w ", week},
       {" quarter qtr ", quarter},
-      {" millisecond milliseconds ms msec msecs msecond mseconds ", millisecond},
-      {" microsecond microseconds us usec usecs usecond useconds ", microsecond},
+      {" millisecon ms msec msecs msecond mseconds ", millisecond},
+      {" microsecon us usec usecs usecond useconds ", microsecond},
       {" decade decades dec decs ", decade},
       {" century centuries c cent ", century},
       {" millennium millennia mil mils ", millennium}};
-  if (name.size() > 12 || name.find(' ') != std::string_view::npos) {
+  // PostgreSQL compares only the first ten letters.
+  name = name.substr(0, 10);
+  if (name.find(' ') != std::string_view::npos) {
     return std::nullopt;
   }
   const std::string delimited_name = std::string(" ").append(name).append(" ");
@@ -423,8 +158,12 @@ Interval apply_interval_typmod(Interval interval, std::int32_t typmod) {
   }
 }
 
-Interval parse_interval(std::string_view text, std::int32_t typmod) {
-  return IntervalParser(text, typmod).parse_value();
+TimeUnit get_smallest_interval_unit(std::int32_t typmod) {
+  return get_smallest_field(typmod).unit;
+}
+
+bool is_minute_to_second(std::int32_t typmod) {
+  return get_field_mask(typmod) == (minute_bit | second_bit);
 }
 
 void append_interval(std::string& output, const Interval& interval) {

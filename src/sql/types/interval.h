@@ -40,6 +40,8 @@ enum class TimeUnit : std::uint8_t {
 [[nodiscard]] std::int32_t make_interval_typmod(std::int32_t field_mask, std::int32_t precision);
 [[nodiscard]] std::string format_interval_typmod(std::int32_t typmod);
 [[nodiscard]] Interval apply_interval_typmod(Interval interval, std::int32_t typmod);
+[[nodiscard]] TimeUnit get_smallest_interval_unit(std::int32_t typmod);
+[[nodiscard]] bool is_minute_to_second(std::int32_t typmod);
 
 // `typmod` decides the unit of a bare number; it is not applied to the result.
 [[nodiscard]] Interval parse_interval(std::string_view text, std::int32_t typmod);

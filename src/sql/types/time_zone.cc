@@ -69,6 +69,36 @@ absl::Time convert_to_absolute_time(std::int64_t timestamp) {
                                epoch_unix_seconds);
 }
 
+// The name may be empty. Returns false for an unclosed "<".
+bool consume_posix_name(std::string_view& input) {
+  if (consume_character(input, '<')) {
+    consume_while(input, [](char character) { return character != '>'; });
+    return consume_character(input, '>');
+  }
+  input.remove_prefix(std::min(input.find_first_of("0123456789+-,"), input.size()));
+  return true;
+}
+
+// Returns the seconds east of Greenwich.
+std::optional<std::int32_t> consume_posix_offset(std::string_view& input) {
+  const bool is_east = consume_sign(input);
+  std::int32_t offset_seconds = 0;
+  for (const auto& [unit_seconds, max_count] :
+       {std::pair(3600, max_offset_hours), std::pair(60, 59), std::pair(1, 60)}) {
+    const std::string_view digits = consume_while(input, is_digit);
+    int count = 0;
+    if (std::from_chars(digits.data(), digits.data() + digits.size(), count).ec != std::errc() ||
+        count > max_count) {
+      return std::nullopt;
+    }
+    offset_seconds += count * unit_seconds;
+    if (unit_seconds == 1 || !consume_character(input, ':')) {
+      break;
+    }
+  }
+  return is_east ? offset_seconds : -offset_seconds;
+}
+
 }  // namespace
 
 std::optional<TimeZone> TimeZone::find_in_database(std::string_view name) {
@@ -88,32 +118,21 @@ std::optional<TimeZone> TimeZone::find_in_database(std::string_view name) {
 
 std::optional<TimeZone> TimeZone::parse_posix_offset(std::string_view name) {
   std::string_view input = name;
-  if (consume_character(input, '<')) {
-    consume_while(input, [](char character) { return character != '>'; });
-    if (!consume_character(input, '>')) {
-      return std::nullopt;
-    }
-  } else {
-    consume_while(input, is_letter);
+  const bool has_name = consume_posix_name(input);
+  const std::optional<std::int32_t> offset_seconds = consume_posix_offset(input);
+  if (!has_name || !offset_seconds) {
+    return std::nullopt;
   }
-  const bool is_east = consume_sign(input);
-  std::int32_t offset_seconds = 0;
-  std::int32_t unit_seconds = 3600;
-  do {
-    const std::string_view digits = consume_while(input, is_digit);
-    int count = 0;
-    if (std::from_chars(digits.data(), digits.data() + digits.size(), count).ec != std::errc() ||
-        count > (unit_seconds == 3600 ? max_offset_hours : 59)) {
-      return std::nullopt;
+  if (const std::size_t size = input.size(); size > 0) {
+    const auto is_at_rule = [&] { return input.empty() || input.starts_with(','); };
+    if (consume_posix_name(input) && input.size() < size &&
+        (is_at_rule() || (consume_posix_offset(input) && is_at_rule()))) {
+      throw_unsupported(fmt::format("the POSIX time zone with daylight saving \"{}\"", name));
     }
-    offset_seconds += count * unit_seconds;
-    unit_seconds /= 60;
-  } while (unit_seconds > 0 && consume_character(input, ':'));
-  if (!input.empty()) {
     return std::nullopt;
   }
   TimeZone zone;
-  zone.fixed_offset_seconds_ = is_east ? offset_seconds : -offset_seconds;
+  zone.fixed_offset_seconds_ = *offset_seconds;
   zone.name_ = name;
   std::ranges::transform(zone.name_, zone.name_.begin(), [](char character) {
     return character >= 'a' && character <= 'z' ? static_cast<char>(character - 'a' + 'A')
@@ -149,6 +168,12 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   return zone ? zone : parse_posix_offset(name);
 }
 
+bool is_daylight_saving_abbreviation(std::string_view name) {
+  return name == "bst" || name == "cest" || name == "eest" || name == "mest" ||
+         (name.ends_with("dt") &&
+          std::ranges::find(abbreviations, name, &Abbreviation::name) != std::end(abbreviations));
+}
+
 TimeZone TimeZone::from_offset(std::int32_t offset_seconds) {
   std::string offset;
   append_zone_offset(offset, offset_seconds, false);
@@ -156,6 +181,11 @@ TimeZone TimeZone::from_offset(std::int32_t offset_seconds) {
   zone.fixed_offset_seconds_ = offset_seconds;
   zone.name_ = fmt::format("<{}>{}{}", offset, offset_seconds < 0 ? '+' : '-', offset.substr(1));
   return zone;
+}
+
+bool TimeZone::has_fixed_offset() const {
+  absl::TimeZone::CivilTransition transition;
+  return !rules_ || !rules_->NextTransition(absl::InfinitePast(), &transition);
 }
 
 std::int32_t TimeZone::get_offset_at_utc(std::int64_t utc_timestamp) const {

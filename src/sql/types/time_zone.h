@@ -27,6 +27,8 @@ class TimeZone {
 
   // The canonical spelling, which SHOW TimeZone reports and find_by_setting() accepts.
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  // Whether the offset has never changed.
+  [[nodiscard]] bool has_fixed_offset() const;
   // Seconds east of Greenwich.
   [[nodiscard]] std::int32_t get_offset_at_utc(std::int64_t utc_timestamp) const;
   // A skipped local time takes the offset before the transition, a repeated one the offset after.
@@ -43,5 +45,8 @@ class TimeZone {
   std::optional<absl::TimeZone> rules_;
   std::int32_t fixed_offset_seconds_ = 0;
 };
+
+// Whether `name`, in lower case, is a supported abbreviation of a summer time, such as "cest".
+[[nodiscard]] bool is_daylight_saving_abbreviation(std::string_view name);
 
 }  // namespace quorate::sql
