@@ -80,7 +80,8 @@ ExpressionPtr Binder::try_coerce(const ExpressionPtr& expression, Type type,
   }
   if (expression->type.is(types::unknown) && expression->kind == ExpressionKind::parameter) {
     untyped_parameters_.erase(expression);
-    has_qualified_interval_parameter_ |= type.is(types::interval) && type.typmod >= 0;
+    literal_input_types_.resize(parameter_types_.size(), types::unknown);
+    literal_input_types_[expression->index] = get_literal_input_type(type);
     return try_coerce(infer_parameter_type(*expression, type.drop_typmod()), type, cast_context);
   }
   const std::optional<Cast> cast = find_cast(expression->type, type, cast_context);
@@ -108,8 +109,8 @@ ExpressionPtr Binder::coerce(const ExpressionPtr& expression, Type type, CastCon
 ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& cast) {
   const Type type = cast.target_type;
   // A value that is too long for its column is an error only if a row receives it.
-  if (type.typmod >= 0 && !type.is(types::interval)) {
-    return coerce(coerce(literal, type.drop_typmod()), type,
+  if (const Type input_type = get_literal_input_type(type); input_type != type) {
+    return coerce(coerce(literal, input_type), type,
                   cast.is_explicit ? CastContext::explicit_cast : CastContext::assignment);
   }
   Value value;

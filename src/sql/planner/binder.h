@@ -42,9 +42,8 @@ class Binder {
   // Throws 42P18 if a type could not be inferred.
   std::vector<Type> take_parameter_types();
   [[nodiscard]] bool has_session_literals() const { return has_session_literals_; }
-  [[nodiscard]] bool has_qualified_interval_parameter() const {
-    return has_qualified_interval_parameter_;
-  }
+  // See Plan.
+  std::vector<Type> take_literal_input_types() { return std::move(literal_input_types_); }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
  private:
@@ -323,6 +322,7 @@ class Binder {
 
   bool allows_parameters_;
   std::vector<Type> parameter_types_;
+  std::vector<Type> literal_input_types_;
   // Occurrences of parameters that still have the type `unknown`.
   absl::flat_hash_set<ExpressionPtr> untyped_parameters_;
 
@@ -330,7 +330,6 @@ class Binder {
 
   const EvaluationContext* literal_context_;
   bool has_session_literals_ = false;
-  bool has_qualified_interval_parameter_ = false;
   bool is_standalone_ = false;
   bool is_writing_ = false;
   // Nonzero while the query of a view is bound.

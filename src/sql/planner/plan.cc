@@ -109,7 +109,7 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   const BoundQuery query = binder.bind_statement(*query_node);
   plan->parameter_types = binder.take_parameter_types();
   plan->has_session_literals = binder.has_session_literals();
-  plan->has_qualified_interval_parameter = binder.has_qualified_interval_parameter();
+  plan->literal_input_types = binder.take_literal_input_types();
   body->root = query.root;
   body->outputs = query.get_expressions();
   Optimizer(*body, context).optimize_body();

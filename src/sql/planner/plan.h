@@ -42,9 +42,9 @@ struct Plan {
   bool is_writing = false;
   // True if a literal, such as 'now', is read anew with each execution's time and time zone.
   bool has_session_literals = false;
-  // True if a parameter becomes a type such as INTERVAL DAY. The parameter '1' is then one second,
-  // whereas the literal '1' would be one day.
-  bool has_qualified_interval_parameter = false;
+  // For each parameter whose type was inferred, the type as which a string literal in its position
+  // would be read. Other entries are unspecified or absent.
+  std::vector<Type> literal_input_types;
   std::shared_ptr<const PlanBody> body;
 };
 

@@ -236,7 +236,7 @@ bool LiteralTemplate::matches_query(const ScannedQuery& query) const {
 }
 
 std::vector<Value> LiteralTemplate::extract_parameters(const ScannedQuery& query,
-                                                       std::span<const Type> parameter_types,
+                                                       std::span<const Type> literal_input_types,
                                                        const EvaluationContext& context) const {
   std::vector<Value> parameters;
   parameters.reserve(type_hints.size());
@@ -245,7 +245,7 @@ std::vector<Value> LiteralTemplate::extract_parameters(const ScannedQuery& query
     if (!fixed_literals[index]) {
       parameters.push_back(literal.type.is(types::unknown)
                                ? parse_text_value(unquote_string(literal.text),
-                                                  parameter_types[parameters.size()], context)
+                                                  literal_input_types[parameters.size()], context)
                                : literal.value);
     }
   }

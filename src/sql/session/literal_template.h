@@ -48,7 +48,7 @@ struct LiteralTemplate {
   [[nodiscard]] bool matches_query(const ScannedQuery& query) const;
   // Throws SqlError if a string is not valid input for its type.
   [[nodiscard]] std::vector<Value> extract_parameters(const ScannedQuery& query,
-                                                      std::span<const Type> parameter_types,
+                                                      std::span<const Type> literal_input_types,
                                                       const EvaluationContext& context) const;
 
   std::string text;

@@ -81,11 +81,8 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
     }
     session.transaction.open_snapshot({.is_for_write = statement->is_writing});
     environment.plan_statement(statement);
-    const Plan& plan = *statement->plan;
-    return !plan.has_qualified_interval_parameter &&
-                   reads_only_plain_tables(plan, environment.get_catalog())
-               ? statement
-               : nullptr;
+    return reads_only_plain_tables(*statement->plan, environment.get_catalog()) ? statement
+                                                                                : nullptr;
   } catch (const SqlError& error) {
     rethrow_if_canceled(error);
     return nullptr;
@@ -111,7 +108,7 @@ bool run_from_template(SessionState& session, const ScannedQuery& query,
   }
   std::vector<Value> parameters;
   try {
-    parameters = literal_template.extract_parameters(query, statement->plan->parameter_types,
+    parameters = literal_template.extract_parameters(query, statement->plan->literal_input_types,
                                                      environment.get_evaluation());
   } catch (const SqlError& error) {
     rethrow_if_canceled(error);
