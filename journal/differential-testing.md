@@ -39,13 +39,38 @@ Differences were fixed between runs.
 | 1,013,630, the same seeds | 0 | |
 | 1,011,130, from 800000 | 13 | twelve from one wrong stored value, since fixed: a shared plan read `'90'` for an `interval day` column as seconds; the SQLSTATE of an array literal as a timestamp |
 
-No run on new seeds has been free of mismatches. Casting 40,000 texts of other types to date and time
-types gave 400 mismatches, and half as many after three rules for splitting fields were matched. Our
-parser decodes as it reads, where PostgreSQL first splits the whole text into fields; agreeing on
-all malformed text would take the same structure.
+## Date and time input
 
-The wrong stored value appeared only from the third statement of one shape on, when its literals become
-parameters. Looking for its relatives found the same error in column defaults.
+Nearly every million found one more malformed date, and each was fixed by one more rule. The cause was
+structural: our parser decoded as it read, where PostgreSQL first splits the whole text into tokens, and
+reads an interval's tokens backward. So the input was rewritten in two passes, and the generator, which had
+avoided damaged dates, now makes them on purpose (`datetime_texts.py`). Mismatches in 150,000 such texts:
+
+| Parser | Mismatches | Causes |
+|---|---|---|
+| One pass | 10,525 | 14 of them were accepted by both servers with different values |
+| Two passes | 23 | A summer-time abbreviation before a date; units match on ten letters; `epoch` before `T` |
+| After those fixes, two new seeds | 2, and 0 | Text that starts with `P` and overflows in the other formats |
+
+## Shared plans
+
+An `interval day` column stored `'90'` as zero through its default, and also through a shared plan of
+simple queries. The first fix kept such statements out of shared plans. Now a plan records the type as which a
+literal in each parameter's position is read, and one function decides that for literals, defaults and plans.
+
+The generator had sent every statement through the extended protocol, and so never reached a shared plan.
+A tenth of the table steps now send one shape three times as simple queries, with different constants.
+
+## The exceptions of the comparison
+
+Two were wider than their reasons:
+
+| Exception | It accepted | Now |
+|---|---|---|
+| PostgreSQL finds a pattern too complex, or cannot run a `FULL JOIN` | Any outcome of Quorate, even an internal error, any number of times | Only a successful statement, after 2201B or 0A000, in under 0.1% of the test's statements. Its rows have no oracle |
+| A slice keeps its source's has-NULL flag | No binary comparison or round trip of any expression with a subscript or `trim_array` | Only that flag of an array result is recomputed from PostgreSQL's own elements. Ours must equal it |
+
+## What the generator finds
 
 No run found wrong rows from a join, index scan, grouping or window. Almost everything was in text
 input. A hand-picked list of edge cases then found six regular-expression differences in its first run,
@@ -57,5 +82,4 @@ none of which the generator's small pattern grammar could produce.
 |---|---|
 | The type modifier of `CASE` and `COALESCE` over constants | PostgreSQL describes the result after folding it to one branch |
 | `width_bucket` with 2^31 - 1 buckets | PostgreSQL wraps to a negative number |
-| The binary header of an array slice | PostgreSQL keeps the source's has-NULL flag |
-| Randomly damaged dates; dates after the year 99999 as operands | Documented differences of Quorate |
+| Dates after the year 99999 as operands | A documented difference of Quorate |

@@ -469,9 +469,7 @@ class ExpressionChecker:
 
     def _check_input(self, type_name: str) -> None:
         text = make_input_text(self._random, type_name)
-        is_datetime = type_name.lstrip("_") in TYPE_GROUPS["datetime"]
-        # PostgreSQL assigns meanings to malformed dates that Quorate rejects, as documented.
-        if self._random.random() < 0.15 and not is_datetime:
+        if self._random.random() < 0.15:
             text = corrupt_text(self._random, text)
         expression = f"{quote_text(text)}::{spell_type(self._random, type_name)}"
         self._check_expression(expression, f"input {type_name}", type_name)
@@ -552,9 +550,6 @@ class ExpressionChecker:
         random = self._random
         group = random.choice(list(TYPE_GROUPS.values()))
         source_type, target_type = random.choice(group), random.choice([*group, "text"])
-        # Arbitrary strings as dates are covered by the note in _check_input.
-        if source_type in TYPE_GROUPS["string"] and target_type in TYPE_GROUPS["datetime"]:
-            source_type = target_type
         expression = f"{self.choose_operand(source_type)}::{spell_type(random, target_type)}"
         self._check_expression(expression, f"cast {source_type} {target_type}", target_type)
 
@@ -563,10 +558,13 @@ class ExpressionChecker:
         type_name = self._random.choice([name for name in TYPES if "priority" not in name])
         sql = f"SELECT {self.choose_operand(type_name)}"
         label = f"binary {type_name}"
-        # In PostgreSQL, a slice inherits the header flag that says the array may contain NULL.
-        if ")[" in sql or "trim_array" in sql:
-            return
-        statement = Statement(sql, label, has_binary_result=True, compares_type_modifiers=False)
+        statement = Statement(
+            sql,
+            label,
+            has_binary_result=True,
+            may_inherit_null_flag=type_name[0] == "_" and (")[" in sql or "trim_array" in sql),
+            compares_type_modifiers=False,
+        )
         if result := self._oracle.compare_statement(statement):
             parameter = (result.columns[0][1], result.rows[0][0], 1)
             self._oracle.compare_statement(Statement("SELECT $1", label, parameters=(parameter,)))

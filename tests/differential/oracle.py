@@ -1,5 +1,6 @@
 """Sends each statement to PostgreSQL and to Quorate, and records where the results differ."""
 
+import struct
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -9,6 +10,7 @@ from psycopg import pq
 FEATURE_NOT_SUPPORTED = "0A000"
 AMBIGUOUS_FUNCTION = "42725"
 UNDEFINED_FUNCTION = "42883"
+INVALID_REGULAR_EXPRESSION = "2201B"
 FIRST_USER_OID = 16384
 
 Row = tuple[bytes | None, ...]
@@ -23,6 +25,10 @@ class Statement:
     # Several rows can fail, and SQL does not say which error is reported.
     has_several_failures: bool = False
     has_binary_result: bool = False
+    # The binary result is one array that is part of another, whose has-NULL flag PostgreSQL keeps.
+    may_inherit_null_flag: bool = False
+    # Sent in a Query message, for which Quorate shares plans among statements of one shape.
+    is_simple_query: bool = False
     # PostgreSQL describes CASE and COALESCE of constants after it has folded them to one branch.
     compares_type_modifiers: bool = True
     # (type OID, value, format) of each parameter.
@@ -42,9 +48,12 @@ class Result:
 
 def execute_statement(connection: pq.abc.PGconn, statement: Statement) -> Result:
     types, values, formats = list(zip(*statement.parameters, strict=True)) or ((), (), ())
-    result = connection.exec_params(
-        statement.sql.encode(), values, types, formats, int(statement.has_binary_result)
-    )
+    if statement.is_simple_query:
+        result = connection.exec_(statement.sql.encode())
+    else:
+        result = connection.exec_params(
+            statement.sql.encode(), values, types, formats, int(statement.has_binary_result)
+        )
     if connection.status != pq.ConnStatus.OK:
         raise ConnectionError(f"connection lost while executing: {statement.sql}")
     if sqlstate := result.error_field(pq.DiagnosticField.SQLSTATE):
@@ -88,7 +97,21 @@ def is_postgres_limitation(result: Result) -> bool:
     """Whether PostgreSQL refused a valid statement, and so has no answer to compare."""
     if result.sqlstate == FEATURE_NOT_SUPPORTED:
         return "FULL JOIN" in result.message
-    return result.message.endswith("regular expression is too complex")
+    return result.sqlstate == INVALID_REGULAR_EXPRESSION and result.message.endswith(
+        "regular expression is too complex"
+    )
+
+
+def recompute_null_flag(array: bytes) -> bytes:
+    """Returns a binary array whose has-NULL flag is set exactly if it has a NULL element."""
+    (dimension_count,) = struct.unpack_from(">i", array)
+    offset = 12 + 8 * dimension_count
+    has_null = False
+    while offset < len(array):
+        (element_size,) = struct.unpack_from(">i", array, offset)
+        has_null |= element_size < 0
+        offset += 4 + max(element_size, 0)
+    return array[:4] + struct.pack(">i", has_null) + array[8:]
 
 
 class Oracle:
@@ -118,12 +141,14 @@ class Oracle:
         """Returns the result if the statement succeeded identically on both servers."""
         expected = self.query_postgres(statement)
         actual = execute_statement(self._connections[1].pgconn, statement)
+        if statement.may_inherit_null_flag and expected.rows and (array := expected.rows[0][0]):
+            expected.rows[0] = (recompute_null_flag(array),)
         if expected == actual:
             outcome = "same_error" if expected.sqlstate else "same_result"
         elif actual.sqlstate == FEATURE_NOT_SUPPORTED:
             outcome = "unsupported"
             self.refusals[actual.message] += 1
-        elif is_postgres_limitation(expected):
+        elif is_postgres_limitation(expected) and actual.sqlstate is None:
             outcome = "unsupported_by_postgres"
         elif (expected.sqlstate, actual.sqlstate) == (AMBIGUOUS_FUNCTION, UNDEFINED_FUNCTION):
             # The candidates are overloads for types that Quorate lacks, such as ranges.

@@ -9,7 +9,7 @@ from random import Random
 
 from expressions import TYPE_GROUPS, ExpressionChecker
 from literals import TYPES, make_input_text, quote_text, spell_type
-from oracle import Oracle, Statement
+from oracle import Oracle, Result, Statement
 
 INTEGER_TYPES = ("int2", "int4", "int8")
 # Equal values of these types can print differently, such as 1.0 and 1.00.
@@ -44,6 +44,9 @@ class TableChecker:
     def __init__(self, oracle: Oracle, random: Random, expressions: ExpressionChecker) -> None:
         self._oracle = oracle
         self._random = random
+        # Chooses the constants, so that a statement's shape can be repeated with others.
+        self._value_random = Random(random.random())
+        self._is_simple_query = False
         self._expressions = expressions
         self._tables: list[Table] = []
         self._column_types = random.sample(COLUMN_TYPES, 7)
@@ -54,14 +57,16 @@ class TableChecker:
             self._check_insert()
 
     def _write(self, sql: str, label: str) -> bool:
-        statement = Statement(sql, label, is_ordered=False, has_several_failures=True)
-        result = self._oracle.compare_statement(statement)
+        result = self._query(sql, label)
         if not self._oracle.did_last_statement_agree:
             raise DivergenceError(sql)
         return result is not None
 
-    def _query(self, sql: str, label: str, is_ordered: bool = False) -> None:
-        self._oracle.compare_statement(Statement(sql, label, is_ordered, has_several_failures=True))
+    def _query(self, sql: str, label: str, is_ordered: bool = False) -> Result | None:
+        statement = Statement(
+            sql, label, is_ordered, has_several_failures=True, is_simple_query=self._is_simple_query
+        )
+        return self._oracle.compare_statement(statement)
 
     def _make_values(self, type_name: str) -> list[str]:
         values = []
@@ -128,7 +133,7 @@ class TableChecker:
     def _make_stored_value(self, column: Column) -> str:
         kind = self._random.random()
         if kind < 0.8:
-            return self._random.choice(column.values)
+            return self._value_random.choice(column.values)
         if kind < 0.95:
             return self._random.choice(["NULL", "DEFAULT"])
         return self._expressions.choose_operand(self._choose_related_type(column.type_name))
@@ -151,7 +156,7 @@ class TableChecker:
             )
         column = self._choose_column(table)
         name = f"{table.name}.{column.name}"
-        first, second = random.choice(column.values), random.choice(column.values)
+        first, second = self._value_random.choices(column.values, k=2)
         comparison = random.choice(COMPARISONS)
         operand = self._expressions.choose_operand(self._choose_related_type(column.type_name))
         choices = [f"{name} {comparison} {first}"] * 3 + [
@@ -217,7 +222,7 @@ class TableChecker:
         table = random.choice(self._tables)
         rows = [
             f"({id}, {', '.join(self._make_stored_value(column) for column in table.columns[1:])})"
-            for id in random.sample(range(MAX_ID), random.choice([1, 1, 1, 3]))
+            for id in self._value_random.sample(range(MAX_ID), random.choice([1, 1, 1, 3]))
         ]
         name = random.choice(table.columns[1:]).name
         conflict_clauses = ["", "", " ON CONFLICT DO NOTHING"]
@@ -232,8 +237,9 @@ class TableChecker:
         single_assignment = self._make_assignment(table, allows_unique=True)
         assignment = self._make_assignment(table, allows_unique=False)
         join = f"{table.name}.id = {other.name}.id AND {self._make_predicate(other)}"
+        row_id = self._value_random.randrange(MAX_ID)
         statements = [
-            f"UPDATE {table.name} SET {single_assignment} WHERE id = {random.randrange(MAX_ID)}",
+            f"UPDATE {table.name} SET {single_assignment} WHERE id = {row_id}",
             f"UPDATE {table.name} SET {assignment} WHERE {predicate}",
             f"DELETE FROM {table.name} WHERE {predicate} AND id % 5 = {random.randrange(5)}",
             f"DELETE FROM {table.name} USING {other.name} WHERE {join} AND {predicate}",
@@ -310,10 +316,22 @@ class TableChecker:
         if self._write(f"ALTER TABLE {table.name} ADD COLUMN {definition}", "add column"):
             table.columns.append(column)
 
+    def _check_repeated_shape(self) -> None:
+        """Sends simple queries that differ only in constants, and so share a plan in Quorate."""
+        check = self._random.choice(
+            [self._check_query, self._check_insert, self._check_modification]
+        )
+        state = self._random.getstate()
+        self._is_simple_query = True
+        for _ in range(3):
+            self._random.setstate(state)
+            check()
+        self._is_simple_query = False
+
     def check_random_statement(self) -> None:
         checks = [self._check_query, self._check_insert, self._check_modification]
-        checks += [self._check_transaction, self._check_schema_change]
-        self._random.choices(checks, weights=[65, 20, 11, 3, 1])[0]()
+        checks += [self._check_transaction, self._check_schema_change, self._check_repeated_shape]
+        self._random.choices(checks, weights=[65, 20, 11, 3, 1, 10])[0]()
 
     def check_contents(self) -> None:
         for table in self._tables:

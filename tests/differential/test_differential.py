@@ -16,6 +16,7 @@ def test_random_statements_agree_with_postgres(tmp_path: Path, first_seed: int) 
     assert not report.mismatches, report.format_mismatches(example_count=2)
     # Refusing everything with 0A000, or failing everywhere, must not pass.
     assert report.counts["unsupported"] < 0.01 * report.counts.total(), report.refusals
+    assert report.counts["unsupported_by_postgres"] < 0.001 * report.counts.total()
     assert report.counts["same_result"] > 8000, report.counts
 
 
