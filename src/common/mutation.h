@@ -31,7 +31,12 @@ inline constexpr WallTime no_expiry = WallTime::max();
 [[nodiscard]] inline bool is_key_less(std::string_view left, std::string_view right) {
   const std::size_t common_size = std::min(left.size(), right.size());
   if (common_size < sizeof(std::uint64_t)) {
-    return left < right;
+    for (std::size_t offset = 0; offset < common_size; ++offset) {
+      if (left[offset] != right[offset]) {
+        return static_cast<unsigned char>(left[offset]) < static_cast<unsigned char>(right[offset]);
+      }
+    }
+    return left.size() < right.size();
   }
   const std::size_t last_offset = common_size - sizeof(std::uint64_t);
   for (std::size_t offset = 0;; offset = std::min(offset + sizeof(std::uint64_t), last_offset)) {

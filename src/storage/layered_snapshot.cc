@@ -90,7 +90,7 @@ std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection
                                    direction, timestamp_);
     }
   }
-  if (!layers_->discarded_ranges.is_empty()) {
+  if (layers_->discarded_ranges.overlaps_range(range)) {
     rows = std::make_unique<DiscardFilter>(std::move(rows), layers_->discarded_ranges);
   }
   return rows;

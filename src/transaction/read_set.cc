@@ -3,6 +3,7 @@
 #include <tuple>
 #include <vector>
 
+#include "storage/key_hash.h"
 #include "transaction/limits.h"
 
 namespace quorate {
@@ -11,6 +12,12 @@ namespace {
 constexpr std::size_t initial_capacity = 256;
 // Below this size, a duplicate is found by a linear search.
 constexpr std::size_t linear_search_size = 512;
+// Above it, only recent duplicates are, such as the probes of a join to a small table.
+constexpr std::size_t recent_read_count = 4096;
+
+bool are_reads_equal(const CertifiedRead& left, const CertifiedRead& right) {
+  return left.kind == right.kind && left.key == right.key && left.range_end == right.range_end;
+}
 
 // A read with owned bounds. It covers [begin, end) whatever its kind.
 struct Interval {
@@ -91,6 +98,11 @@ CertifiedRead shorten_bounds(CertifiedRead read) {
 
 }  // namespace
 
+std::uint32_t& ReadSet::locate_recent_read(std::string_view key) {
+  recent_read_offsets_.resize(recent_read_count);
+  return recent_read_offsets_[KeyHash(key).get_index(recent_read_count)];
+}
+
 void ReadSet::add(const CertifiedRead& read) {
   if (read.kind == ReadKind::range && read.key >= read.range_end) {
     return;
@@ -100,17 +112,25 @@ void ReadSet::add(const CertifiedRead& read) {
   }
   if (reads_.size() < linear_search_size) {
     for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
-      const CertifiedRead earlier = decode_read(decoder);
-      if (earlier.kind == read.kind && earlier.key == read.key &&
-          earlier.range_end == read.range_end) {
+      if (are_reads_equal(decode_read(decoder), read)) {
         return;
       }
     }
+  } else {
+    std::uint32_t& offset = locate_recent_read(read.key);
+    if (offset != 0) {
+      Decoder decoder(std::string_view(reads_).substr(offset));
+      if (are_reads_equal(decode_read(decoder), read)) {
+        return;
+      }
+    }
+    offset = static_cast<std::uint32_t>(reads_.size());
   }
   last_read_offset_ = reads_.size();
   append_read(reads_, shorten_bounds(read));
   if (reads_.size() > max_read_set_size) {
     last_read_offset_ = std::string::npos;
+    recent_read_offsets_.clear();
     reads_ = compact_reads(
         reads_, [this](const CertifiedRead& earlier) { return is_covered_by_write(earlier); });
   }
@@ -135,12 +155,16 @@ void ReadSet::drop_last_read(std::string_view key) {
   Decoder decoder(std::string_view(reads_).substr(last_read_offset_));
   if (const CertifiedRead read = decode_read(decoder);
       read.kind != ReadKind::range && read.key == key) {
+    if (!recent_read_offsets_.empty()) {
+      locate_recent_read(key) = 0;
+    }
     reads_.resize(std::exchange(last_read_offset_, std::string::npos));
   }
 }
 
 void ReadSet::remove_key(std::string_view key) {
   last_read_offset_ = std::string::npos;
+  recent_read_offsets_.clear();
   const std::string reads = std::exchange(reads_, {});
   for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
     if (const CertifiedRead read = decode_read(decoder);

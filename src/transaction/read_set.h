@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "certification/write_set.h"
 #include "transaction/write_buffer.h"
@@ -54,10 +56,15 @@ class ReadSet {
            !writes_.is_merged(read.key);
   }
 
+  // The entry of recent_read_offsets_ for `key`.
+  [[nodiscard]] std::uint32_t& locate_recent_read(std::string_view key);
+
   const WriteBuffer& writes_;
   std::string reads_;
   // The offset of the last read in reads_, or npos if it is not known.
   std::size_t last_read_offset_ = std::string::npos;
+  // By a hash of the key: the offset in reads_ of a read, or zero. Empty while reads_ is short.
+  std::vector<std::uint32_t> recent_read_offsets_;
   WallTime earliest_expiry_ = no_expiry;
 };
 
