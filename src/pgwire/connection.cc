@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "common/prefetch.h"
 #include "pgwire/connection_loop.h"
 #include "runtime/fiber.h"
 
@@ -32,6 +33,7 @@ Connection::Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, C
 }
 
 void Connection::handle_events(std::uint32_t events) {
+  prefetch_bytes(this, sizeof(*this));
   if (is_closed_) {
     return;
   }
@@ -69,7 +71,9 @@ void Connection::start_fiber() {
 void Connection::process_input() {
   add_fiber_working_set(this, sizeof(*this));
   if (session_) {
+    reader_.prefetch_buffer();
     session_->prefetch_state();
+    channel_.reserve_output();
   }
   try {
     if (!fatal_error_ && (!handshake_ || process_handshake()) &&

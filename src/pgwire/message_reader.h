@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "common/prefetch.h"
 #include "pgwire/byte_stream.h"
 #include "sql/types/sql_error.h"
 
@@ -45,6 +46,7 @@ class MessageReader {
   std::optional<Message> read_message(Framing framing);
   // Suspends the fiber until a message arrives.
   Message wait_for_message();
+  void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
   [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
 
  private:

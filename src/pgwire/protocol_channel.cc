@@ -5,12 +5,14 @@
 #include <endian.h>
 #include <fmt/format.h>
 
+#include "common/prefetch.h"
+#include "runtime/fiber.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::pgwire {
 namespace {
 
-constexpr std::size_t max_idle_capacity = std::size_t{16} << 10U;
+constexpr std::size_t initial_capacity = 511;
 constexpr std::size_t max_row_message_size = std::size_t{1} << 30U;
 
 }  // namespace
@@ -240,8 +242,13 @@ void ProtocolChannel::flush_output() {
   }
 }
 
+void ProtocolChannel::reserve_output() {
+  output_.reserve(initial_capacity);
+  add_fiber_working_set(output_.data(), 2 * cache_line_size);
+}
+
 void ProtocolChannel::release_idle_memory() {
-  if (output_.capacity() > max_idle_capacity && output_.empty()) {
+  if (output_.empty()) {
     output_.shrink_to_fit();
   }
 }

@@ -64,7 +64,8 @@ class ProtocolChannel final : public sql::ClientChannel {
       flush_output();
     }
   }
-  // Frees an empty buffer that has grown past what an idle connection may keep.
+  // An idle connection has no buffer, so each request gets one that the thread has just used.
+  void reserve_output();
   void release_idle_memory();
 
  private:

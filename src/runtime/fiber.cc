@@ -115,6 +115,8 @@ class Fiber {
   void switch_in() {
     if (working_set_count_ > 0) {
       prefetch_bytes(context_, prefetched_stack_size);
+      // For trim_stack(), whose page is no longer in the TLB.
+      __builtin_prefetch(stack_bottom_ + fiber_stack_size - retained_stack_size - 1);
       for (const auto& [address, size] : std::span(working_sets_).first(working_set_count_)) {
         prefetch_bytes(address, size);
       }

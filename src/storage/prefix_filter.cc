@@ -1,7 +1,11 @@
 #include "storage/prefix_filter.h"
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 #include <deque>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include <rocksdb/table_properties.h>
@@ -67,6 +71,51 @@ class PrefixCollectorFactory final : public rocksdb::TablePropertiesCollectorFac
   KeyPrefixRule rule_;
 };
 
+// Where the thread's previous scan found its filters. RocksDB asks about one file at a time, so the
+// next scan overlaps its cache misses by prefetching these. They may be dangling.
+struct FilterLocation {
+  const void* properties;
+  const void* map_entry;
+  const void* name;
+  std::uintptr_t words;
+  std::size_t word_count;
+};
+constexpr std::size_t max_remembered_filter_count = 16;
+constinit thread_local std::array<FilterLocation, max_remembered_filter_count> filter_locations{};
+constinit thread_local std::size_t filter_location_count = 0;
+
+void prefetch_previous_filters(KeyHash hash) {
+  for (const FilterLocation& location :
+       std::span(filter_locations).first(std::exchange(filter_location_count, 0))) {
+    __builtin_prefetch(location.properties);
+    __builtin_prefetch(location.map_entry);
+    __builtin_prefetch(location.name);
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    __builtin_prefetch(reinterpret_cast<const void*>(
+        location.words + hash.get_index(location.word_count) * sizeof(std::uint64_t)));
+  }
+}
+
+bool may_contain_prefix(const rocksdb::UserCollectedProperties& properties, std::string_view name,
+                        KeyHash hash) {
+  // The filter's name sorts before RocksDB's own, so this visits one entry.
+  const auto entry =
+      std::ranges::find_if(properties, [name](const auto& other) { return other.first >= name; });
+  std::uint64_t word = 0;
+  if (entry == properties.end() || entry->first != name || entry->second.size() < sizeof(word)) {
+    return true;
+  }
+  const std::string& filter = entry->second;
+  const std::size_t word_count = filter.size() / sizeof(word);
+  if (filter_location_count < filter_locations.size()) {
+    filter_locations[filter_location_count++] = {&properties, &*entry, entry->first.data(),
+                                                 reinterpret_cast<std::uintptr_t>(filter.data()),
+                                                 word_count};
+  }
+  std::memcpy(&word, &filter[hash.get_index(word_count) * sizeof(word)], sizeof(word));
+  return hash.passes_filter(word);
+}
+
 }  // namespace
 
 void enable_prefix_filter(rocksdb::Options& options, const KeyPrefixRule& rule) {
@@ -82,15 +131,10 @@ void use_prefix_filter(rocksdb::ReadOptions& options, const KeyPrefixRule& rule,
   if (prefix.empty() || !range.end.starts_with(prefix)) {
     return;
   }
-  options.table_filter = [&rule, hash = KeyHash(prefix)](const rocksdb::TableProperties& table) {
-    const auto filter = table.user_collected_properties.find(rule.name);
-    std::uint64_t word = 0;
-    if (filter == table.user_collected_properties.end() || filter->second.size() < sizeof(word)) {
-      return true;
-    }
-    const std::size_t index = hash.get_index(filter->second.size() / sizeof(word));
-    std::memcpy(&word, &filter->second[index * sizeof(word)], sizeof(word));
-    return hash.passes_filter(word);
+  const KeyHash hash(prefix);
+  prefetch_previous_filters(hash);
+  options.table_filter = [&rule, hash](const rocksdb::TableProperties& table) {
+    return may_contain_prefix(table.user_collected_properties, rule.name, hash);
   };
 }
 

@@ -17,9 +17,10 @@ void ContentionTracker::record_conflict(std::string_view key, WallTime time) {
     return;
   }
   const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
-  HotKey& slot = hot_keys_[hash % hot_keys_.size()];
+  HotKey& slot = hot_keys_[hash % slot_count];
   slot.hash.store(hash, relaxed);
   slot.deadline.store(time + hot_key_lifetime, relaxed);
+  used_slot_bits_[hash % slot_count / 64].fetch_or(std::uint64_t{1} << (hash % 64), relaxed);
   count_conflict(key);
 }
 
@@ -29,9 +30,17 @@ void ContentionTracker::record_decline(WallTime time) {
 
 bool ContentionTracker::renew_if_hot(std::string_view key, WallTime time) {
   const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
-  HotKey& slot = hot_keys_[hash % hot_keys_.size()];
-  if (slot.hash.load(relaxed) != hash || slot.deadline.load(relaxed) < time ||
-      time < pause_deadline_.load(relaxed)) {
+  HotKey& slot = hot_keys_[hash % slot_count];
+  std::atomic<std::uint64_t>& used_bits = used_slot_bits_[hash % slot_count / 64];
+  const std::uint64_t bit = std::uint64_t{1} << (hash % 64);
+  if ((used_bits.load(relaxed) & bit) == 0) {
+    return false;
+  }
+  if (slot.deadline.load(relaxed) < time) {
+    used_bits.fetch_and(~bit, relaxed);
+    return false;
+  }
+  if (slot.hash.load(relaxed) != hash || time < pause_deadline_.load(relaxed)) {
     return false;
   }
   slot.deadline.store(time + hot_key_lifetime, relaxed);

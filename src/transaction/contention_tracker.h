@@ -28,6 +28,8 @@ class ContentionTracker {
   [[nodiscard]] std::vector<KeyConflictCount> get_most_conflicting_keys() const;
 
  private:
+  static constexpr std::size_t slot_count = 16384;
+
   struct HotKey {
     std::atomic<std::uint64_t> hash;
     std::atomic<WallTime> deadline;
@@ -35,7 +37,10 @@ class ContentionTracker {
 
   void count_conflict(std::string_view key);
 
-  std::array<HotKey, 16384> hot_keys_{};
+  std::array<HotKey, slot_count> hot_keys_{};
+  // One bit per slot that has held a key since it was last found cold. Unlike the slots, these stay
+  // in the processor's cache.
+  std::array<std::atomic<std::uint64_t>, slot_count / 64> used_slot_bits_{};
   std::atomic<WallTime> pause_deadline_{};
   mutable std::mutex mutex_;
   std::vector<KeyConflictCount> conflict_counts_;

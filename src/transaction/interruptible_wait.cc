@@ -2,8 +2,7 @@
 
 #include <atomic>
 #include <memory>
-
-#include <boost/intrusive/list.hpp>
+#include <vector>
 
 #include "runtime/fiber.h"
 
@@ -12,39 +11,70 @@ namespace {
 
 constexpr Duration poll_interval = std::chrono::milliseconds(25);
 
-struct Wait : boost::intrusive::list_base_hook<> {
+struct Wait {
   OneShotEvent& event;
   const TransactionClient& client;
-  Duration remaining_grace_period;
   bool is_interrupted = false;
 
   void poll_client() {
-    if (remaining_grace_period > Duration::zero()) {
-      remaining_grace_period -= poll_interval;
-    } else if (!event.is_signaled() && client.is_interrupted()) {
+    if (!event.is_signaled() && client.is_interrupted()) {
       is_interrupted = true;
       event.signal();
     }
   }
 };
 
-// The waits of one thread's fibers share one timer, so a commit pays for no timer of its own.
-struct WaitList {
-  boost::intrusive::list<Wait> waits;
-  bool is_poll_scheduled = false;
+std::int64_t count_polls(Duration duration) {
+  return (duration + poll_interval - Duration(1)) / poll_interval;
+}
+
+// The waits of one thread's fibers share one timer, so a commit pays for no timer of its own. No
+// operation touches the stack of another fiber, which is out of the cache, within its grace period.
+class WaitList {
+ public:
+  // Returns the argument for remove_wait().
+  std::size_t add_wait(Wait& wait, Duration grace_period, Executor& executor) {
+    if (free_indexes_.empty()) {
+      free_indexes_.push_back(slots_.size());
+      slots_.emplace_back();
+    }
+    const std::size_t index = free_indexes_.back();
+    free_indexes_.pop_back();
+    slots_[index] = {&wait, poll_count_ + count_polls(grace_period)};
+    schedule_poll(executor);
+    return index;
+  }
+  void remove_wait(std::size_t index) {
+    slots_[index].wait = nullptr;
+    free_indexes_.push_back(index);
+  }
+
+ private:
+  struct Slot {
+    Wait* wait = nullptr;
+    std::int64_t last_skipped_poll = 0;
+  };
 
   void schedule_poll(Executor& executor) {
-    if (waits.empty() || std::exchange(is_poll_scheduled, true)) {
+    if (free_indexes_.size() == slots_.size() || std::exchange(is_poll_scheduled_, true)) {
       return;
     }
     executor.post_after(poll_interval, [this, &executor] {
-      is_poll_scheduled = false;
-      for (Wait& wait : waits) {
-        wait.poll_client();
+      is_poll_scheduled_ = false;
+      ++poll_count_;
+      for (const Slot& slot : slots_) {
+        if (slot.wait != nullptr && poll_count_ > slot.last_skipped_poll) {
+          slot.wait->poll_client();
+        }
       }
       schedule_poll(executor);
     });
   }
+
+  std::vector<Slot> slots_;
+  std::vector<std::size_t> free_indexes_;
+  std::int64_t poll_count_ = 0;
+  bool is_poll_scheduled_ = false;
 };
 
 // Shared by a waiter and a callback, either of which may end first.
@@ -65,7 +95,7 @@ void deliver_outcome(std::shared_ptr<PendingOutcome> pending, Outcome outcome) {
   Executor* const executor = pending->executor;
   auto deliver = [pending = std::move(pending), outcome = std::move(outcome)]() mutable {
     pending->outcome = std::move(outcome);
-    pending->completion.signal();
+    pending->completion.signal_and_resume();
   };
   if (executor != nullptr) {
     executor->post(std::move(deliver));
@@ -82,16 +112,17 @@ bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* clien
     event.wait();
     return true;
   }
-  Wait wait{{}, event, *client, grace_period};
+  Wait wait{event, *client};
   if (Fiber* fiber = get_current_fiber()) {
     thread_local WaitList list;
-    list.waits.push_back(wait);
-    list.schedule_poll(get_fiber_executor(*fiber));
+    const std::size_t index = list.add_wait(wait, grace_period, get_fiber_executor(*fiber));
     event.wait();
-    list.waits.erase(list.waits.iterator_to(wait));
+    list.remove_wait(index);
   } else {
-    while (!event.wait_for(poll_interval)) {
-      wait.poll_client();
+    for (std::int64_t poll_count = 1; !event.wait_for(poll_interval); ++poll_count) {
+      if (poll_count > count_polls(grace_period)) {
+        wait.poll_client();
+      }
     }
   }
   return !wait.is_interrupted;

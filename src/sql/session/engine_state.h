@@ -14,6 +14,7 @@
 #include "sql/session/engine.h"
 #include "sql/session/plan_cache.h"
 #include "sql/session/session_registry.h"
+#include "sql/session/settings.h"
 
 namespace quorate::sql {
 
@@ -32,6 +33,8 @@ struct alignas(64) EngineShard {
   std::atomic<std::int64_t> slow_log_second = 0;
   std::atomic<std::uint32_t> slow_log_line_count = 0;
   PlanCache plan_cache;
+  // Those of the latest login. Sessions with equal settings share them, which keeps them cached.
+  std::shared_ptr<const Settings> login_settings;
 };
 
 struct Engine::State {

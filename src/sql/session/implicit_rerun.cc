@@ -12,8 +12,8 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::size_t max_retained_entry_count = 16;
-constexpr std::size_t max_retained_parameter_count = 128;
+constexpr std::size_t initial_entry_capacity = 2;
+constexpr std::size_t initial_parameter_capacity = 16;
 
 std::span<const Value> get_parameters(const RerunLog& log, const RerunLog::Entry& entry) {
   return std::span(log.parameters).subspan(entry.first_parameter_index, entry.parameter_count);
@@ -165,6 +165,8 @@ bool rerun_on_sequencer(SessionState& session) {
 
 void RerunLog::add_entry(const Portal& portal, std::uint32_t max_row_count,
                          std::uint64_t output_position) {
+  entries.reserve(initial_entry_capacity);
+  parameters.reserve(initial_parameter_capacity);
   entries.push_back({.statement = portal.statement,
                      .first_parameter_index = parameters.size(),
                      .parameter_count = portal.parameters.size(),
@@ -191,18 +193,10 @@ void RerunLog::disable() {
   is_disabled = true;
 }
 
+// The allocator gives the next transaction of this thread the same memory, still in the cache. By
+// this session's next transaction it would have left it.
 void RerunLog::reset() {
-  if (entries.capacity() > max_retained_entry_count ||
-      changes.capacity() > max_retained_entry_count ||
-      parameters.capacity() > max_retained_parameter_count) {
-    *this = {};
-    return;
-  }
-  entries.clear();
-  parameters.clear();
-  changes.clear();
-  parameter_size = 0;
-  is_disabled = has_suspended_portal = false;
+  *this = {};
 }
 
 bool can_rerun(SessionState& session) {

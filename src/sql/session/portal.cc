@@ -3,11 +3,6 @@
 #include <utility>
 
 namespace quorate::sql {
-namespace {
-
-constexpr std::size_t max_retained_parameter_count = 64;
-
-}  // namespace
 
 void PortalRows::append_row(std::span<const Value> row, const StatementContext& context) {
   std::size_t row_size = 2 * sizeof(std::vector<Value>) + row.size_bytes();
@@ -48,10 +43,7 @@ bool Portal::advance() {
 void Portal::reset() {
   execution.reset();
   statement = nullptr;
-  parameters.clear();
-  if (parameters.capacity() > max_retained_parameter_count) {
-    parameters.shrink_to_fit();
-  }
+  parameters = std::vector<Value>();
   result_formats.clear();
   rows.clear();
   rows_plan = nullptr;

@@ -49,7 +49,6 @@ struct Portal {
   [[nodiscard]] std::span<const Value> get_row() const {
     return execution ? execution->get_row() : rows.get_row(position - 1);
   }
-  // Keeps only the capacity of small buffers.
   void reset();
 
   // Null in a closed portal.
@@ -88,7 +87,6 @@ class PortalSet {
   void finish_transaction(bool is_committed);
 
   [[nodiscard]] std::uint64_t get_created_count() const { return created_count_; }
-  [[nodiscard]] const Portal& get_unnamed_portal() const { return unnamed_portal_; }
   [[nodiscard]] const auto& get_named_portals() const { return named_portals_; }
 
  private:

@@ -16,12 +16,12 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::size_t max_prefetched_size = 512;
+constexpr std::size_t max_prefetched_size = 1024;
 
 template <typename T>
-void add_reserved_elements(const std::vector<T>& elements) {
+void add_elements_to_working_set(const std::vector<T>& elements) {
   add_fiber_working_set(elements.data(),
-                        std::min(elements.capacity() * sizeof(T), max_prefetched_size));
+                        std::min(elements.size() * sizeof(T), max_prefetched_size));
 }
 
 Portal& resolve_portal(SessionState& session, std::string_view name) {
@@ -114,18 +114,11 @@ Session::~Session() {
   roll_back_transaction(*state_);
 }
 
+// Reads nothing of *state_, so that all of these cache misses overlap.
 void Session::prefetch_state() const {
-  const SessionState& session = *state_;
-  add_fiber_working_set(&session, sizeof(session));
-  add_fiber_working_set(&session.monitor.get_record(), sizeof(SessionRecord));
-  add_reserved_elements(session.rerun_log.entries);
-  add_reserved_elements(session.rerun_log.parameters);
-  add_reserved_elements(session.portals.get_unnamed_portal().parameters);
-  if (const auto& statements = session.prepared_statements.get_statements(); !statements.empty()) {
-    const auto& first = *statements.begin();
-    prefetch_bytes(&first,
-                   std::min(statements.capacity() * sizeof(first), 2 * max_prefetched_size));
-  }
+  add_fiber_working_set(state_.get(), sizeof(State));
+  add_fiber_working_set(record_, sizeof(SessionRecord));
+  prefetch_bytes(statement_table_, statement_table_size_);
 }
 
 void Session::execute_simple_query(std::string_view text) {
@@ -167,6 +160,11 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
   }
   session.prepared_statements.check_new_name(name);
   replace_prepared_statement(session, name, std::move(prepared));
+  const auto& statements = session.prepared_statements.get_statements();
+  // The table's control bytes precede its first entry.
+  statement_table_ = reinterpret_cast<const char*>(&*statements.begin()) - cache_line_size;
+  statement_table_size_ =
+      std::min(statements.capacity() * sizeof(*statements.begin()), max_prefetched_size);
   session.monitor.end_work();
 }
 
@@ -247,6 +245,10 @@ void Session::commit_implicit_transaction() {
   SessionState& session = *state_;
   if (session.transaction.is_active() && !session.transaction.is_in_block()) {
     session.monitor.begin_work();
+    // The portal ends with the transaction. Its memory will be out of the cache after the wait.
+    session.portals.close_portal("");
+    add_elements_to_working_set(session.rerun_log.entries);
+    add_elements_to_working_set(session.rerun_log.parameters);
     commit_transaction(session);
   }
 }

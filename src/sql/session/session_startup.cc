@@ -55,6 +55,18 @@ const Role& resolve_login_role(const Catalog& catalog, const StartupRequest& req
   return *role;
 }
 
+std::shared_ptr<const Settings> share_login_settings(StatementEnvironment& environment) {
+  std::shared_ptr<const Settings>& shared = environment.get_shard().login_settings;
+  const Settings& settings = environment.get_settings();
+  if (shared && shared->values == settings.values && shared->role_oid == settings.role_oid &&
+      shared->session_role_oid == settings.session_role_oid) {
+    environment.use_settings(shared);
+  } else {
+    shared = environment.share_settings();
+  }
+  return shared;
+}
+
 }  // namespace
 
 std::optional<std::string> find_password_verifier(Engine& engine, const StartupRequest& request) {
@@ -103,7 +115,7 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
     set_setting(session, name, value, false);
   }
   session.transaction.finish_transaction(true);
-  session.startup_settings = environment.share_settings();
+  session.startup_settings = share_login_settings(environment);
 
   SessionRecord& record = session.monitor.get_record();
   record.role_oid = session.authenticated_role_oid;
@@ -113,6 +125,7 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
   record.start_time = SystemClock().get_wall_time();
   record.request_termination = std::move(request_termination);
   session.monitor.register_session();
+  record_ = &record;
 }
 
 }  // namespace quorate::sql

@@ -32,8 +32,7 @@ void SessionTransaction::finish_transaction(bool is_committed) {
 Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
                                               bool is_retried_by_client) const {
   const Settings& settings = environment_.get_settings();
-  const bool is_serializable =
-      settings.is_serializable.value_or(settings.is_serializable_by_default);
+  const bool is_serializable = settings.is_serializable_now();
   return environment_.get_engine().transaction_manager.begin(
       {.isolation_level = is_serializable ? IsolationLevel::serializable : IsolationLevel::snapshot,
        .is_linearizable = request.is_fresh,

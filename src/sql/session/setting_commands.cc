@@ -194,8 +194,13 @@ void set_setting(SessionState& session, std::string_view setting_name,
 
 void apply_transaction_modes(SessionState& session, NodeList modes, std::string_view prefix) {
   for (const Node* mode : modes) {
-    set_setting(session, std::string(prefix) + mode->def_elem->defname,
-                format_constant(*mode->def_elem->arg), false);
+    const std::string_view name = mode->def_elem->defname;
+    const std::string value = format_constant(*mode->def_elem->arg);
+    // Many clients name the default level in every BEGIN.
+    if (!prefix.empty() || name != "transaction_isolation" || value != "serializable" ||
+        !session.environment.get_settings().is_serializable_now()) {
+      set_setting(session, std::string(prefix).append(name), value, false);
+    }
   }
 }
 

@@ -49,6 +49,9 @@ struct Settings {
   bool sends_notices = true;
   bool sends_warnings = true;
 
+  [[nodiscard]] bool is_serializable_now() const {
+    return is_serializable.value_or(is_serializable_by_default);
+  }
   [[nodiscard]] Oid get_current_role_oid() const {
     return role_oid != 0 ? role_oid : session_role_oid;
   }
