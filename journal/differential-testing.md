@@ -38,6 +38,9 @@ Differences were fixed between runs.
 | 1,013,630, from 700000 | 1 | `to_char` of a negative NaN |
 | 1,013,630, the same seeds | 0 | |
 | 1,011,130, from 800000 | 13 | twelve from one wrong stored value, since fixed: a shared plan read `'90'` for an `interval day` column as seconds; the SQLSTATE of an array literal as a timestamp |
+| 2,025,655, from 900000, against 15.18 | 12 | all from an overflow in that version's `right()` |
+| 964,621, from 910000, with damaged dates and simple queries | 5 | a summer-time abbreviation before a date |
+| 1,021,050, from 920000 | 0 | the first million on new seeds to pass at once |
 
 ## Date and time input
 
@@ -82,4 +85,5 @@ none of which the generator's small pattern grammar could produce.
 |---|---|
 | The type modifier of `CASE` and `COALESCE` over constants | PostgreSQL describes the result after folding it to one branch |
 | `width_bucket` with 2^31 - 1 buckets | PostgreSQL wraps to a negative number |
+| `right(text, -2147483648)`, on servers before 15.20 | 15.18 overflows and returns the whole text |
 | Dates after the year 99999 as operands | A documented difference of Quorate |

@@ -499,6 +499,9 @@ class ExpressionChecker:
         has_parameter = len(arguments) > 1 and random.random() < 0.1
         if has_parameter:
             arguments[-1] = "$1"
+        # PostgreSQL 15.18 overflows when it negates the least integer; 15.20 does not.
+        if name == "right" and self._oracle.postgres_version < 150020:
+            arguments[1] = f"greatest({arguments[1]}, -2147483647)"
         if name not in OPERATOR_NAMES:
             expression = f'"{name}"({", ".join(arguments)})'
         else:

@@ -122,6 +122,7 @@ class Oracle:
             psycopg.connect(address, autocommit=True)
             for address in (postgres_address, quorate_address)
         ]
+        self.postgres_version = self._connections[0].info.server_version
         self.counts: Counter[str] = Counter()
         # (label, description) of each mismatch.
         self.mismatches: list[tuple[str, str]] = []
