@@ -5,7 +5,9 @@
 namespace quorate {
 namespace {
 
-constexpr Duration round_trip_window = std::chrono::seconds(3);
+// The sequencer's own queues lengthen all of its round trips for as long as an overload lasts. With
+// a window of seconds, every other node then looked closer, and the role moved back and forth.
+constexpr Duration round_trip_window = std::chrono::minutes(5);
 
 }  // namespace
 

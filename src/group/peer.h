@@ -31,7 +31,7 @@ class Peer {
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
   [[nodiscard]] const Acknowledgement& get_acknowledgement() const { return acknowledgement_; }
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
-  // The minimum of the last few seconds, so queueing does not count.
+  // The minimum of the last 5 to 10 minutes, so queueing does not count.
   [[nodiscard]] Duration get_round_trip_time() const;
   [[nodiscard]] WallTime estimate_wall_time(MonotonicTime current_time) const;
   // True if the peer became unreachable or restarted after `time`.

@@ -1,0 +1,52 @@
+#include <gmock/gmock.h>
+
+#include "test_cluster.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AnyOf;
+using testing::ElementsAre;
+
+// Nodes 0 and 1 are in east, 2 and 3 in central, and 4 in west.
+TestCluster make_three_site_cluster() {
+  return TestCluster({{0ms, 0ms, 12ms, 12ms, 30ms},
+                      {0ms, 0ms, 12ms, 12ms, 30ms},
+                      {12ms, 12ms, 0ms, 0ms, 20ms},
+                      {12ms, 12ms, 0ms, 0ms, 20ms},
+                      {30ms, 30ms, 20ms, 20ms, 0ms}});
+}
+
+TEST(HandoverTest, RoleMovesOnceToTheClosestSite) {
+  TestCluster cluster = make_three_site_cluster();
+  cluster.initialize_cluster(4);
+  cluster.advance_time(60s);
+  EXPECT_THAT(cluster.list_sequencers(), ElementsAre(AnyOf(2, 3)));
+  EXPECT_EQ(cluster.get_member(0).get_promised_epoch(), Epoch{2});
+}
+
+TEST(HandoverTest, QueueAtTheSequencerDoesNotMoveTheRole) {
+  TestCluster cluster = make_three_site_cluster();
+  cluster.initialize_cluster(2);
+  cluster.set_sequencer_queue_delay(20ms);
+  cluster.advance_time(120s);
+  EXPECT_THAT(cluster.list_sequencers(), ElementsAre(2));
+  EXPECT_EQ(cluster.get_member(0).get_promised_epoch(), Epoch{1});
+}
+
+// The other nodes' promises reach the old sequencer before the successor's request does.
+TEST(HandoverTest, SequencerDoesNotDeposeASuccessorThatItHearsLate) {
+  TestCluster cluster = make_three_site_cluster();
+  cluster.initialize_cluster(2);
+  cluster.advance_time(2s);
+  cluster.get_link_delay(3, 2) = 100ms;
+  // Leaving would rank the old sequencer below every other candidate; lagging does not.
+  cluster.get_member(2).set_service_status({.is_synced = true, .is_lagging = true});
+  cluster.advance_time(1s);
+  EXPECT_THAT(cluster.list_sequencers(), ElementsAre(3));
+  EXPECT_EQ(cluster.get_member(0).get_promised_epoch(), Epoch{2});
+}
+
+}  // namespace
+}  // namespace quorate
