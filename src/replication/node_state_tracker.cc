@@ -12,21 +12,15 @@ constexpr std::uint64_t sync_lag_divisor = 8;
 
 NodeStateTracker::NodeStateTracker(Dependencies dependencies,
                                    absl::AnyInvocable<void(NodeState)> handle_state_change)
-    : context_(dependencies.context),
-      applier_(dependencies.applier),
-      joiner_(dependencies.joiner),
-      origin_(dependencies.origin),
-      transfer_progress_(dependencies.transfer_progress),
-      status_publisher_(dependencies.status_publisher),
-      handle_state_change_(std::move(handle_state_change)) {
+    : parts_(dependencies), handle_state_change_(std::move(handle_state_change)) {
   state_ = compute_state();
-  status_publisher_.publish_status(state_);
+  parts_.status_publisher.publish_status(state_);
 }
 
 NodeState NodeStateTracker::compute_state() {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.context.group;
   const GroupIdentity& identity = group.get_identity();
-  const View& view = applier_.get_view();
+  const View& view = parts_.applier.get_view();
   const bool is_member = view.has_member(identity.node, identity.boot);
   was_member_ |= is_member;
   if (!group.is_primary() || (was_member_ && view.find_node(identity.node) == nullptr)) {
@@ -36,11 +30,11 @@ NodeState NodeStateTracker::compute_state() {
                : NodeState::non_primary;
   }
   sync_target_ = sync_target_.value_or(group.get_cluster_stable_sequence_number());
-  const std::uint64_t max_lag_entry_count = context_.options.max_apply_lag_entry_count /
+  const std::uint64_t max_lag_entry_count = parts_.context.options.max_apply_lag_entry_count /
                                             (state_ == NodeState::synced ? 1 : sync_lag_divisor);
-  const bool is_synced = is_member && applier_.get_sequence_number() >= *sync_target_ &&
-                         applier_.get_lag_entry_count() <= max_lag_entry_count &&
-                         !applier_.is_stalled() && !joiner_.is_receiving_snapshot() &&
+  const bool is_synced = is_member && parts_.applier.get_sequence_number() >= *sync_target_ &&
+                         parts_.applier.get_lag_entry_count() <= max_lag_entry_count &&
+                         !parts_.applier.is_stalled() && !parts_.joiner.is_receiving_snapshot() &&
                          !is_draining_;
   return is_synced ? NodeState::synced : NodeState::catching_up;
 }
@@ -48,25 +42,26 @@ NodeState NodeStateTracker::compute_state() {
 void NodeStateTracker::update_state() {
   const NodeState state = compute_state();
   set_state(state);
-  const ReplicaOptions& options = context_.options;
-  if (state != NodeState::synced && !origin_.is_idle()) {
+  const ReplicaOptions& options = parts_.context.options;
+  if (state != NodeState::synced && !parts_.origin.is_idle()) {
     // A node that is only briefly behind still learns its outcomes.
     if (state != NodeState::catching_up) {
-      origin_.abandon_submissions(OutcomeKind::not_primary);
-    } else if (context_.current_time - state_change_time_ > options.group.quorum_loss_timeout) {
-      origin_.abandon_submissions(OutcomeKind::not_synced);
+      parts_.origin.abandon_submissions(OutcomeKind::not_primary);
+    } else if (parts_.context.current_time - state_change_time_ >
+               options.group.quorum_loss_timeout) {
+      parts_.origin.abandon_submissions(OutcomeKind::not_synced);
     }
   }
-  context_.group.set_service_status(
-      {.applied_sequence_number = applier_.get_sequence_number(),
+  parts_.context.group.set_service_status(
+      {.applied_sequence_number = parts_.applier.get_sequence_number(),
        .is_synced = state == NodeState::synced,
        .is_lagging =
-           applier_.is_stalled() ||
-           (state != NodeState::synced &&
-            applier_.get_lag_entry_count() > options.max_apply_lag_entry_count / sync_lag_divisor),
+           parts_.applier.is_stalled() ||
+           (state != NodeState::synced && parts_.applier.get_lag_entry_count() >
+                                              options.max_apply_lag_entry_count / sync_lag_divisor),
        .is_leaving = is_leaving_});
-  if (status_publisher_.is_outdated()) {
-    status_publisher_.publish_status(state);
+  if (parts_.status_publisher.is_outdated()) {
+    parts_.status_publisher.publish_status(state);
   }
 }
 
@@ -82,12 +77,12 @@ void NodeStateTracker::set_state(NodeState state) {
   }
   can_serve_stale_reads_ = previous_state == NodeState::synced && state == NodeState::non_primary;
   state_ = state;
-  state_change_time_ = context_.current_time;
+  state_change_time_ = parts_.context.current_time;
   spdlog::info("state changed: state={} previous_state={} applied_sequence_number={} lag={}",
                get_state_name(state), get_state_name(previous_state),
-               applier_.get_sequence_number(), applier_.get_lag_entry_count());
-  transfer_progress_.set_synced(state == NodeState::synced);
-  status_publisher_.publish_status(state);
+               parts_.applier.get_sequence_number(), parts_.applier.get_lag_entry_count());
+  parts_.transfer_progress.set_synced(state == NodeState::synced);
+  parts_.status_publisher.publish_status(state);
   if (handle_state_change_) {
     handle_state_change_(state);
   }

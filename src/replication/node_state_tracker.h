@@ -42,12 +42,7 @@ class NodeStateTracker {
   [[nodiscard]] NodeState compute_state();
   void set_state(NodeState state);
 
-  ReplicaContext& context_;
-  const Applier& applier_;
-  const Joiner& joiner_;
-  Origin& origin_;
-  TransferProgress& transfer_progress_;
-  StatusPublisher& status_publisher_;
+  const Dependencies parts_;
   absl::AnyInvocable<void(NodeState)> handle_state_change_;
 
   std::atomic<NodeState> state_{NodeState::uninitialized};
