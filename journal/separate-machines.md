@@ -72,14 +72,27 @@ Datagrams of 5,400 bytes raised saturation from 74,800 to 119,000 and 131,000, w
 limit is packets through the tunnel, not the nodes. That needs jumbo frames between sites, so it was not
 kept either. What would help on any network is fewer packets from the sequencer: it sends four copies
 of the log, two of them to east. At saturation the windows are also unfair to the longest round trip, so
-west falls behind first.
+west falls behind first. [The sequencer's packets](sequencer-bandwidth.md) has what was done about it.
 
 ## Slow catch-up at the peak
 
 After one cut of central, its nodes fetched 45,000 entries a second while 60,000 arrived, and needed 74
 and 83 s. I suspected that transfers yield too early, at 3 ms of queueing. Five more cuts on another
 cluster took 3.4 and 3.9 s at 10 ms, 4.0 s at 6 ms, and 4.0 and 3.2 s at 3 ms, so the threshold stayed.
-That cluster had no DDL and no earlier backlog, and did not reproduce the problem; the cause is open.
+That cluster had no DDL and no earlier backlog, and did not reproduce the problem. The suspicion was
+right after all: see [Catch-up at the peak](catch-up-under-load.md).
+
+## The sequencer's role moved under load
+
+Under overload the two central nodes passed the role back and forth four times in 10 s, and a bulk load into
+nodes with a 265 MiB budget moved it seven times in 30 s. I expected stalled storage in the second case, but a
+bulk load's log gave the same reason as the first: "closer to the others". A node's distance was the sum of its
+lowest round trips of the last 3 to 6 s. A queue at the sequencer is in all four of its round trips and in one
+of any other node's, so 2 ms of it made the neighbour look 5 ms closer.
+
+Excluding the sequencer's own site would only send the role to east at 5 ms of queue. The minimum now covers 5
+to 10 minutes. A shorter path still counts at once; a longer one, such as a relayed link, moves the role that
+much later. The load with the small budget then ran without a handover.
 
 ## Large data, by commit
 
@@ -98,7 +111,3 @@ The changes were not measured one at a time on these machines.
 - A donor whose checkpoint fills its disk keeps donating and stalls its own clients. It should end the
   transfer, or pause compaction.
 - A joiner whose installed snapshot is too old needs room for a second one.
-- Under overload the two central nodes passed the sequencer's role back and forth four times in 10 s,
-  each finding the other closer, probably because the sequencer's own queue inflates its round trips.
-- A bulk load into nodes with a 265 MiB budget changed the sequencer seven times in 30 s.
-- A starting node logs that a peer "is not in the configuration" until it has read its log.

@@ -49,6 +49,10 @@ class GroupMember {
   void handle_log_eviction(LogPosition base_position) { context_.disk.advance_base(base_position); }
   // True if the log lacks entries that the live stream will not bring.
   [[nodiscard]] bool is_fetch_needed() const;
+  // True if the live stream has brought the entries from `sequence_number` on.
+  [[nodiscard]] bool has_buffered_batch_at_or_before(SequenceNumber sequence_number) const {
+    return log_.has_buffered_batch_at_or_before(sequence_number);
+  }
   // False while too much awaits the disk.
   [[nodiscard]] bool has_write_capacity() const { return log_.has_write_capacity(); }
 

@@ -43,6 +43,11 @@ class ReplicatedLog {
   }
   // True if the log lacks entries that the live stream of the given sequencer will not bring.
   [[nodiscard]] bool is_fetch_needed(const MemberStatus& sequencer_status) const;
+  [[nodiscard]] bool has_buffered_batch_at_or_before(SequenceNumber sequence_number) const {
+    return !buffered_batches_.empty() &&
+           buffered_batches_.begin()->first <=
+               LogPosition{context_.get_promised_epoch(), sequence_number};
+  }
   // What `peer` needs to verify its log, if this log can tell.
   [[nodiscard]] std::optional<EpochEnd> find_epoch_end_for(const Peer& peer) const;
   [[nodiscard]] LogPosition get_acknowledged_position() const { return acknowledgement_.position; }

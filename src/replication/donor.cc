@@ -1,8 +1,12 @@
 #include "replication/donor.h"
 
+#include <algorithm>
+
 #include <spdlog/spdlog.h>
 
 #include "log/log.h"
+#include "replication/message_codec.h"
+#include "transport/network.h"
 
 namespace quorate {
 namespace {
@@ -37,6 +41,15 @@ absl::StatusOr<SharedBytes> read_log_range(const Log& log, SequenceNumber first_
   return bytes.ok() ? truncate_batches(*bytes, last_sequence_number) : bytes;
 }
 
+// Precondition: `batches` is not empty.
+SequenceNumber find_last_sequence_number(const SharedBytes& batches) {
+  std::string_view remaining = batches.get_view();
+  while (Batch::read_declared_size(remaining) < remaining.size()) {
+    remaining.remove_prefix(Batch::read_declared_size(remaining));
+  }
+  return parse_batches(batches.share_subview(remaining)).at(0).get_last_position().sequence_number;
+}
+
 }  // namespace
 
 bool Donor::is_verified_in(Epoch epoch) const {
@@ -45,7 +58,28 @@ bool Donor::is_verified_in(Epoch epoch) const {
 
 void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
   context_.counters.donated_byte_count += batches.size();
-  context_.send(joiner, FetchReply{.request = request, .batches = std::move(batches)});
+  if (!batches.empty() && context_.has_latest_message_version(joiner)) {
+    context_.send(joiner, FetchNotice{request, find_last_sequence_number(batches)});
+  }
+  const auto pin = pins_.find(joiner);
+  // The stream to a joiner has nothing that it could use before these batches.
+  const Channel channel =
+      pin != pins_.end() && pin->second.priority.is_urgent() ? Channel::stream : Channel::transfer;
+  const auto send_reply = [this, joiner, channel](SharedBytes bytes) {
+    context_.environment.network.send({&joiner, 1}, channel, std::move(bytes));
+  };
+  SharedBytes bytes = encode_message(context_.group.get_identity().boot,
+                                     FetchReply{.request = request, .batches = std::move(batches)});
+  // The background thread also works on the disk, and a donor with a stalled disk must still be
+  // able to supply the entries that it has in memory.
+  if (bytes.size() < context_.options.min_compressed_message_size ||
+      !context_.should_compress({&joiner, 1}) || context_.group.is_disk_stalled()) {
+    send_reply(std::move(bytes));
+  } else {
+    context_.run_async(
+        context_.environment.background_executor, [bytes] { return compress_message(bytes); },
+        send_reply);
+  }
 }
 
 void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
@@ -61,7 +95,12 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
     return;
   }
   Pin& pin = pins_[joiner];
-  pin.first_sequence_number = first_sequence_number;
+  pin.fetch_sequence_numbers.push_back(first_sequence_number);
+  if (pin.fetch_sequence_numbers.size() > max_outstanding_fetch_count) {
+    pin.fetch_sequence_numbers.pop_front();
+  }
+  pin.first_sequence_number = std::ranges::min(pin.fetch_sequence_numbers);
+  pin.priority.record_fetch(first_sequence_number, last_sequence_number, context_.current_time);
   pin.last_request_time = context_.current_time;
   release_checkpoint(pin);
 
@@ -122,6 +161,7 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
     release_checkpoint(pin);
   }
   pin.is_creating_checkpoint = true;
+  pin.fetch_sequence_numbers.clear();
   pin.first_sequence_number = applied_sequence_number + 1;
   context_.run_async(
       context_.environment.background_executor,

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 
+#include "replication/catch_up_priority.h"
 #include "replication/replica_context.h"
 
 namespace quorate {
@@ -24,6 +26,9 @@ class Donor {
  private:
   struct Pin {
     SequenceNumber first_sequence_number;
+    // The starts of the latest fetches. The reply to any of them may still be lost.
+    std::deque<SequenceNumber> fetch_sequence_numbers;
+    CatchUpPriority priority;
     MonotonicTime last_request_time;
     std::shared_ptr<const Checkpoint> checkpoint;
     bool is_creating_checkpoint = false;

@@ -1,5 +1,7 @@
 #include "replication/joiner.h"
 
+#include <algorithm>
+
 #include <spdlog/spdlog.h>
 
 namespace quorate {
@@ -21,7 +23,7 @@ void Joiner::send_due_requests() {
   }
   const GroupMember& group = context_.group;
   const ReplicaOptions& options = context_.options;
-  expire_fetch();
+  expire_fetches();
   if (!group.is_fetch_needed()) {
     no_donor_time_.reset();
     if (group.has_live_sequencer()) {
@@ -29,26 +31,21 @@ void Joiner::send_due_requests() {
     }
     return;
   }
-  if (fetch_ || context_.current_time < next_fetch_time_) {
+  if (!fetches_.empty()) {
+    extend_fetches();
+    return;
+  }
+  if (context_.current_time < next_fetch_time_) {
     return;
   }
   const std::optional<NodeId> donor = select_donor(
       [&](NodeId node, const MemberStatus& status) { return has_range(node, status); });
   if (donor) {
     no_donor_time_.reset();
-    // An unverified log waits for the donor's heartbeat. A restart reads the log that the storage
-    // lacks, so the fetch stays close to the storage unless commits wait for it.
-    const bool is_storage_behind =
-        group.get_stable_sequence_number() - applier_.get_sequence_number() >
-        options.max_apply_lag_entry_count;
-    if (!group.is_verified() || !group.has_write_capacity() || progress_.is_rate_limited() ||
-        (is_storage_behind && !progress_.is_needed_for_quorum())) {
-      return;
+    if (can_fetch()) {
+      reset_fetch_deadline();
+      send_fetch(*donor, group.get_log().get_last_position().sequence_number + 1);
     }
-    const FetchRequest request{group.get_promised_epoch(),
-                               group.get_log().get_last_position().sequence_number + 1};
-    fetch_ = {*donor, request, context_.current_time + timeout_factor_ * options.transfer_timeout};
-    context_.send(*donor, request);
     return;
   }
   // After a start or an epoch change, a peer with the range may be about to report.
@@ -90,20 +87,55 @@ void Joiner::advance_snapshot() {
   snapshot_.reset();
 }
 
-void Joiner::expire_fetch() {
-  if (!fetch_) {
+bool Joiner::can_fetch() const {
+  const GroupMember& group = context_.group;
+  // An unverified log waits for the donor's heartbeat. A restart reads the log that the storage
+  // lacks, so the fetch stays close to the storage unless commits wait for it.
+  const bool is_storage_behind =
+      group.get_stable_sequence_number() - applier_.get_sequence_number() >
+      context_.options.max_apply_lag_entry_count;
+  return group.is_verified() && group.has_write_capacity() && !progress_.is_rate_limited() &&
+         (!is_storage_behind || progress_.is_needed_for_quorum());
+}
+
+void Joiner::send_fetch(NodeId donor, SequenceNumber first_sequence_number) {
+  fetches_.push_back({donor, {context_.group.get_promised_epoch(), first_sequence_number}});
+  context_.send(donor, fetches_.back().request);
+}
+
+void Joiner::reset_fetch_deadline() {
+  fetch_deadline_ = context_.current_time + timeout_factor_ * context_.options.transfer_timeout;
+}
+
+void Joiner::extend_fetches() {
+  const GroupMember& group = context_.group;
+  const OutstandingFetch& last_fetch = fetches_.back();
+  const SequenceNumber next_sequence_number = last_fetch.last_sequence_number + 1;
+  const SequenceNumber durable_sequence_number =
+      group.get_peers().at(last_fetch.donor).get_status().durable_sequence_number;
+  if (last_fetch.last_sequence_number && fetches_.size() < max_outstanding_fetch_count &&
+      next_sequence_number <= durable_sequence_number &&
+      !group.has_buffered_batch_at_or_before(next_sequence_number) && can_fetch()) {
+    send_fetch(last_fetch.donor, next_sequence_number);
+  }
+}
+
+void Joiner::expire_fetches() {
+  if (fetches_.empty()) {
     return;
   }
-  if (context_.current_time >= fetch_->deadline) {
-    histories_[fetch_->donor].failure_time = context_.current_time;
-    ++histories_[fetch_->donor].timeout_count;
+  const GroupMember& group = context_.group;
+  const OutstandingFetch& fetch = fetches_.front();
+  if (context_.current_time >= fetch_deadline_) {
+    histories_[fetch.donor].failure_time = context_.current_time;
+    ++histories_[fetch.donor].timeout_count;
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
-    fetch_.reset();
-  } else if (fetch_->request.epoch != context_.group.get_promised_epoch() ||
-             fetch_->request.first_sequence_number <=
-                 context_.group.get_log().get_last_position().sequence_number ||
-             !context_.group.get_peers().at(fetch_->donor).is_reachable()) {
-    fetch_.reset();
+    fetches_.clear();
+  } else if (fetch.request.epoch != group.get_promised_epoch() ||
+             fetch.request.first_sequence_number !=
+                 group.get_log().get_last_position().sequence_number + 1 ||
+             !group.get_peers().at(fetch.donor).is_reachable()) {
+    fetches_.clear();
   }
 }
 
@@ -142,12 +174,25 @@ std::optional<NodeId> Joiner::select_donor(
   return best_rank ? std::optional(std::get<NodeId>(*best_rank)) : std::nullopt;
 }
 
+void Joiner::handle_reply(NodeId donor, const FetchNotice& notice) {
+  const auto fetch = std::ranges::find(fetches_, notice.request, &OutstandingFetch::request);
+  if (fetch != fetches_.end() && fetch->donor == donor) {
+    fetch->last_sequence_number = notice.last_sequence_number;
+  }
+}
+
 void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
   GroupMember& group = context_.group;
-  if (fetch_ && fetch_->donor == donor && fetch_->request.epoch == reply.request.epoch &&
-      fetch_->request.first_sequence_number == reply.request.first_sequence_number) {
-    fetch_.reset();
-    timeout_factor_ = 1;
+  const auto fetch = std::ranges::find(fetches_, reply.request, &OutstandingFetch::request);
+  if (fetch != fetches_.end() && fetch->donor == donor) {
+    if (fetch == fetches_.begin()) {
+      fetches_.pop_front();
+      timeout_factor_ = 1;
+      reset_fetch_deadline();
+    } else {
+      // It has overtaken an earlier reply, so it does not continue the log.
+      fetches_.erase(fetch, fetches_.end());
+    }
   }
   histories_[donor].timeout_count = 0;
   if (reply.is_refused) {

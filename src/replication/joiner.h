@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,6 +19,7 @@ class Joiner {
   void send_due_requests();
   // Throws DecodeError.
   void handle_reply(NodeId donor, const FetchReply& reply);
+  void handle_reply(NodeId donor, const FetchNotice& notice);
   void handle_reply(NodeId donor, const auto& snapshot_reply) {
     if (snapshot_ && snapshot_->get_donor() == donor) {
       snapshot_->handle_reply(snapshot_reply);
@@ -30,7 +32,8 @@ class Joiner {
   struct OutstandingFetch {
     NodeId donor;
     FetchRequest request;
-    MonotonicTime deadline;
+    // The end of the reply; zero until the donor's notice arrives.
+    SequenceNumber last_sequence_number;
   };
 
   struct DonorHistory {
@@ -43,7 +46,12 @@ class Joiner {
   };
 
   void advance_snapshot();
-  void expire_fetch();
+  void expire_fetches();
+  // Requests the range after the outstanding ones, once their end is known.
+  void extend_fetches();
+  [[nodiscard]] bool can_fetch() const;
+  void send_fetch(NodeId donor, SequenceNumber first_sequence_number);
+  void reset_fetch_deadline();
   // The best reachable peer that is verified in the promised epoch and satisfies `is_eligible`.
   [[nodiscard]] std::optional<NodeId> select_donor(
       absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible);
@@ -53,7 +61,10 @@ class Joiner {
   Applier& applier_;
   TransferProgress& progress_;
   std::map<NodeId, DonorHistory> histories_;
-  std::optional<OutstandingFetch> fetch_;
+  // Consecutive ranges from one donor.
+  std::deque<OutstandingFetch> fetches_;
+  // For the reply to the first of them.
+  MonotonicTime fetch_deadline_;
   unsigned timeout_factor_ = 1;
   MonotonicTime next_fetch_time_;
   // Since when no peer has had the range.

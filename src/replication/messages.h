@@ -51,10 +51,25 @@ struct SubmissionGap {
   void serialize(auto& archive) { archive(epoch, boot, expected_counter); }
 };
 
+// Since message version 2. A LiveBatch that passes through another node.
+struct RelayedBatch {
+  NodeId sequencer;
+  // The receiver passes it on to these nodes, with none.
+  std::vector<NodeId> destinations;
+  // The message that the sequencer would have sent directly.
+  SharedBytes message;
+
+  void serialize(auto& archive) { archive(sequencer, destinations, message); }
+};
+
+// A joiner has at most this many FetchRequests outstanding, for consecutive ranges.
+inline constexpr std::size_t max_outstanding_fetch_count = 3;
+
 struct FetchRequest {
   Epoch epoch;
   SequenceNumber first_sequence_number;
 
+  bool operator==(const FetchRequest&) const = default;
   void serialize(auto& archive) { archive(epoch, first_sequence_number); }
 };
 
@@ -66,6 +81,15 @@ struct FetchReply {
   SharedBytes batches;
 
   void serialize(auto& archive) { archive(request, is_refused, batches); }
+};
+
+// Since message version 2. Overtakes the FetchReply, so that the joiner can request the next range
+// while that reply is in transit.
+struct FetchNotice {
+  FetchRequest request;
+  SequenceNumber last_sequence_number;
+
+  void serialize(auto& archive) { archive(request, last_sequence_number); }
 };
 
 // Asks for a checkpoint after the given entry.
@@ -98,9 +122,9 @@ struct ChunkReply {
   void serialize(auto& archive) { archive(request, bytes); }
 };
 
-using PeerMessage =
-    std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
-                 ManifestRequest, ManifestReply, ChunkRequest, ChunkReply>;
+using PeerMessage = std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest,
+                                 FetchReply, ManifestRequest, ManifestReply, ChunkRequest,
+                                 ChunkReply, FetchNotice, RelayedBatch>;
 
 // One network message.
 struct Envelope {

@@ -4,6 +4,7 @@
 
 #include "common/assert.h"
 #include "common/codec.h"
+#include "replication/message_codec.h"
 #include "replication/replica_implementation.h"
 
 namespace quorate {
@@ -83,6 +84,7 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
 
 void Replica::Implementation::handle_tick() {
   context_.group.handle_tick();
+  broadcaster_.handle_tick();
   std::optional<SequenceNumber> pin = donor_.update_pins();
   if (archive_pin_) {
     pin = std::min(pin.value_or(archive_pin_), archive_pin_);
@@ -94,13 +96,9 @@ void Replica::Implementation::handle_tick() {
 
 void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& bytes) {
   GroupMember& group = context_.group;
+  broadcaster_.record_message(sender);
   try {
-    if (const std::uint64_t format_version = Decoder(bytes).read_varint();
-        format_version != Envelope::current_format_version) {
-      throw DecodeError(fmt::format("format version {} differs from this release's version {}",
-                                    format_version, Envelope::current_format_version));
-    }
-    auto envelope = decode<Envelope>(bytes);
+    Envelope envelope = decode_message(bytes);
     if (const auto* group_message = std::get_if<GroupMessage>(&envelope.message)) {
       group.handle_message(sender, envelope.sender_boot, *group_message);
       return;
@@ -124,6 +122,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                        context_.send(sender, *gap);
                      }
                    },
+                   [&](RelayedBatch& batch) { broadcaster_.handle_relayed_batch(batch); },
                    [&](SubmissionGap& gap) { origin_.handle_gap(gap); },
                    [&](FetchRequest& request) {
                      if (is_configured) {
@@ -247,7 +246,11 @@ void Replica::Implementation::perform_group_effects() {
     log_writer_.start_write(*std::move(effects.log_write));
   }
   for (OutboundGroupMessage& outbound : effects.messages) {
-    context_.send(outbound.destinations, std::move(outbound.message));
+    if (const auto* batch = std::get_if<LiveBatch>(&outbound.message)) {
+      broadcaster_.send_batch(std::move(outbound.destinations), *batch);
+    } else {
+      context_.send(outbound.destinations, std::move(outbound.message));
+    }
   }
   for (const std::string& notice : effects.notices) {
     spdlog::info("{}", notice);

@@ -1,17 +1,24 @@
 #include "replication/replica_context.h"
 
-#include "common/codec.h"
+#include <algorithm>
+
+#include "replication/message_codec.h"
 #include "transport/network.h"
 
 namespace quorate {
 namespace {
 
+// Compressing this much takes the protocol thread about 3 ms.
+constexpr std::size_t max_inline_compression_size = std::size_t{1} << 20U;
+
 Channel select_channel(const PeerMessage& message) {
-  if (const auto* group_message = std::get_if<GroupMessage>(&message)) {
-    return std::holds_alternative<LiveBatch>(*group_message) ? Channel::stream : Channel::control;
+  if (std::holds_alternative<GroupMessage>(message) ||
+      std::holds_alternative<FetchNotice>(message)) {
+    return Channel::control;
   }
   if (std::holds_alternative<SubmissionBatch>(message) ||
-      std::holds_alternative<SubmissionGap>(message)) {
+      std::holds_alternative<SubmissionGap>(message) ||
+      std::holds_alternative<RelayedBatch>(message)) {
     return Channel::stream;
   }
   return Channel::transfer;
@@ -19,13 +26,42 @@ Channel select_channel(const PeerMessage& message) {
 
 }  // namespace
 
+bool ReplicaContext::has_latest_message_version(NodeId peer) const {
+  return environment.network.get_message_version(peer) >= latest_message_version;
+}
+
+std::string_view ReplicaContext::find_site(NodeId node) const {
+  const ViewNode* view_node = group.get_log().get_latest_view().find_node(node);
+  return view_node != nullptr ? view_node->descriptor.site : std::string_view();
+}
+
+bool ReplicaContext::should_compress(std::span<const NodeId> destinations) const {
+  const std::string_view own_site = find_site(group.get_identity().node);
+  return !std::ranges::all_of(destinations, [&](NodeId peer) {
+    return find_site(peer) == own_site;
+  }) && std::ranges::all_of(destinations, [&](NodeId peer) {
+    return has_latest_message_version(peer);
+  });
+}
+
+SharedBytes ReplicaContext::encode_stream_message(std::span<const NodeId> destinations,
+                                                  PeerMessage message) const {
+  SharedBytes bytes = encode_message(group.get_identity().boot, std::move(message));
+  return bytes.size() >= options.min_compressed_message_size &&
+                 bytes.size() <= max_inline_compression_size && should_compress(destinations)
+             ? compress_message(std::move(bytes))
+             : bytes;
+}
+
 void ReplicaContext::send(std::span<const NodeId> destinations, PeerMessage message) const {
   if (destinations.empty()) {
     return;
   }
   const Channel channel = select_channel(message);
-  const Envelope envelope{.sender_boot = group.get_identity().boot, .message = std::move(message)};
-  environment.network.send(destinations, channel, SharedBytes(encode(envelope)));
+  environment.network.send(destinations, channel,
+                           std::holds_alternative<SubmissionBatch>(message)
+                               ? encode_stream_message(destinations, std::move(message))
+                               : encode_message(group.get_identity().boot, std::move(message)));
 }
 
 }  // namespace quorate

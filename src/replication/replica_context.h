@@ -37,6 +37,17 @@ struct ReplicaContext {
     });
   }
 
+  // True if the peer understands message version 2.
+  [[nodiscard]] bool has_latest_message_version(NodeId peer) const;
+  // Empty for a node outside the configuration. Valid until the log changes.
+  [[nodiscard]] std::string_view find_site(NodeId node) const;
+  // Within a site, bandwidth costs less than the processor time to save it.
+  [[nodiscard]] bool should_compress(std::span<const NodeId> destinations) const;
+
+  // The bytes of a LiveBatch or a SubmissionBatch, compressed if that helps.
+  [[nodiscard]] SharedBytes encode_stream_message(std::span<const NodeId> destinations,
+                                                  PeerMessage message) const;
+  // A LiveBatch goes through the BatchBroadcaster instead.
   void send(std::span<const NodeId> destinations, PeerMessage message) const;
   void send(NodeId destination, PeerMessage message) const {
     send({&destination, 1}, std::move(message));

@@ -6,6 +6,7 @@
 
 #include "replication/administration.h"
 #include "replication/applier.h"
+#include "replication/batch_broadcaster.h"
 #include "replication/donor.h"
 #include "replication/joiner.h"
 #include "replication/log_writer.h"
@@ -57,6 +58,7 @@ class Replica::Implementation {
   NodeStateTracker node_state_;
   Administration administration_;
   PeerDirectory peer_directory_{context_};
+  BatchBroadcaster broadcaster_{context_};
   std::optional<Sequencer> sequencer_;
 
   bool is_step_posted_ = false;

@@ -199,6 +199,10 @@ class AsioConnectionService final : public ConnectionService {
       const absl::Cleanup release_slot = [&] { admin_connection_count_ -= added_admin_count; };
       const std::string reply_frame = encode_result(reply);
       co_await connection->write_frame(reply_frame);
+      // Peers keep dialing a node that is starting, which needs no warning.
+      if (absl::IsUnavailable(reply.status())) {
+        co_return;
+      }
       if (!reply.ok()) {
         throw ConnectionError(reply.status());
       }
@@ -239,8 +243,15 @@ class AsioConnectionService final : public ConnectionService {
       return absl::ResourceExhaustedError(
           fmt::format("more than {} administrative connections", max_admin_connection_count));
     }
-    if (identity.role == Role::node &&
-        !listener_.accept_key(make_node_id(identity.name), export_agreement(connection, *hello))) {
+    const PeerAdmission admission = identity.role == Role::node
+                                        ? listener_.accept_key(make_node_id(identity.name),
+                                                               export_agreement(connection, *hello))
+                                        : PeerAdmission::accepted;
+    if (admission == PeerAdmission::starting) {
+      return absl::UnavailableError(
+          fmt::format(R"(node "{}" is starting)", credentials_->get_identity().name));
+    }
+    if (admission == PeerAdmission::not_configured) {
       return absl::PermissionDeniedError(
           fmt::format(R"(node "{}" is not in the configuration of node "{}")",
                       absl::CEscape(identity.name), credentials_->get_identity().name));

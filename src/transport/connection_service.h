@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -20,6 +21,13 @@ struct KeyAgreement {
   SocketAddress remote_address;
 };
 
+enum class PeerAdmission : std::uint8_t {
+  accepted,
+  not_configured,
+  // The local node has not read its configuration from its log yet.
+  starting,
+};
+
 // The TCP side of the peer port: key agreements with peers, and administrative calls. It has its
 // own thread, so that handshakes and large responses never delay datagrams. Thread-safe.
 class ConnectionService {
@@ -28,8 +36,7 @@ class ConnectionService {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Returns false to refuse the node.
-    virtual bool accept_key(NodeId peer, const KeyAgreement& agreement) = 0;
+    virtual PeerAdmission accept_key(NodeId peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_failure(const PeerAddress& peer, std::string reason) = 0;
     virtual void handle_admin_request(std::string request, AdminResponder responder) = 0;

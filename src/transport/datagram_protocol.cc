@@ -52,7 +52,11 @@ void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packe
     return;
   }
   const auto position = sessions_.find(header.source);
-  if (position == sessions_.end() || header.type == PacketType::probe) {
+  if (position == sessions_.end()) {
+    return;
+  }
+  if (header.type == PacketType::probe) {
+    position->second.handle_probe(header, decoder);
     return;
   }
   if (std::optional<LinkState> link_state =

@@ -16,7 +16,7 @@ namespace quorate {
 enum class Channel : std::uint8_t {
   // Small cumulative messages. Unordered; never delayed by data or by an earlier lost message.
   control,
-  // Submissions and ordered batches, in order per sender.
+  // Submissions, ordered batches and urgent catch-up, in order per sender.
   stream,
   // State-transfer chunks, in order per sender. They yield bandwidth to the stream.
   transfer,
@@ -32,6 +32,11 @@ constexpr std::size_t get_channel_index(Channel channel) {
 inline constexpr std::size_t max_message_byte_count = (std::size_t{256} + 16) << 20U;
 // Limit on one message of the control channel.
 inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} << 10U;
+
+// Every release understands the messages of version 1. Nodes announce their latest version to each
+// other, so that the releases in a rolling upgrade can be mixed.
+inline constexpr std::uint32_t base_message_version = 1;
+inline constexpr std::uint32_t latest_message_version = 2;
 
 struct PeerAddress {
   NodeId id;
@@ -60,6 +65,9 @@ class Network {
   // Bytes that send() accepted for `destination` and that have not been transmitted yet.
   [[nodiscard]] virtual std::size_t get_queued_byte_count(NodeId destination,
                                                           Channel channel) const = 0;
+  // The latest message version that `peer` has announced, or base_message_version. After the peer
+  // restarts, the value can briefly be that of its previous process.
+  [[nodiscard]] virtual std::uint32_t get_message_version(NodeId peer) const = 0;
 };
 
 }  // namespace quorate

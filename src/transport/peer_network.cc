@@ -108,6 +108,7 @@ class UdpPeerNetwork final : public PeerNetwork,
       statistics.peer_name = peer.name;
     }
     new_peers_ = std::move(peers);
+    has_peer_list_ = true;
     loop_.post([this] { transmit_packets(); });
   }
 
@@ -120,6 +121,13 @@ class UdpPeerNetwork final : public PeerNetwork,
     return position == shared_peers_.end() ? 0
                                            : position->second.outbox_byte_counts[index] +
                                                  position->second.queued_byte_counts[index];
+  }
+
+  std::uint32_t get_message_version(NodeId peer) const override {
+    const std::lock_guard lock(mutex_);
+    const auto position = shared_peers_.find(peer);
+    return position == shared_peers_.end() ? base_message_version
+                                           : position->second.message_version;
   }
 
   std::vector<LinkStatistics> get_link_statistics() const override {
@@ -143,6 +151,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   struct SharedPeer {
     std::array<std::size_t, channel_count> outbox_byte_counts{};
     std::array<std::size_t, channel_count> queued_byte_counts{};
+    std::uint32_t message_version = base_message_version;
     LinkStatistics statistics;
   };
   struct Link {
@@ -162,15 +171,15 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   // ConnectionService::Listener, on the connection thread.
 
-  bool accept_key(NodeId peer, const KeyAgreement& agreement) override {
+  PeerAdmission accept_key(NodeId peer, const KeyAgreement& agreement) override {
     const std::lock_guard lock(mutex_);
     if (!shared_peers_.contains(peer)) {
-      return false;
+      return has_peer_list_ ? PeerAdmission::not_configured : PeerAdmission::starting;
     }
     post_link_task(peer, [agreement](Link& link) {
       link.keys.add_receive_key(agreement, get_current_time());
     });
-    return true;
+    return PeerAdmission::accepted;
   }
 
   void handle_dial_failure(const PeerAddress& peer, std::string reason) override {
@@ -345,6 +354,7 @@ class UdpPeerNetwork final : public PeerNetwork,
         position->second.queued_byte_counts[get_channel_index(channel)] =
             protocol_.get_session(peer).get_queued_byte_count(channel);
       }
+      position->second.message_version = protocol_.get_session(peer).get_message_version();
       if (is_statistics_due) {
         position->second.statistics = collect_statistics(link);
       }
@@ -389,6 +399,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   mutable std::mutex mutex_;
   std::map<NodeId, SharedPeer> shared_peers_;
   std::optional<std::vector<PeerAddress>> new_peers_;
+  bool has_peer_list_ = false;
   std::vector<OutboundMessage> outbox_;
   bool is_cycle_posted_ = false;
 

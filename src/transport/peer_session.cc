@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration idle_report_interval = 20ms;
 constexpr Duration active_report_interval = 5ms;
+constexpr Duration announcement_interval = 100ms;
+// Control messages are cumulative, so at this rate the next block repairs a loss as well as parity.
+constexpr Duration frequent_control_interval = 3ms;
 // This many received bytes are acknowledged without waiting for the interval.
 constexpr std::size_t max_unreported_byte_count = std::size_t{256} << 10U;
 constexpr Duration min_reordering_allowance = 1ms;
@@ -84,6 +87,13 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
     handle_feedback(report.feedback, header.send_time, arrival_time, now);
   }
   return std::move(report.link_state);
+}
+
+void PeerSession::handle_probe(const PacketHeader& header, Decoder& body) {
+  // Later versions may append fields.
+  if (!body.is_at_end() && header.session_id == inbound_.feedback.session_id) {
+    body(inbound_.message_version);
+  }
 }
 
 void PeerSession::handle_shard(Decoder& body) {
@@ -164,9 +174,15 @@ void PeerSession::transmit_blocks(MonotonicTime now) {
 void PeerSession::transmit_block(Channel channel, const OutboundBlock& block, MonotonicTime now) {
   const std::size_t data_shard_count = get_data_shard_count(block.bytes.size());
   const std::size_t shard_byte_count = block.bytes.size() / data_shard_count;
-  const std::size_t parity_shard_count = choose_parity_shard_count(
-      data_shard_count, std::clamp(path_.get_loss_probability(), min_loss_probability_,
-                                   max_repaired_loss_probability));
+  const bool is_frequent_control_block =
+      channel == Channel::control &&
+      now - std::exchange(last_control_time_, now) < frequent_control_interval;
+  const std::size_t parity_shard_count =
+      is_frequent_control_block
+          ? 0
+          : choose_parity_shard_count(
+                data_shard_count, std::clamp(path_.get_loss_probability(), min_loss_probability_,
+                                             max_repaired_loss_probability));
   compute_parity(block.bytes, data_shard_count, parity_shard_count, parity_buffer_);
 
   Encoder encoder = begin_header(PacketType::shard, now);
@@ -198,6 +214,11 @@ void PeerSession::send_report(LinkState link_state, MonotonicTime now) {
   if (next_hop_ && next_hop_ != peer_) {
     begin_header(PacketType::probe, now);
     send_packet(peer_, {});
+  }
+  if (now >= next_announcement_time_) {
+    next_announcement_time_ = now + announcement_interval;
+    begin_header(PacketType::probe, now);
+    send_packet(next_hop_ ? next_hop_ : peer_, encode(latest_message_version));
   }
   last_report_time_ = now;
   inbound_.unreported_byte_count = 0;

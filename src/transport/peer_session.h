@@ -43,6 +43,8 @@ class PeerSession {
   // Handles a shard or a report, and returns a current report's link state. Throws DecodeError.
   std::optional<LinkState> handle_packet(const PacketHeader& header, Decoder& body,
                                          MonotonicTime arrival_time, MonotonicTime now);
+  // Records the message version that the probe announces, if any. Throws DecodeError.
+  void handle_probe(const PacketHeader& header, Decoder& body);
   // `next_hop` is none while the peer is unreachable.
   void set_next_hop(NodeId next_hop, MonotonicTime now);
   // Parity is sized for at least this probability of packet loss.
@@ -54,6 +56,7 @@ class PeerSession {
   [[nodiscard]] MonotonicTime get_report_deadline() const;
   [[nodiscard]] MonotonicTime get_transmit_deadline() const;
   [[nodiscard]] std::size_t get_queued_byte_count(Channel channel) const;
+  [[nodiscard]] std::uint32_t get_message_version() const { return inbound_.message_version; }
   [[nodiscard]] const SessionCounters& get_counters() const { return counters_; }
   [[nodiscard]] const PathEstimator& get_path() const { return path_; }
 
@@ -67,6 +70,7 @@ class PeerSession {
     std::size_t unreported_byte_count = 0;
     bool has_outstanding_blocks = false;
     MonotonicTime latest_report_time;
+    std::uint32_t message_version = base_message_version;
   };
 
   void handle_shard(Decoder& body);
@@ -87,6 +91,8 @@ class PeerSession {
   MonotonicTime discard_time_;  // Applies while there is no next hop.
   MonotonicTime last_contact_time_;
   MonotonicTime last_report_time_;
+  MonotonicTime next_announcement_time_;
+  MonotonicTime last_control_time_;
   double min_loss_probability_ = 0;
   PathEstimator path_;
   ControlSender control_sender_;

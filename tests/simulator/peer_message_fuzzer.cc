@@ -6,7 +6,7 @@
 #include "common/codec.h"
 #include "replication/batch_cache.h"
 #include "replication/batch_replay.h"
-#include "replication/messages.h"
+#include "replication/message_codec.h"
 #include "storage/memory_storage.h"
 
 namespace quorate {
@@ -54,9 +54,9 @@ void decode_nested_contents(const PeerMessage& message) {
 }
 
 // Returns false if the message is rejected.
-bool decode_message(const SharedBytes& bytes) {
+bool check_message(const SharedBytes& bytes) {
   try {
-    const auto envelope = decode<Envelope>(bytes);
+    const Envelope envelope = decode_message(bytes);
     const std::string canonical_bytes = encode(envelope);
     QUORATE_ASSERT(encode(decode<Envelope>(canonical_bytes)) == canonical_bytes,
                    "a message of {} bytes changes in a round trip", bytes.size());
@@ -71,6 +71,6 @@ bool decode_message(const SharedBytes& bytes) {
 }  // namespace quorate
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  quorate::decode_message(quorate::SharedBytes(std::string(data, data + size)));
+  quorate::check_message(quorate::SharedBytes(std::string(data, data + size)));
   return 0;
 }

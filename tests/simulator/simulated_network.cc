@@ -5,12 +5,30 @@
 #include <xxhash.h>
 
 #include "common/assert.h"
+#include "common/codec.h"
+#include "replication/message_codec.h"
 
 namespace quorate::simulation {
+namespace {
+
+bool has_base_message_version(const SharedBytes& message) {
+  if (Decoder(message).read_varint() != Envelope::current_format_version) {
+    return false;
+  }
+  const PeerMessage content = decode_message(message).message;
+  return !std::holds_alternative<FetchNotice>(content) &&
+         !std::holds_alternative<RelayedBatch>(content);
+}
+
+}  // namespace
 
 SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, std::size_t node_index,
                                      SimulatedExecutor& executor)
-    : network_(network), node_index_(node_index), executor_(executor) {
+    : network_(network),
+      node_index_(node_index),
+      executor_(executor),
+      message_version_(network.scheduler_.get_random().draw_percent(10) ? base_message_version
+                                                                        : latest_message_version) {
   network_.endpoints_[node_index_] = this;
 }
 
@@ -34,6 +52,12 @@ void SimulatedNetwork::Endpoint::send(std::span<const NodeId> destinations, Chan
       network_.transmit(node_index_, receiver, channel, message);
     }
   }
+}
+
+std::uint32_t SimulatedNetwork::Endpoint::get_message_version(NodeId peer) const {
+  const auto version = peer_message_versions_.find(peer);
+  return version == peer_message_versions_.end() ? base_message_version
+                                                 : std::min(version->second, message_version_);
 }
 
 void SimulatedNetwork::Endpoint::set_peers(std::vector<PeerAddress> peers) {
@@ -79,15 +103,21 @@ void SimulatedNetwork::transmit(std::size_t sender, std::size_t receiver, Channe
       last_arrival_time = std::max(last_arrival_time, scheduler_.get_time() + delay);
       delay = last_arrival_time - scheduler_.get_time();
     }
-    scheduler_.schedule(delay, [this, sender, receiver, message = message]() mutable {
-      deliver(sender, receiver, std::move(message));
-    });
+    scheduler_.schedule(
+        delay,
+        [this, sender, receiver, version = endpoints_[sender]->message_version_,
+         message = message]() mutable { deliver(sender, receiver, version, std::move(message)); });
   }
 }
 
-void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver, SharedBytes message) {
+void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
+                               std::uint32_t sender_message_version, SharedBytes message) {
   Endpoint* endpoint = endpoints_[receiver];
   if (endpoint == nullptr || !endpoint->peers_[sender] || !endpoint->receiver_) {
+    return;
+  }
+  endpoint->peer_message_versions_[node_ids_[sender]] = sender_message_version;
+  if (endpoint->message_version_ == base_message_version && !has_base_message_version(message)) {
     return;
   }
   endpoint->executor_.dispatch(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 
 #include "node_set.h"
@@ -21,7 +22,8 @@ struct NetworkConditions {
 // Directed links between all nodes. A message in flight outlives both of its processes.
 class SimulatedNetwork {
  public:
-  // One process's connection to the network.
+  // One process's connection to the network. Some processes act like an earlier release, which
+  // sends and understands only the messages of base_message_version.
   class Endpoint final : public Network {
    public:
     Endpoint(SimulatedNetwork& network, std::size_t node_index, SimulatedExecutor& executor);
@@ -34,6 +36,7 @@ class SimulatedNetwork {
                                                     Channel /*channel*/) const override {
       return 0;
     }
+    [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const override;
 
    private:
     friend SimulatedNetwork;
@@ -41,6 +44,9 @@ class SimulatedNetwork {
     SimulatedNetwork& network_;
     std::size_t node_index_;
     SimulatedExecutor& executor_;
+    std::uint32_t message_version_;
+    // Of the process whose message arrived last, so it can be outdated.
+    std::map<NodeId, std::uint32_t> peer_message_versions_;
     NodeSet peers_;
     Receiver receiver_;
   };
@@ -66,7 +72,8 @@ class SimulatedNetwork {
 
   void transmit(std::size_t sender, std::size_t receiver, Channel channel,
                 const SharedBytes& message);
-  void deliver(std::size_t sender, std::size_t receiver, SharedBytes message);
+  void deliver(std::size_t sender, std::size_t receiver, std::uint32_t sender_message_version,
+               SharedBytes message);
 
   Scheduler& scheduler_;
   NetworkConditions conditions_;

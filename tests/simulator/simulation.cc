@@ -8,7 +8,7 @@
 #include <spdlog/sinks/base_sink.h>
 
 #include "fault_injector.h"
-#include "replication/messages.h"
+#include "replication/message_codec.h"
 #include "violation.h"
 #include "workload.h"
 
@@ -33,10 +33,10 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 };
 
 // Keeps one message per kind and size.
-void save_message(const std::string& directory, std::string_view message) {
-  const std::size_t kind = decode<Envelope>(message).message.index();
+void save_message(const std::string& directory, const SharedBytes& message) {
+  const std::size_t kind = decode_message(message).message.index();
   std::ofstream(fmt::format("{}/{}-{}", directory, kind, message.size()), std::ios::binary)
-      << message;
+      << message.get_view();
 }
 
 class Simulation {
@@ -65,9 +65,8 @@ class Simulation {
     spdlog::info("simulator: weights={}", fmt::join(parameters_.configuration.weights, ","));
 
     if (!options.corpus_directory.empty()) {
-      network_.set_message_observer([&](const SharedBytes& message) {
-        save_message(options.corpus_directory, message.get_view());
-      });
+      network_.set_message_observer(
+          [&](const SharedBytes& message) { save_message(options.corpus_directory, message); });
     }
     operator_.start();
     workload_.start();

@@ -47,7 +47,7 @@ std::string get_message(const absl::Status& status) {
 class TestNode {
  public:
   TestNode(const std::filesystem::path& credentials_directory, const std::string& cluster_name,
-           const PeerAddress& address, std::vector<PeerAddress> peers)
+           const PeerAddress& address, std::optional<std::vector<PeerAddress>> peers)
       : network_(PeerNetwork::start(
                      {.cluster_name = cluster_name,
                       .local_node = address,
@@ -65,7 +65,9 @@ class TestNode {
         const std::lock_guard lock(mutex_);
         messages_.emplace_back(sender, message.get_view());
       });
-      network_->set_peers(std::move(peers));
+      if (peers) {
+        network_->set_peers(*std::move(peers));
+      }
     });
   }
   ~TestNode() { thread_.stop(); }
@@ -90,6 +92,11 @@ class TestNode {
   }
   bool wait_until_connected(const PeerAddress& peer) {
     return wait_until([&] { return get_link(peer).is_connected; });
+  }
+  std::uint32_t get_message_version(const PeerAddress& peer) {
+    std::uint32_t version = 0;
+    run_task([&] { version = network_->get_message_version(peer.id); });
+    return version;
   }
   bool wait_for_error(const PeerAddress& peer, const std::string& expected_error) {
     return wait_until([&] { return get_link(peer).last_error == expected_error; });
@@ -209,11 +216,21 @@ TEST_F(PeerNetworkTest, RefusesANodeUntilItIsInTheConfiguration) {
   EXPECT_TRUE(wait_until([&] { return !a->get_link(b_).is_connected; }));
 }
 
+TEST_F(PeerNetworkTest, NodeWithoutAPeerListSaysThatItIsStarting) {
+  const auto a = start_node(a_, {b_});
+  TestNode b(get_directory(), "tevrano", b_, std::nullopt);
+  EXPECT_TRUE(a->wait_for_error(b_, R"(node "b" is starting)"));
+  EXPECT_EQ(a->get_message_version(b_), base_message_version);
+  b.set_peers({a_});
+  EXPECT_TRUE(a->wait_until_connected(b_));
+  EXPECT_TRUE(wait_until([&] { return a->get_message_version(b_) == latest_message_version; }));
+}
+
 TEST_F(PeerNetworkTest, RefusesAnotherClusterAndNamesBoth) {
   const TemporaryDirectory other_directory;
   ASSERT_TRUE(create_certificates(other_directory.get_path(), "staging", {{"b"}}).ok());
   const auto a = start_node(a_, {b_});
-  TestNode b(other_directory.get_path(), "staging", b_, {a_});
+  TestNode b(other_directory.get_path(), "staging", b_, std::vector{a_});
   EXPECT_TRUE(a->wait_for_error(
       b_, R"(the remote certificate has cluster_name "staging", expected "tevrano")"));
   EXPECT_FALSE(b.get_link(a_).is_connected);

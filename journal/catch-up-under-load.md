@@ -1,0 +1,39 @@
+# Catch-up at the peak
+
+## Problem
+
+On separate machines a cut-off site needed 11 to 27 s to be synced, and once 83 s, during which its nodes
+fetched 45,000 entries a second while 60,000 arrived.
+
+## Cause
+
+The transfer channel yields when it sees a queue of 3 ms, down to a window of 128 KiB. That window, over a
+round trip of 13.5 ms, carries 41,000 entries a second, and up to 46,000 with the block by which it may be
+exceeded. A trace of the window after a cut showed it reduced every few rounds, by queues of 5 to 10 ms that
+the donor's other traffic made, and reaching that minimum. The 83 s run has no trace, so there the evidence is
+only the matching rate. An earlier test had varied the threshold and found nothing, on a cluster that had
+capacity to spare.
+
+The joiner also asked for the next 2 MiB only once the last had arrived, which left the link idle for a round
+trip and the donor's read.
+
+## Options
+
+East and its clients cut off for 8 s at 60,000 writes a second, so 300,000 entries to fetch; one cut each, on
+five 8-core machines. The times run from the first route to `synced`, for east's two nodes.
+
+| Variant | Seconds |
+|---|---|
+| Before | 2.7 and 3.5 |
+| Compressed replies and stream | 2.0 and 3.0 |
+| And three requests outstanding | 1.7 and 4.0 |
+| And a queue limit of 20 ms, like the stream's | 1.1 and 1.5 |
+
+Pipelining is of no use while the window is the limit. But a limit of 20 ms for every transfer would add that
+much to other nodes' commits for the minutes of a long catch-up or a snapshot. So the donor sends its replies
+on the stream channel in two cases only: for the last million entries, and once the joiner has fetched fewer
+than twice the new entries over 2 s. The second rule keeps a catch-up from taking longer than the absence did,
+if the link can carry it.
+
+The joiner cannot ask ahead by itself, because a range must start at a batch. The donor therefore announces
+the end of each reply on the control channel, ahead of its data. A lost notice only costs the overlap.

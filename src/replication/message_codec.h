@@ -1,0 +1,24 @@
+#pragma once
+
+// The bytes of a network message: an Envelope, compressed or not. See docs/formats/replication.md.
+// These functions are thread-safe.
+
+#include <cstddef>
+
+#include "replication/messages.h"
+
+namespace quorate {
+
+// The first message version that has compressed messages.
+inline constexpr std::uint32_t compressed_message_version = 2;
+// Limit on the size of an envelope that is sent compressed.
+inline constexpr std::size_t max_compressed_envelope_size = std::size_t{4} << 20U;
+
+[[nodiscard]] SharedBytes encode_message(BootId sender_boot, PeerMessage message);
+// Returns a result of encode_message() in compressed form, or unchanged if that is no smaller or
+// exceeds max_compressed_envelope_size.
+[[nodiscard]] SharedBytes compress_message(SharedBytes bytes);
+// Takes either form. Throws DecodeError.
+[[nodiscard]] Envelope decode_message(const SharedBytes& bytes);
+
+}  // namespace quorate
