@@ -23,6 +23,14 @@ The same work costs about half as much on a busy machine, probably because wakin
 
 Shorter scheduler slices (`sched_setattr`) and nice -10 for the network, protocol, log and apply threads, switched every 3 s on a real cluster at load 70 to 90. The runs of one setting differed by more than the settings did, so nothing was changed. It is worth repeating on a quiet machine.
 
+## One thread for the transport and the protocol
+
+Running the transport on the protocol thread removes six hand-offs from a commit. On five 8-core machines, in
+runs of 25 s at 60,000 writes a second, it saved a follower about a third of a core and no latency: the p50 and
+p99 were 21.0 and 44.8 ms, and 19.8 and 39.2 ms with three of the nodes merged, against 20.0 and 36.9 ms. (Another
+run with separate threads had 33 and 101 ms, while the host stole 0.8 of the sequencer's cores.) The sequencer's
+merged thread was 79% busy at that rate and 91% at 134,000 a second, so it was not kept.
+
 ## What remains
 
 At 150,000 transactions of 450 bytes a second, the sequencer's network thread sends 315 MB/s and was 57% to 78% busy at load 60. West's p99 in four such runs was 28, 49, 151 and 183 ms, so on a contended machine that thread is near its limit. Its time:
@@ -34,4 +42,4 @@ At 150,000 transactions of 450 bytes a second, the sequencer's network thread se
 | 9% | Copies from message to block to socket buffer |
 | 2% | Parity |
 
-Every packet is encrypted once per destination. The next steps, none built, are to compress batches once before sending, to encrypt a block once for all destinations under a per-sender key, or to use a sending thread per peer.
+Every packet is encrypted once per destination. [Compression and relays](sequencer-bandwidth.md) have since cut those packets. Encrypting a block once for all destinations under a per-sender key, and a sending thread per peer, were not built.
