@@ -153,7 +153,8 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
   if (pin.checkpoint) {
     // A restarted joiner resumes the checkpoint that it was receiving.
     const CheckpointManifest& manifest = pin.checkpoint->get_manifest();
-    if (manifest.state.position.sequence_number > request.after_sequence_number &&
+    if (!pin.has_failed_read &&
+        manifest.state.position.sequence_number > request.after_sequence_number &&
         context_.group.get_log().contains(manifest.state.position)) {
       context_.send(joiner, ManifestReply{manifest});
       return;
@@ -166,7 +167,7 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
   context_.run_async(
       context_.environment.background_executor,
       [&storage = context_.environment.storage] { return storage.create_checkpoint(); },
-      [this, joiner](absl::StatusOr<std::shared_ptr<const Checkpoint>> checkpoint) {
+      [this, joiner](absl::StatusOr<std::shared_ptr<Checkpoint>> checkpoint) {
         Pin& pin = pins_.at(joiner);
         pin.is_creating_checkpoint = false;
         pin.last_request_time = context_.current_time;
@@ -177,27 +178,50 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
           return;
         }
         pin.checkpoint = *std::move(checkpoint);
+        pin.has_failed_read = false;
         context_.send(joiner, ManifestReply{pin.checkpoint->get_manifest()});
       });
 }
 
-void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
+Donor::Pin* Donor::find_pin(NodeId joiner, std::uint64_t checkpoint_id) {
   const auto pin = pins_.find(joiner);
-  if (pin == pins_.end() || !pin->second.checkpoint ||
-      pin->second.checkpoint->get_manifest().checkpoint_id != request.checkpoint_id) {
+  return pin != pins_.end() && pin->second.checkpoint &&
+                 pin->second.checkpoint->get_manifest().checkpoint_id == checkpoint_id
+             ? &pin->second
+             : nullptr;
+}
+
+void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
+  Pin* pin = find_pin(joiner, request.checkpoint_id);
+  if (pin != nullptr) {
+    pin->last_request_time = context_.current_time;
+  }
+  if (request.size == 0) {
+    return;
+  }
+  if (pin == nullptr) {
     context_.send(joiner, ChunkReply{.request = request});
     return;
   }
-  pin->second.last_request_time = context_.current_time;
+  const std::uint64_t window_size =
+      ChunkRequest::window_chunk_count *
+      std::max<std::uint64_t>(request.size, context_.options.transfer_chunk_size);
   context_.run_async(
       context_.environment.background_executor,
-      [request, checkpoint = pin->second.checkpoint] {
-        return read_exact_chunk(*checkpoint, request);
+      [request, window_size, checkpoint = pin->checkpoint] {
+        absl::StatusOr<std::string> bytes = read_exact_chunk(*checkpoint, request);
+        if (bytes.ok() && request.offset > window_size) {
+          checkpoint->release_prefix(request.offset - window_size);
+        }
+        return bytes;
       },
       [this, joiner, request](absl::StatusOr<std::string> bytes) {
         if (!bytes.ok()) {
-          spdlog::warn("cannot donate a checkpoint: joiner={} error=\"{}\"",
-                       context_.group.get_node_name(joiner), bytes.status().ToString());
+          if (Pin* pin = find_pin(joiner, request.checkpoint_id);
+              pin != nullptr && !std::exchange(pin->has_failed_read, true)) {
+            spdlog::warn("cannot donate a checkpoint: joiner={} error=\"{}\"",
+                         context_.group.get_node_name(joiner), bytes.status().ToString());
+          }
           context_.send(joiner, ChunkReply{.request = request});
           return;
         }
@@ -217,8 +241,17 @@ std::optional<SequenceNumber> Donor::update_pins() {
   std::optional<SequenceNumber> pinned_sequence_number;
   for (auto entry = pins_.begin(); entry != pins_.end();) {
     Pin& pin = entry->second;
-    if (!pin.is_creating_checkpoint &&
-        context_.current_time - pin.last_request_time > context_.options.pin_timeout) {
+    // Only a nearly full disk evicts a pinned range, and the checkpoint is what fills it.
+    const bool has_lost_range =
+        pin.checkpoint && pin.checkpoint->get_manifest().state.position.sequence_number <
+                              context_.group.get_log().get_base_position().sequence_number;
+    if (has_lost_range) {
+      spdlog::warn("ending a snapshot transfer, because the log after it is evicted: joiner={}",
+                   context_.group.get_node_name(entry->first));
+    }
+    if (has_lost_range ||
+        (!pin.is_creating_checkpoint &&
+         context_.current_time - pin.last_request_time > context_.options.pin_timeout)) {
       release_checkpoint(pin);
       entry = pins_.erase(entry);
     } else {

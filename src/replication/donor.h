@@ -30,12 +30,15 @@ class Donor {
     std::deque<SequenceNumber> fetch_sequence_numbers;
     CatchUpPriority priority;
     MonotonicTime last_request_time;
-    std::shared_ptr<const Checkpoint> checkpoint;
+    std::shared_ptr<Checkpoint> checkpoint;
     bool is_creating_checkpoint = false;
+    // The checkpoint is not offered again, because the joiner may need bytes that it lacks.
+    bool has_failed_read = false;
   };
 
   [[nodiscard]] bool is_verified_in(Epoch epoch) const;
   void send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches);
+  [[nodiscard]] Pin* find_pin(NodeId joiner, std::uint64_t checkpoint_id);
   void release_checkpoint(Pin& pin);
 
   ReplicaContext& context_;

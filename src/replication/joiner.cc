@@ -83,6 +83,10 @@ void Joiner::advance_snapshot() {
     spdlog::warn("snapshot transfer failed: donor={} error=\"{}\"",
                  context_.group.get_node_name(snapshot_->get_donor()), result->ToString());
     histories_[snapshot_->get_donor()].failure_time = context_.current_time;
+    if (snapshot_->is_blocked_by_current_data() && !progress_.is_needed_for_quorum() &&
+        request_data_discard_) {
+      request_data_discard_();
+    }
   }
   snapshot_.reset();
 }

@@ -13,8 +13,12 @@ namespace quorate {
 // the nearest peer that has the range, or by a snapshot if no reachable peer has.
 class Joiner {
  public:
-  Joiner(ReplicaContext& context, Applier& applier, TransferProgress& progress)
-      : context_(context), applier_(applier), progress_(progress) {}
+  Joiner(ReplicaContext& context, Applier& applier, TransferProgress& progress,
+         absl::AnyInvocable<void()> request_data_discard)
+      : context_(context),
+        applier_(applier),
+        progress_(progress),
+        request_data_discard_(std::move(request_data_discard)) {}
 
   void send_due_requests();
   // Throws DecodeError.
@@ -60,6 +64,7 @@ class Joiner {
   ReplicaContext& context_;
   Applier& applier_;
   TransferProgress& progress_;
+  absl::AnyInvocable<void()> request_data_discard_;
   std::map<NodeId, DonorHistory> histories_;
   // Consecutive ranges from one donor.
   std::deque<OutstandingFetch> fetches_;

@@ -28,7 +28,8 @@ absl::Status perform_write(const LogWrite& write, Log& log) {
   return status;
 }
 
-// Returns the free bytes afterwards.
+}  // namespace
+
 absl::StatusOr<std::uint64_t> evict_log(const ReplicaOptions& options,
                                         SequenceNumber first_unflushed_sequence_number,
                                         SequenceNumber pinned_sequence_number, Log& log,
@@ -63,8 +64,6 @@ absl::StatusOr<std::uint64_t> evict_log(const ReplicaOptions& options,
   }
   return space->free_bytes;
 }
-
-}  // namespace
 
 void LogWriter::start_write(LogWrite write) {
   context_.cache.record_write(write);

@@ -6,6 +6,12 @@
 
 namespace quorate {
 
+// Evicts what exceeds the retention or the disk's share, and returns the free bytes. Blocks.
+absl::StatusOr<std::uint64_t> evict_log(const ReplicaOptions& options,
+                                        SequenceNumber first_unflushed_sequence_number,
+                                        SequenceNumber pinned_sequence_number, Log& log,
+                                        Storage& storage);
+
 // Performs the group's log writes, and keeps the log within its retention and the disk.
 class LogWriter {
  public:

@@ -106,7 +106,12 @@ struct ManifestReply {
   void serialize(auto& archive) { archive(manifest); }
 };
 
+// A request without bytes has no reply, and only renews the donor's pin.
 struct ChunkRequest {
+  // The joiner has staged everything up to this many times transfer_chunk_size before `offset`, so
+  // the donor may release that.
+  static constexpr std::uint64_t window_chunk_count = 6;
+
   std::uint64_t checkpoint_id = 0;
   std::uint64_t offset = 0;
   std::uint64_t size = 0;

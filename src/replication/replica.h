@@ -47,6 +47,10 @@ struct ReplicaHooks {
   // Invoked on the applier thread of every node that applies a marker, with the storage at the end
   // of the marker's batch: the same sequence number on all nodes. Must not block.
   MarkerHandler handle_marker;
+  // The disk has room for a snapshot only without the present data, and the other nodes are a
+  // synced quorum. Stop the replica, call Storage::discard_all() and open a new replica, which
+  // takes a new incarnation and resumes the transfer. Invoked on the protocol thread, repeatedly.
+  absl::AnyInvocable<void()> request_data_discard;
 };
 
 // One node of the replicated state machine. Every method is thread-safe and, unless it says so,

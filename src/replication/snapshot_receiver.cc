@@ -3,7 +3,9 @@
 namespace quorate {
 namespace {
 
-constexpr std::uint64_t window_chunk_count = 6;
+// A reply leaves the donor as one burst of packets and reaches the joiner's disk as one write, so
+// the rate limit spreads many small ones. See journal/snapshot-transfer.md.
+constexpr std::uint64_t max_request_size = std::uint64_t{128} << 10U;
 
 }  // namespace
 
@@ -13,13 +15,23 @@ SnapshotReceiver::SnapshotReceiver(ReplicaContext& context, Applier& applier,
       applier_(applier),
       progress_(progress),
       donor_(donor),
+      request_size_(std::min<std::uint64_t>(context.options.transfer_chunk_size, max_request_size)),
+      window_size_(ChunkRequest::window_chunk_count * context.options.transfer_chunk_size),
       last_reply_time_(context.current_time) {}
 
 void SnapshotReceiver::send_due_requests() {
-  if (result_ || phase_ == Phase::preparing || phase_ == Phase::installing) {
+  if (result_) {
     return;
   }
   const ReplicaOptions& options = context_.options;
+  if (phase_ == Phase::preparing || phase_ == Phase::installing) {
+    // Verifying a large checkpoint outlasts pin_timeout, and the log after it is needed next.
+    if (context_.current_time >= resend_time_) {
+      resend_time_ = context_.current_time + options.transfer_timeout;
+      context_.send(donor_, ChunkRequest{manifest_.checkpoint_id, staged_offset_, 0});
+    }
+    return;
+  }
   // A short outage is cheaper to wait out than a new checkpoint from another donor.
   const bool is_reachable = context_.group.get_peers().at(donor_).is_reachable();
   if (context_.current_time - last_reply_time_ >
@@ -48,11 +60,12 @@ void SnapshotReceiver::send_due_requests() {
 }
 
 void SnapshotReceiver::request_chunks() {
-  const std::uint64_t chunk_size = context_.options.transfer_chunk_size;
-  while (requested_offset_ <
-             std::min(total_size_, staged_offset_ + window_chunk_count * chunk_size) &&
-         !progress_.is_rate_limited()) {
-    const std::uint64_t size = std::min(chunk_size, total_size_ - requested_offset_);
+  const std::uint64_t end_offset = std::min(total_size_, staged_offset_ + window_size_);
+  while (requested_offset_ < total_size_ && !progress_.is_rate_limited()) {
+    const std::uint64_t size = std::min(request_size_, total_size_ - requested_offset_);
+    if (requested_offset_ + size > end_offset) {
+      break;
+    }
     context_.send(donor_, ChunkRequest{manifest_.checkpoint_id, requested_offset_, size});
     progress_.charge_rate_limit(size);
     requested_offset_ += size;
@@ -93,11 +106,15 @@ void SnapshotReceiver::handle_reply(const ChunkReply& reply) {
     return;
   }
   if (reply.bytes.empty()) {
+    // The donor may have released the bytes of a request that was sent twice.
+    if (request.size == 0 || request.offset < received_offset_) {
+      return;
+    }
     finish_transfer(absl::UnavailableError("the donor no longer has the checkpoint"));
     return;
   }
   last_reply_time_ = context_.current_time;
-  if (request.offset >= received_offset_ && early_chunks_.size() <= window_chunk_count) {
+  if (request.offset >= received_offset_ && early_chunks_.size() <= window_size_ / request_size_) {
     early_chunks_.try_emplace(request.offset, reply.bytes);
   }
   stage_received_chunks();

@@ -24,6 +24,10 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   [[nodiscard]] NodeId get_donor() const { return donor_; }
   // Set once the transfer has ended.
   [[nodiscard]] const std::optional<absl::Status>& get_result() const { return result_; }
+  // Whether it ended because the checkpoint fits the disk only without the current data.
+  [[nodiscard]] bool is_blocked_by_current_data() const {
+    return phase_ == Phase::receiving && result_ && absl::IsResourceExhausted(*result_);
+  }
 
  private:
   enum class Phase : std::uint8_t { awaiting_manifest, preparing, receiving, installing };
@@ -36,6 +40,8 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   Applier& applier_;
   TransferProgress& progress_;
   NodeId donor_;
+  std::uint64_t request_size_;
+  std::uint64_t window_size_;
   Phase phase_ = Phase::awaiting_manifest;
   CheckpointManifest manifest_;
   std::uint64_t total_size_ = 0;

@@ -48,6 +48,7 @@ absl::StatusOr<std::string> BackupSource::read_backup(const ReadBackupRequest& r
         fmt::format("offset={} is not below total_size={}", request.offset, total_size));
   }
   open.last_use_time = clock_.get_monotonic_time();
+  open.checkpoint->release_prefix(request.offset);
   absl::StatusOr<std::string> chunk = open.checkpoint->read_chunk(request.offset, chunk_size);
   if (!chunk.ok() || request.offset + chunk->size() == total_size) {
     checkpoints_.erase(iterator);

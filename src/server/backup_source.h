@@ -29,7 +29,7 @@ class BackupSource {
 
  private:
   struct OpenCheckpoint {
-    std::shared_ptr<const Checkpoint> checkpoint;
+    std::shared_ptr<Checkpoint> checkpoint;
     MonotonicTime last_use_time;
   };
 

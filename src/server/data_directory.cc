@@ -54,6 +54,7 @@ void DataDirectory::open_stores(const NodeResources& resources, bool replaces_da
   const DiskStorageOptions options{
       .directory = path_ / "storage",
       .memory_budget = resources.get_storage_memory(),
+      .page_cache_size = resources.page_cache_size,
       .background_thread_count = static_cast<int>(resources.storage_thread_count),
       .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size},
       .measure_free_memory = [budget = resources.memory_budget] {

@@ -45,7 +45,11 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
 
 Node::~Node() {
   stop_threads();
-  if (const absl::Status status = data_directory_.get_storage().flush(); !status.ok()) {
+  if (must_discard_data_) {
+    if (const absl::Status status = data_directory_.get_storage().discard_all(); !status.ok()) {
+      spdlog::error("cannot discard the data: error={:?}", get_message(status));
+    }
+  } else if (const absl::Status status = data_directory_.get_storage().flush(); !status.ok()) {
     spdlog::error("the next start will replay the log: error={:?}", get_message(status));
   }
 }
@@ -102,6 +106,12 @@ void Node::open_replica() {
   hooks.handle_marker = [this](std::string_view payload, std::shared_ptr<const Snapshot> snapshot) {
     if (!transaction_manager_->handle_marker(payload)) {
       verifier_->handle_marker(payload, std::move(snapshot));
+    }
+  };
+  hooks.request_data_discard = [this] {
+    if (!must_discard_data_.exchange(true)) {
+      spdlog::warn("discarding the outdated data to make room for a snapshot");
+      request_restart_();
     }
   };
   replica_ = require_value(Replica::open(make_replica_options(),

@@ -41,6 +41,7 @@ class Node {
   std::atomic<bool> is_started_ = false;
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> has_diverged_ = false;
+  std::atomic<bool> must_discard_data_ = false;
 
   // Members depend only on those above them.
   SystemClock clock_;

@@ -37,8 +37,11 @@ std::uint64_t read_memory_limit(const std::filesystem::path& root_directory) {
 NodeResources compute_resources(const NodeSettings& settings, std::size_t host_node_count) {
   constexpr std::uint64_t min_memory_budget = std::uint64_t{256} << 20U;
   const std::size_t processor_count = std::thread::hardware_concurrency() / host_node_count;
-  return {.memory_budget = settings.memory_budget.value_or(
-              std::max(read_memory_limit("/") / 2 / host_node_count, min_memory_budget)),
+  const std::uint64_t memory_size = read_memory_limit("/") / host_node_count;
+  const std::uint64_t memory_budget =
+      settings.memory_budget.value_or(std::max(memory_size / 2, min_memory_budget));
+  return {.memory_budget = memory_budget,
+          .page_cache_size = memory_size - std::min(memory_size, memory_budget),
           .sql_thread_count = settings.sql_thread_count.value_or(
               std::clamp<std::size_t>(processor_count / 2, 1, 16)),
           .storage_thread_count = std::clamp<std::size_t>(processor_count / 2, 2, 8)};

@@ -14,6 +14,8 @@ struct NodeResources {
   static constexpr std::uint64_t fixed_memory_size = std::uint64_t{64} << 20U;
 
   std::uint64_t memory_budget = 0;
+  // The node's share of the host's memory beyond memory_budget.
+  std::uint64_t page_cache_size = 0;
   std::size_t sql_thread_count = 0;
   std::size_t storage_thread_count = 0;
 

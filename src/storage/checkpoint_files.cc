@@ -1,8 +1,10 @@
 #include "storage/checkpoint_files.h"
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <utility>
 
@@ -49,6 +51,22 @@ absl::Status write_file(const fs::path& path, std::uint64_t offset, std::string_
   });
 }
 
+// Returns false unless it has filled `bytes`.
+bool read_past_page_cache(const fs::path& path, std::uint64_t offset, std::span<char> bytes) {
+  constexpr std::size_t page_size = 4096;
+  struct alignas(page_size) Page {
+    std::array<char, page_size> bytes;
+  };
+  const std::size_t margin = offset % page_size;
+  std::vector<Page> pages((margin + bytes.size()) / page_size + 1);
+  const std::span buffer(reinterpret_cast<char*>(pages.data()), pages.size() * page_size);
+  if (read_direct(path, offset - margin, buffer) < margin + bytes.size()) {
+    return false;
+  }
+  std::ranges::copy(buffer.subspan(margin, bytes.size()), bytes.begin());
+  return true;
+}
+
 struct StreamPosition {
   const CheckpointFile& file;
   std::uint64_t file_offset;
@@ -62,60 +80,6 @@ StreamPosition locate_offset(const CheckpointManifest& manifest, std::uint64_t o
   }
   return {*file, offset};
 }
-
-class DirectoryCheckpoint final : public Checkpoint {
- public:
-  DirectoryCheckpoint(fs::path directory, StorageState state,
-                      std::shared_ptr<DirectoryRemover> remover)
-      : directory_(std::move(directory)),
-        remover_(std::move(remover)),
-        manifest_{.state = std::move(state)} {
-    manifest_.checkpoint_id = generate_random_id();
-  }
-  ~DirectoryCheckpoint() override { remover_->remove_directory(directory_); }
-
-  absl::Status list_files() {
-    try {
-      for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-        manifest_.files.push_back({entry.path().filename(), entry.file_size()});
-      }
-    } catch (const fs::filesystem_error& error) {
-      return make_file_error(error.code().value(), "list", directory_);
-    }
-    return absl::OkStatus();
-  }
-
-  [[nodiscard]] const CheckpointManifest& get_manifest() const override { return manifest_; }
-  [[nodiscard]] absl::StatusOr<std::string> read_chunk(std::uint64_t offset,
-                                                       std::size_t max_size) const override {
-    if (offset >= manifest_.get_total_size()) {
-      return absl::OutOfRangeError(fmt::format("offset={} is not below checkpoint size={}", offset,
-                                               manifest_.get_total_size()));
-    }
-    const StreamPosition position = locate_offset(manifest_, offset);
-    const fs::path path = directory_ / position.file.name;
-    std::string chunk(std::min<std::uint64_t>(max_size, position.file.size - position.file_offset),
-                      '\0');
-    absl::Status status = use_file(path, O_RDONLY, "read", [&](int descriptor) {
-      const ssize_t read_size =
-          pread(descriptor, chunk.data(), chunk.size(), static_cast<off_t>(position.file_offset));
-      chunk.resize(std::max<ssize_t>(read_size, 0));
-      return read_size >= 0;
-    });
-    if (!status.ok()) {
-      return status;
-    }
-    if (chunk.empty()) {
-      return absl::DataLossError(fmt::format("{} is truncated", path.string()));
-    }
-    return chunk;
-  }
-
- private:
-  fs::path directory_;
-  std::shared_ptr<DirectoryRemover> remover_;
-  CheckpointManifest manifest_;
-};
 
 bool is_valid_file_name(std::string_view name) {
   return !name.empty() && !name.starts_with('.') && name != manifest_file_name &&
@@ -134,25 +98,105 @@ absl::Status remove_tree(const fs::path& path) {
   return error ? make_file_error(error.value(), "remove", path) : absl::OkStatus();
 }
 
-absl::StatusOr<std::shared_ptr<const Checkpoint>> open_checkpoint(
-    fs::path directory, StorageState state, std::shared_ptr<DirectoryRemover> remover) {
-  auto checkpoint = std::make_shared<DirectoryCheckpoint>(std::move(directory), std::move(state),
-                                                          std::move(remover));
-  if (absl::Status status = checkpoint->list_files(); !status.ok()) {
-    return status;
+absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> DirectoryCheckpoint::open(
+    fs::path directory, StorageState state, std::span<const std::string> live_file_names,
+    const DatabaseOptions& options) {
+  std::shared_ptr<DirectoryCheckpoint> checkpoint(
+      new DirectoryCheckpoint(std::move(directory), options));
+  CheckpointManifest& manifest = checkpoint->manifest_;
+  manifest = {.checkpoint_id = generate_random_id(), .state = std::move(state)};
+  try {
+    for (const fs::directory_entry& entry : fs::directory_iterator(checkpoint->directory_)) {
+      manifest.files.push_back({entry.path().filename(), entry.file_size()});
+    }
+  } catch (const fs::filesystem_error& error) {
+    return make_file_error(error.code().value(), "list", checkpoint->directory_);
   }
+  std::map<std::string, std::size_t> rank_by_name;
+  for (const std::string& name : live_file_names) {
+    rank_by_name.emplace(name, rank_by_name.size() + 1);
+  }
+  std::ranges::sort(manifest.files, {},
+                    [&](const CheckpointFile& file) { return rank_by_name[file.name]; });
   return checkpoint;
 }
 
+absl::StatusOr<std::string> DirectoryCheckpoint::read_chunk(std::uint64_t offset,
+                                                            std::size_t max_size) const {
+  if (offset >= manifest_.get_total_size()) {
+    return absl::OutOfRangeError(fmt::format("offset={} is not below checkpoint size={}", offset,
+                                             manifest_.get_total_size()));
+  }
+  const std::scoped_lock lock(mutex_);
+  if (offset < released_size_) {
+    return absl::NotFoundError(fmt::format(
+        "offset={} of the checkpoint was released, after its transfer or for lack of disk space",
+        offset));
+  }
+  const StreamPosition position = locate_offset(manifest_, offset);
+  const fs::path path = directory_ / position.file.name;
+  std::string chunk(std::min<std::uint64_t>(max_size, position.file.size - position.file_offset),
+                    '\0');
+  if (background_io_->bypasses_page_cache &&
+      read_past_page_cache(path, position.file_offset, chunk)) {
+    return chunk;
+  }
+  absl::Status status = use_file(path, O_RDONLY, "read", [&](int descriptor) {
+    const ssize_t read_size =
+        pread(descriptor, chunk.data(), chunk.size(), static_cast<off_t>(position.file_offset));
+    chunk.resize(std::max<ssize_t>(read_size, 0));
+    return read_size >= 0;
+  });
+  if (!status.ok()) {
+    return status;
+  }
+  if (chunk.empty()) {
+    return absl::DataLossError(fmt::format("{} is truncated", path.string()));
+  }
+  return chunk;
+}
+
+void DirectoryCheckpoint::release_prefix(std::uint64_t size) {
+  const std::scoped_lock lock(mutex_);
+  for (const CheckpointFile& file : std::span(manifest_.files).subspan(released_file_count_)) {
+    if (released_size_ + file.size > size) {
+      break;
+    }
+    remover_->remove_file(directory_ / file.name);
+    released_size_ += file.size;
+    ++released_file_count_;
+  }
+}
+
+std::uint64_t DirectoryCheckpoint::measure_replaced_size(const fs::path& database_directory) const {
+  const std::scoped_lock lock(mutex_);
+  std::uint64_t size = 0;
+  for (const CheckpointFile& file : std::span(manifest_.files).subspan(released_file_count_)) {
+    if (std::error_code ignored;
+        file.name.ends_with(".sst") &&
+        !fs::equivalent(directory_ / file.name, database_directory / file.name, ignored)) {
+      size += file.size;
+    }
+  }
+  return size;
+}
+
 absl::Status StagingDirectory::reset_files(const CheckpointManifest& manifest) {
-  absl::Status status = remove_tree(path_);
-  if (std::error_code error; status.ok() && !fs::create_directory(path_, error)) {
-    status = make_file_error(error.value(), "create", path_);
+  remover_->remove_directory(path_);
+  absl::Status status;
+  if (std::error_code error; !fs::create_directory(path_, error)) {
+    status = make_file_error(error ? error.value() : EEXIST, "create", path_);
   }
   for (auto file = manifest.files.begin(); status.ok() && file != manifest.files.end(); ++file) {
     status = write_file(path_ / file->name, 0, {});
   }
-  return status.ok() ? write_file(path_ / manifest_file_name, 0, encode(manifest)) : status;
+  if (status.ok()) {
+    status = write_file(path_ / manifest_file_name, 0, encode(manifest));
+  }
+  for (const fs::path& path : {path_ / manifest_file_name, path_, path_.parent_path()}) {
+    status.Update(sync_path(path));
+  }
+  return status;
 }
 
 absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& manifest) {
@@ -193,7 +237,12 @@ absl::Status StagingDirectory::append_chunk(std::uint64_t offset, std::string_vi
   while (!chunk.empty()) {
     const auto [file, file_offset] = locate_offset(*manifest_, staged_size_);
     const std::string_view part = chunk.substr(0, file.size - file_offset);
-    if (absl::Status status = write_file(path_ / file.name, file_offset, part); !status.ok()) {
+    absl::Status status = write_file(path_ / file.name, file_offset, part);
+    // The donor may then release the file.
+    if (status.ok() && file_offset + part.size() == file.size) {
+      status = sync_path(path_ / file.name);
+    }
+    if (!status.ok()) {
       return status;
     }
     staged_size_ += part.size();

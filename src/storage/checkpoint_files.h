@@ -5,21 +5,55 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <span>
+#include <string>
 
-#include "storage/directory_remover.h"
+#include "storage/database_options.h"
 #include "storage/storage.h"
 
 namespace quorate {
 
-// Takes over `directory`, and removes it when the result is destroyed or on failure.
-absl::StatusOr<std::shared_ptr<const Checkpoint>> open_checkpoint(
-    std::filesystem::path directory, StorageState state, std::shared_ptr<DirectoryRemover> remover);
+// A checkpoint whose files are hard links in one directory.
+class DirectoryCheckpoint final : public Checkpoint {
+ public:
+  // Takes over `directory`, and removes it when the result is destroyed or on failure. The stream
+  // ends with the files of `live_file_names`, in that order.
+  static absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> open(
+      std::filesystem::path directory, StorageState state,
+      std::span<const std::string> live_file_names, const DatabaseOptions& options);
+  ~DirectoryCheckpoint() override { remover_->remove_directory(directory_); }
+
+  [[nodiscard]] const CheckpointManifest& get_manifest() const override { return manifest_; }
+  [[nodiscard]] absl::StatusOr<std::string> read_chunk(std::uint64_t offset,
+                                                       std::size_t max_size) const override;
+  void release_prefix(std::uint64_t size) override;
+  // The size of the retained table files that `database_directory` no longer holds.
+  [[nodiscard]] std::uint64_t measure_replaced_size(
+      const std::filesystem::path& database_directory) const;
+
+ private:
+  DirectoryCheckpoint(std::filesystem::path directory, const DatabaseOptions& options)
+      : directory_(std::move(directory)),
+        remover_(options.remover),
+        background_io_(options.background_io) {}
+
+  std::filesystem::path directory_;
+  std::shared_ptr<FileRemover> remover_;
+  std::shared_ptr<const BackgroundIo> background_io_;
+  CheckpointManifest manifest_;
+  // Held during a read, so that its file is not truncated.
+  mutable std::mutex mutex_;
+  std::size_t released_file_count_ = 0;
+  std::uint64_t released_size_ = 0;
+};
 
 // Receives a checkpoint into one directory, and resumes after a restart. Not thread-safe.
 class StagingDirectory {
  public:
-  explicit StagingDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  StagingDirectory(std::filesystem::path path, std::shared_ptr<FileRemover> remover)
+      : path_(std::move(path)), remover_(std::move(remover)) {}
 
   // See Storage::begin_staging() and Storage::stage_chunk().
   absl::StatusOr<std::uint64_t> begin(const CheckpointManifest& manifest);
@@ -27,11 +61,15 @@ class StagingDirectory {
   // Makes the complete files durable, ends the staging and returns the state that they should hold.
   absl::StatusOr<StorageState> finish();
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::uint64_t get_missing_size() const {
+    return manifest_ ? manifest_->get_total_size() - staged_size_ : 0;
+  }
 
  private:
   absl::Status reset_files(const CheckpointManifest& manifest);
 
   std::filesystem::path path_;
+  std::shared_ptr<FileRemover> remover_;
   std::optional<CheckpointManifest> manifest_;
   std::uint64_t staged_size_ = 0;
 };

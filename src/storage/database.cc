@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <tuple>
 #include <utility>
 
 #include <rocksdb/convenience.h>
@@ -252,6 +253,21 @@ absl::Status Database::write_checkpoint(const std::filesystem::path& directory) 
   return convert_status(status.ok() ? checkpoint->CreateCheckpoint(directory) : status);
 }
 
+// Within a level, a recent file covers keys that are being written, and an old one may never
+// change.
+std::vector<std::string> Database::list_files_by_expected_lifetime() const {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  rocksdb_->GetLiveFilesMetaData(&files);
+  std::ranges::sort(files, [](const auto& left, const auto& right) {
+    return std::tie(left.level, right.file_number) < std::tie(right.level, left.file_number);
+  });
+  std::vector<std::string> names(files.size());
+  std::ranges::transform(files, names.begin(), [](const auto& file) {
+    return std::filesystem::path(file.name).filename();
+  });
+  return names;
+}
+
 absl::Status Database::verify_checksums() {
   rocksdb::ReadOptions options;
   options.readahead_size = std::size_t{2} << 20U;
@@ -272,9 +288,7 @@ bool Database::is_disk_nearly_full() const {
   const std::uint64_t compaction_size =
       std::min(get_integer_property(*rocksdb_, rocksdb::DB::Properties::kLiveSstFilesSize),
                options_.max_bytes_for_level_base / 2 * 3);
-  std::error_code error;
-  return std::filesystem::space(directory_, error).available <
-         compaction_size + (std::uint64_t{1} << 30U);
+  return get_free_disk_size(directory_) < compaction_size + (std::uint64_t{1} << 30U);
 }
 
 // Compaction and deletion run as slowly as their backlog allows, to keep the log's syncs fast.
@@ -291,7 +305,7 @@ void Database::adjust_background_rates() {
   const auto file_count = static_cast<double>(count_level_zero_files(*rocksdb_));
   const auto pending_size = static_cast<double>(
       get_integer_property(*rocksdb_, rocksdb::DB::Properties::kEstimatePendingCompactionBytes));
-  options_.pacers->compaction.set_rate(std::max(
+  options_.background_io->compaction_pacer.set_rate(std::max(
       {base_rate, min_rate * std::exp2((file_count - usual_file_count) / files_per_doubling),
        pending_size / compaction_backlog_seconds}));
 

@@ -40,6 +40,9 @@ class Database : public std::enable_shared_from_this<Database> {
 
   // Fills `directory`, which must not exist, with hard links. Must not overlap ingest().
   absl::Status write_checkpoint(const std::filesystem::path& directory);
+  // The names of the table files, starting with those that compaction should replace soonest.
+  [[nodiscard]] std::vector<std::string> list_files_by_expected_lifetime() const;
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   // Reads every block.
   absl::Status verify_checksums();
   // One thread at a time calls these two, which block while they compact.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 namespace quorate {
 namespace {
@@ -17,7 +18,9 @@ constexpr std::string_view temporary_prefix = "temporary-";
 }  // namespace
 
 DatabaseDirectory::DatabaseDirectory(fs::path path, DatabaseOptions options)
-    : path_(std::move(path)), options_(std::move(options)), staging_(path_ / "staging") {}
+    : path_(std::move(path)),
+      options_(std::move(options)),
+      staging_(path_ / "staging", options_.remover) {}
 
 fs::path DatabaseDirectory::get_database_path() const {
   return path_ / fmt::format("{}{}", database_prefix, database_number_);
@@ -87,7 +90,7 @@ absl::Status DatabaseDirectory::verify_staged() {
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_staged() {
   if (const absl::Status status = verify_staged(); !status.ok()) {
-    remove_tree(staging_.get_path()).IgnoreError();
+    options_.remover->remove_directory(staging_.get_path());
     return absl::DataLossError("staged checkpoint is unusable: " + std::string(status.message()));
   }
   return replace_with(staging_.get_path());
@@ -108,7 +111,7 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const 
   return database;
 }
 
-absl::StatusOr<std::shared_ptr<const Checkpoint>> DatabaseDirectory::create_checkpoint(
+absl::StatusOr<std::shared_ptr<Checkpoint>> DatabaseDirectory::create_checkpoint(
     Database& database, const StorageState& state) {
   // Before RocksDB 9.6, a checkpoint fails if a compaction replaces the manifest meanwhile.
   constexpr int max_attempt_count = 3;
@@ -116,10 +119,33 @@ absl::StatusOr<std::shared_ptr<const Checkpoint>> DatabaseDirectory::create_chec
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
     fs::path path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
     if (status = database.write_checkpoint(path); status.ok()) {
-      return open_checkpoint(std::move(path), state, options_.remover);
+      auto checkpoint = DirectoryCheckpoint::open(
+          std::move(path), state, database.list_files_by_expected_lifetime(), options_);
+      if (checkpoint.ok()) {
+        const std::scoped_lock lock(checkpoints_mutex_);
+        std::erase_if(checkpoints_, [](const auto& entry) { return entry.expired(); });
+        checkpoints_.push_back(*checkpoint);
+      }
+      return checkpoint;
     }
   }
   return status;
+}
+
+void DatabaseDirectory::release_outdated_checkpoints(const Database& database) {
+  std::unique_lock lock(checkpoints_mutex_);
+  const std::vector<std::weak_ptr<DirectoryCheckpoint>> checkpoints = checkpoints_;
+  lock.unlock();
+  for (const std::weak_ptr<DirectoryCheckpoint>& entry : checkpoints) {
+    const std::shared_ptr<DirectoryCheckpoint> checkpoint = entry.lock();
+    if (const std::uint64_t size =
+            checkpoint ? checkpoint->measure_replaced_size(database.get_directory()) : 0;
+        size > 0) {
+      spdlog::warn("releasing a checkpoint because the disk is nearly full: retained_bytes={}",
+                   size);
+      checkpoint->release_prefix(checkpoint->get_manifest().get_total_size());
+    }
+  }
 }
 
 }  // namespace quorate

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <vector>
 
 #include "storage/checkpoint_files.h"
 #include "storage/database.h"
@@ -23,8 +25,10 @@ class DatabaseDirectory {
   absl::StatusOr<std::shared_ptr<Database>> replace_with_staged();
 
   // Precondition: `database` holds `state` and ingests nothing during the call.
-  absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint(Database& database,
-                                                                      const StorageState& state);
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint(Database& database,
+                                                                const StorageState& state);
+  // Releases every checkpoint that retains a table file which `database` has replaced. Thread-safe.
+  void release_outdated_checkpoints(const Database& database);
   [[nodiscard]] StagingDirectory& get_staging() { return staging_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
@@ -38,6 +42,8 @@ class DatabaseDirectory {
   StagingDirectory staging_;
   std::uint64_t database_number_ = 0;
   std::atomic<std::uint64_t> checkpoint_count_ = 0;
+  std::mutex checkpoints_mutex_;
+  std::vector<std::weak_ptr<DirectoryCheckpoint>> checkpoints_;
 };
 
 }  // namespace quorate

@@ -127,9 +127,11 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options)
   const MemoryPlan plan(storage_options);
   DatabaseOptions options;
   options.key_prefix_rule = storage_options.key_prefix_rule;
-  options.remover = std::make_shared<DirectoryRemover>();
-  options.pacers = std::make_shared<WritePacers>();
-  options.environment = make_database_environment(options.pacers);
+  // Its backlog must not cost a donor the pinned log, which yields at 1 GiB of free space.
+  options.remover = std::make_shared<FileRemover>(storage_options.directory,
+                                                  4 * storage_options.reserved_disk_size);
+  options.background_io = std::make_shared<BackgroundIo>();
+  options.environment = make_database_environment(options.background_io);
   options.env = options.environment.get();
   options.statistics = make_block_load_statistics();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));

@@ -2,16 +2,16 @@
 
 #include <rocksdb/options.h>
 
-#include "storage/directory_remover.h"
 #include "storage/disk_storage.h"
-#include "storage/write_pacer.h"
+#include "storage/file_remover.h"
+#include "storage/table_file_system.h"
 
 namespace quorate {
 
 struct DatabaseOptions : rocksdb::Options {
   KeyPrefixRule key_prefix_rule;
-  std::shared_ptr<WritePacers> pacers;
-  std::shared_ptr<DirectoryRemover> remover;
+  std::shared_ptr<BackgroundIo> background_io;
+  std::shared_ptr<FileRemover> remover;
   // Owns `env`.
   std::shared_ptr<rocksdb::Env> environment;
 };
@@ -33,7 +33,7 @@ std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cach
                                std::uint64_t database_size);
 [[nodiscard]] std::size_t get_block_cache_usage(const rocksdb::Options& options);
 
-// Copies share one block cache, the pacers and the remover.
+// Copies share one block cache, background_io and the remover.
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options);
 // For the files that flushes write.
 rocksdb::Options make_flush_options(const DatabaseOptions& database_options);

@@ -85,13 +85,11 @@ class DiskStorage final : public Storage {
   absl::Status flush() override;
   [[nodiscard]] StorageStatistics get_statistics() const override;
 
-  absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() override;
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override;
   absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
     return directory_.get_staging().begin(manifest);
   }
-  absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override {
-    return directory_.get_staging().append_chunk(offset, chunk);
-  }
+  absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override;
   absl::Status install_staged_checkpoint() override {
     return switch_database(directory_.replace_with_staged());
   }
@@ -135,7 +133,8 @@ class DiskStorage final : public Storage {
   std::size_t flush_threshold_ = 0;
   std::minstd_rand random_{std::random_device()()};
   DatabaseDirectory directory_;
-  RetiredTables retired_{options_.directory, table_size_, database_options_.pacers->flush};
+  RetiredTables retired_{options_.directory, table_size_,
+                         database_options_.background_io->flush_pacer};
 
   // Held while the database's contents change or must not. Acquired before mutex_.
   std::mutex ingestion_mutex_;
@@ -205,7 +204,7 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
   if (!state.ok()) {
     return state.status();
   }
-  database_options_.pacers->flush.set_rate(WritePacer::unlimited_rate);
+  database_options_.background_io->flush_pacer.set_rate(WritePacer::unlimited_rate);
   const std::scoped_lock ingestion_lock(ingestion_mutex_);
   // Declared before the lock, because closing a database takes long.
   const std::shared_ptr<Database> previous = get_database();
@@ -267,10 +266,10 @@ void DiskStorage::adjust_flush_rate() {
       sealed_.size() > 1 || flush_waiter_count_ > 0
           ? 1
           : static_cast<double>(active_.used_size) / static_cast<double>(flush_threshold_);
-  database_options_.pacers->flush.set_rate(is_stopping_ || backlog >= 1
-                                               ? WritePacer::unlimited_rate
-                                               : min_bytes_per_second *
-                                                     std::exp2(backlog * doublings_per_table));
+  database_options_.background_io->flush_pacer.set_rate(
+      is_stopping_ || backlog >= 1
+          ? WritePacer::unlimited_rate
+          : min_bytes_per_second * std::exp2(backlog * doublings_per_table));
 }
 
 void DiskStorage::seal_active_table() {
@@ -559,6 +558,12 @@ void DiskStorage::run_memory_thread() {
     cache->set_capacity(bucket_size +
                         resize_block_cache(database_options_, size - bucket_size, database_size_));
     cache.reset();  // May be the last reference, which takes long to release.
+    // A compaction of the last levels would then evict everything for pages that are seldom read.
+    database_options_.background_io->bypasses_page_cache =
+        database_size_ / 4 > options_.page_cache_size;
+    if (get_free_disk_size(options_.directory) < options_.reserved_disk_size) {
+      directory_.release_outdated_checkpoints(*get_database());
+    }
     if (SteadyClock::now() >= sweep_time) {
       sweep_cache();
       sweep_time = SteadyClock::now() + sweep_interval;
@@ -580,13 +585,31 @@ StorageStatistics DiskStorage::get_statistics() const {
   return statistics;
 }
 
-absl::StatusOr<std::shared_ptr<const Checkpoint>> DiskStorage::create_checkpoint() {
+absl::StatusOr<std::shared_ptr<Checkpoint>> DiskStorage::create_checkpoint() {
   if (absl::Status status = flush(); !status.ok()) {
     return status;
   }
   // database_ and flushed_state_ change only under this mutex as well.
   const std::scoped_lock ingestion_lock(ingestion_mutex_);
   return directory_.create_checkpoint(*database_, flushed_state_);
+}
+
+absl::Status DiskStorage::stage_chunk(std::uint64_t offset, std::string_view chunk) {
+  StagingDirectory& staging = directory_.get_staging();
+  const std::uint64_t free_size = get_free_disk_size(options_.directory);
+  if (free_size >= options_.reserved_disk_size) {
+    absl::Status status = staging.append_chunk(offset, chunk);
+    // Another writer has just filled the disk. The next attempt finds out what would help.
+    return absl::IsResourceExhausted(status) ? absl::UnavailableError(status.message()) : status;
+  }
+  const std::uint64_t data_size = database_size_;
+  const std::uint64_t missing_size = staging.get_missing_size();
+  return {free_size + data_size >= options_.reserved_disk_size + missing_size
+              ? absl::StatusCode::kResourceExhausted
+              : absl::StatusCode::kFailedPrecondition,
+          fmt::format("no disk space for the checkpoint: missing_bytes={} free_bytes={} "
+                      "reserved_bytes={} current_data_bytes={}",
+                      missing_size, free_size, options_.reserved_disk_size, data_size)};
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -26,12 +27,17 @@ struct DiskStorageOptions {
   std::filesystem::path directory;
   // Covers unflushed data, caches, indexes and filters.
   std::size_t memory_budget = std::size_t{1} << 30U;
+  // The memory that the kernel has for caching this storage's files. Affects only speed.
+  std::uint64_t page_cache_size = std::numeric_limits<std::uint64_t>::max();
   // Threads for flushes and compactions.
   int background_thread_count = 4;
   // Changes are flushed after this long at the latest, so that the log can be evicted.
   Duration max_flush_interval = std::chrono::seconds(60);
   // How often to look for files of expired rows.
   Duration reclamation_interval = std::chrono::seconds(10);
+  // With less free space, checkpoints that retain replaced files are released and staging stops,
+  // before the log runs out of space.
+  std::uint64_t reserved_disk_size = std::uint64_t{384} << 20U;
   KeyPrefixRule key_prefix_rule;
   // Optional, and called from a thread of the storage: the bytes by which the process may still
   // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "storage/rocksdb_status.h"
+#include "storage/table_file_system.h"
 
 namespace quorate {
 namespace {
@@ -17,8 +18,7 @@ constexpr std::size_t min_file_count = 4;
 }  // namespace
 
 void LevelZeroCompactor::compact_if_due(rocksdb::DB& database, bool is_disk_nearly_full) {
-  if (count_level_zero_files(database) < min_file_count ||
-      get_integer_property(database, Properties::kNumRunningCompactions) > 0) {
+  if (count_level_zero_files(database) < min_file_count) {
     return;
   }
   const std::uint64_t oldest_snapshot =
@@ -43,6 +43,8 @@ void LevelZeroCompactor::compact_if_due(rocksdb::DB& database, bool is_disk_near
   options.output_file_size_limit = database.GetOptions().target_file_size_base;
   // More threads would finish sooner, but take the processors from clients in bursts.
   options.max_subcompactions = 1;
+  const LevelZeroScope scope;
+  // Fails at once while RocksDB compacts a file of level 0 or the base level.
   if (database.CompactFiles(options, names, static_cast<int>(base_level)).ok()) {
     due_file_count_ = choose_file_count();
   }

@@ -1,6 +1,7 @@
 #include "storage/memory_storage.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <ranges>
@@ -168,12 +169,20 @@ class MemoryCheckpoint final : public Checkpoint {
       return absl::OutOfRangeError(
           fmt::format("offset={} is not below checkpoint size={}", offset, bytes_.size()));
     }
+    if (offset < released_size_) {
+      return absl::NotFoundError(fmt::format("offset={} has been released", offset));
+    }
     return bytes_.substr(offset, max_size);
+  }
+  // Releases every byte that a file boundary could, so that simulations cover the worst case.
+  void release_prefix(std::uint64_t size) override {
+    released_size_ = std::max(released_size_.load(), size);
   }
 
  private:
   std::string bytes_;
   CheckpointManifest manifest_;
+  std::atomic<std::uint64_t> released_size_ = 0;
 };
 
 void apply_mutation(VersionTable& table, const Mutation& mutation, SequenceNumber sequence_number) {
@@ -250,7 +259,7 @@ class MemoryStorageImplementation final : public MemoryStorage {
   }
   [[nodiscard]] StorageStatistics get_statistics() const override { return {}; }
 
-  absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() override {
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override {
     flush().IgnoreError();
     const std::scoped_lock lock(mutex_);
     return std::make_shared<MemoryCheckpoint>(*flushed_);

@@ -44,6 +44,7 @@ struct CheckpointFile {
 };
 
 // A checkpoint is transferred as one byte stream: its files, concatenated in this order.
+// Those that compaction is expected to replace soonest come first.
 struct CheckpointManifest {
   // Distinguishes checkpoints whose bytes may differ.
   std::uint64_t checkpoint_id = 0;
@@ -61,14 +62,19 @@ struct CheckpointManifest {
   void serialize(auto& archive) { archive(checkpoint_id, state, files); }
 };
 
-// An immutable copy of the storage. Its disk space is released on destruction. Thread-safe.
+// A copy of the storage. It retains the files that the storage replaces meanwhile, until they are
+// released or it is destroyed. If they fill the disk, the storage releases all of them.
+// Thread-safe.
 class Checkpoint {
  public:
   virtual ~Checkpoint() = default;
   [[nodiscard]] virtual const CheckpointManifest& get_manifest() const = 0;
   // Returns 1 to max_size bytes of the stream. Precondition: offset < get_total_size().
+  // NotFound: the bytes have been released.
   [[nodiscard]] virtual absl::StatusOr<std::string> read_chunk(std::uint64_t offset,
                                                                std::size_t max_size) const = 0;
+  // Releases the files that lie entirely within the first `size` bytes of the stream.
+  virtual void release_prefix(std::uint64_t size) = 0;
 };
 
 struct StorageStatistics {
@@ -113,11 +119,12 @@ class Storage {
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
 
   // The checkpoint is at or after the position applied before the call. Blocks for a flush.
-  virtual absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() = 0;
+  virtual absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() = 0;
   // Prepares to receive the stream of `manifest` and returns the offset to continue from: what was
   // already staged for an equal manifest, or else 0. Does not affect the current data.
   virtual absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) = 0;
-  // Appends to the staged stream. Fails unless `offset` equals the staged size.
+  // Appends to the staged stream, and syncs each file that this completes. Fails unless `offset`
+  // equals the staged size. ResourceExhausted: the rest fits the disk only after discard_all().
   virtual absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) = 0;
   // Verifies the complete staged checkpoint and replaces all data with it, atomically and durably.
   // DataLoss means that verification failed: the staged bytes are gone, the current data is intact

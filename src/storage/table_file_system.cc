@@ -11,6 +11,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "common/file_descriptor.h"
 #include "storage/nonblocking_scope.h"
 
 namespace quorate {
@@ -18,6 +19,10 @@ namespace {
 
 // The thread's CachedReadAttempt if it is enabled or reads ahead, or null.
 constinit thread_local CachedReadAttempt* current_attempt = nullptr;
+constinit thread_local bool is_compacting_level_zero = false;
+
+// A compaction's read-ahead is at least this large.
+constexpr std::size_t min_direct_read_size = std::size_t{64} << 10U;
 
 rocksdb::IOStatus make_io_error(const std::string& path) {
   return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path, std::strerror(errno))
@@ -26,7 +31,8 @@ rocksdb::IOStatus make_io_error(const std::string& path) {
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::string path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  TableFile(std::string path, int descriptor, const BackgroundIo& io)
+      : path_(std::move(path)), descriptor_(descriptor), io_(io) {}
   ~TableFile() override { close(descriptor_); }
 
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions&,
@@ -34,7 +40,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                          rocksdb::IODebugContext*) const override {
     *result = {scratch, 0};
     int flags = current_attempt != nullptr ? RWF_NOWAIT : 0;
-    std::size_t done_size = 0;
+    std::size_t done_size = size >= min_direct_read_size && current_attempt == nullptr &&
+                                    !is_compacting_level_zero && io_.bypasses_page_cache
+                                ? read_direct(path_, offset, {scratch, size})
+                                : 0;
     while (done_size < size) {
       const iovec buffer{scratch + done_size, size - done_size};
       const ssize_t read_size =
@@ -73,6 +82,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
  private:
   std::string path_;
   int descriptor_;
+  const BackgroundIo& io_;
 };
 
 // Reports a failed write only at the sync or close that every table file ends with. RocksDB 7.8
@@ -94,6 +104,21 @@ class TableFileWriter final : public rocksdb::FSWritableFileOwnerWrapper {
                            const rocksdb::DataVerificationInfo&,
                            rocksdb::IODebugContext* context) override {
     return Append(data, options, context);
+  }
+  rocksdb::IOStatus PositionedAppend(const rocksdb::Slice& data, std::uint64_t offset,
+                                     const rocksdb::IOOptions& options,
+                                     rocksdb::IODebugContext* context) override {
+    if (status_.ok()) {
+      pacer_.wait_before_write(data.size());
+      status_ = target()->PositionedAppend(data, offset, options, context);
+    }
+    return rocksdb::IOStatus::OK();
+  }
+  rocksdb::IOStatus PositionedAppend(const rocksdb::Slice& data, std::uint64_t offset,
+                                     const rocksdb::IOOptions& options,
+                                     const rocksdb::DataVerificationInfo&,
+                                     rocksdb::IODebugContext* context) override {
+    return PositionedAppend(data, offset, options, context);
   }
   rocksdb::IOStatus RangeSync(std::uint64_t offset, std::uint64_t size,
                               const rocksdb::IOOptions& options,
@@ -142,19 +167,28 @@ class InfoLogWriter final : public rocksdb::FSWritableFileOwnerWrapper {
 
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  explicit TableFileSystem(std::shared_ptr<WritePacers> pacers)
-      : FileSystemWrapper(rocksdb::FileSystem::Default()), pacers_(std::move(pacers)) {}
+  explicit TableFileSystem(std::shared_ptr<BackgroundIo> io)
+      : FileSystemWrapper(rocksdb::FileSystem::Default()), io_(std::move(io)) {}
 
   [[nodiscard]] const char* Name() const override { return "QuorateTableFileSystem"; }
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                     std::unique_ptr<rocksdb::FSWritableFile>* file,
                                     rocksdb::IODebugContext* context) override {
-    rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
-    const bool is_flush = path.ends_with(flush_file_name);
-    if (status.ok() && (is_flush || path.ends_with(".sst"))) {
-      *file = std::make_unique<TableFileWriter>(std::move(*file),
-                                                is_flush ? pacers_->flush : pacers_->compaction);
-    } else if (status.ok() && path.ends_with("/LOG")) {
+    const bool is_compaction = path.ends_with(".sst");
+    rocksdb::FileOptions file_options = options;
+    file_options.use_direct_writes =
+        is_compaction && !is_compacting_level_zero && io_->bypasses_page_cache;
+    rocksdb::IOStatus status = target()->NewWritableFile(path, file_options, file, context);
+    if (!status.ok() && file_options.use_direct_writes) {
+      status = target()->NewWritableFile(path, options, file, context);
+    }
+    if (!status.ok()) {
+      return status;
+    }
+    if (is_compaction || path.ends_with(flush_file_name)) {
+      *file = std::make_unique<TableFileWriter>(
+          std::move(*file), is_compaction ? io_->compaction_pacer : io_->flush_pacer);
+    } else if (path.ends_with("/LOG")) {
       *file = std::make_unique<InfoLogWriter>(std::move(*file));
     }
     return status;
@@ -173,18 +207,32 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
       return make_io_error(path);
     }
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
-    *file = std::make_unique<TableFile>(path, descriptor);
+    *file = std::make_unique<TableFile>(path, descriptor, *io_);
     return rocksdb::IOStatus::OK();
   }
 
  private:
-  std::shared_ptr<WritePacers> pacers_;
+  std::shared_ptr<BackgroundIo> io_;
 };
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePacers> pacers) {
-  return rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>(std::move(pacers)));
+std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<BackgroundIo> io) {
+  return rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>(std::move(io)));
+}
+
+std::size_t read_direct(const std::string& path, std::uint64_t offset, std::span<char> buffer) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  return std::max<ssize_t>(
+      pread(descriptor.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset)), 0);
+}
+
+LevelZeroScope::LevelZeroScope() {
+  is_compacting_level_zero = true;
+}
+
+LevelZeroScope::~LevelZeroScope() {
+  is_compacting_level_zero = false;
 }
 
 CachedReadAttempt::CachedReadAttempt(bool is_enabled, std::int64_t read_ahead_size)

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
+#include <span>
+#include <string>
 
 #include <rocksdb/env.h>
 
@@ -12,9 +15,29 @@ namespace quorate {
 // The table file being flushed. RocksDB ignores files without one of its own suffixes.
 inline constexpr const char* flush_file_name = "flush.partial";
 
-// RocksDB's default environment, except that its table files obey CachedReadAttempt, and are
-// written at the rates of `pacers`.
-std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<WritePacers> pacers);
+// How background work uses the disk. Thread-safe.
+struct BackgroundIo {
+  WritePacer flush_pacer;
+  WritePacer compaction_pacer;
+  // Compactions outside a LevelZeroScope use direct I/O, where the file system supports it.
+  std::atomic<bool> bypasses_page_cache = false;
+};
+
+// RocksDB's default environment, except that its table files obey CachedReadAttempt and `io`.
+std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<BackgroundIo> io);
+
+// Reads past the page cache, and returns the byte count. That is zero after any error, such as a
+// range that is not aligned to pages, and the caller reads the rest in the usual way.
+std::size_t read_direct(const std::string& path, std::uint64_t offset, std::span<char> buffer);
+
+// Marks the calling thread as compacting level 0, whose rows are the most likely to be read.
+class LevelZeroScope {
+ public:
+  LevelZeroScope();
+  ~LevelZeroScope();
+  LevelZeroScope(const LevelZeroScope&) = delete;
+  LevelZeroScope& operator=(const LevelZeroScope&) = delete;
+};
 
 // While an enabled one exists on a thread, reads of table files fail unless the page cache has the
 // bytes. RocksDB hides some read errors, so check has_missed() before trusting any result.

@@ -28,9 +28,4 @@ class WritePacer {
   std::chrono::steady_clock::time_point next_write_time_;
 };
 
-struct WritePacers {
-  WritePacer flush;
-  WritePacer compaction;
-};
-
 }  // namespace quorate

@@ -107,3 +107,26 @@ def test_the_donor_keeps_a_range_that_reaches_the_retention_boundary(cluster):
     cluster.write_bulk_rows(cluster.get_node("west-1"), 256)
     cluster.check_history()
     assert joiner.get_status()["last_transfer"]["kind"] == "incremental"
+
+
+@pytest.mark.parametrize("cluster", [{"log_retention_size": "64MiB"}], indirect=True)
+def test_a_joiner_discards_its_data_if_the_snapshot_needs_the_space(cluster):
+    mebibyte = 1 << 20
+    reserved_size = 384 * mebibyte
+    joiner = cluster.get_node("east-1")
+    other = cluster.get_node("east-2")
+
+    cluster.write_bulk_rows(joiner, 320)
+    joiner.stop_process()
+    evict_missed_entries(cluster, joiner, other.get_status()["durable_sequence_number"])
+    snapshot_size = other.execute_sql("SELECT count(*) FROM bulk")[0][0] << 16
+    # A start may free everything but the rows. The joiner then still lacks 32 MiB.
+    used_size = sum(path.stat().st_size for path in joiner.data_directory.rglob("*"))
+    freeable_size = used_size - 320 * mebibyte
+    free_size = max(reserved_size + snapshot_size - freeable_size - 32 * mebibyte, 16 * mebibyte)
+    with cluster.volumes[joiner].fill_disk(free_size):
+        cluster.restart_nodes([joiner])
+        joiner.wait_for_state("synced")
+    cluster.check_history()
+    assert joiner.read_log().count("discarding the outdated data") == 1
+    assert "taking a new incarnation" in joiner.read_log()

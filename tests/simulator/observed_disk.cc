@@ -151,7 +151,7 @@ class ObservedStorage final : public Storage {
   [[nodiscard]] StorageStatistics get_statistics() const override {
     return storage_.get_statistics();
   }
-  absl::StatusOr<std::shared_ptr<const Checkpoint>> create_checkpoint() override {
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override {
     return draw_transfer_error_() ? make_transfer_error() : storage_.create_checkpoint();
   }
   absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {

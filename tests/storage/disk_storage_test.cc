@@ -168,6 +168,18 @@ class DiskStorageTest : public testing::Test {
       offset += chunk.size();
     }
   }
+  // The mount of 64 MiB is private to one thread and those that it starts.
+  void run_with_small_disk(const auto& test) {
+    std::jthread([&] {
+      fs::create_directory(root / "small");
+      if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0 ||
+          mount("none", (root / "small").c_str(), "tmpfs", 0, "size=64m") != 0) {
+        GTEST_SKIP() << "mounting a file system needs root";
+      }
+      test(root / "small");
+      storage.reset();
+    }).join();
+  }
   void wait_until_disk_usage_is_below(std::uint64_t byte_count) {
     // Level 0 is compacted only once it has several files.
     while (storage->get_statistics().disk_byte_count >= byte_count) {
@@ -450,6 +462,118 @@ TEST_F(DiskStorageTest, CheckpointTransferResumesAfterARestartAndKeepsOldSnapsho
   EXPECT_EQ(open_storage("joiner")->get_applied_state(), StorageState{});
 }
 
+TEST_F(DiskStorageTest, DirectCompactionsAndCheckpointReadsMatchTheModel) {
+  DiskStorageOptions options = make_options("direct");
+  options.page_cache_size = 0;
+  storage = open_disk_storage(options).value();
+  // An open snapshot leaves level 0 to RocksDB's own compactions, which are the direct ones.
+  const auto old_snapshot = storage->get_snapshot();
+  const auto get_file_count = [&] {
+    return std::ranges::count(fs::directory_iterator(root / "direct/database-1"), ".sst",
+                              [](const auto& entry) { return entry.path().extension(); });
+  };
+  for (int flush_count = 0; flush_count < 30 || get_file_count() > 10; ++flush_count) {
+    apply_random_batches(40);
+    ASSERT_OK(storage->flush());
+  }
+  const auto checkpoint = storage->create_checkpoint().value();
+  const auto joiner = open_storage("joiner");
+  stage_until(*checkpoint, *joiner, checkpoint->get_manifest().get_total_size());
+  ASSERT_OK(joiner->install_staged_checkpoint());
+  expect_equal_snapshots(*joiner->get_snapshot(), *model->get_snapshot());
+}
+
+TEST_F(DiskStorageTest, CheckpointReleasesWholeFilesOfAPrefix) {
+  apply_random_batches(300);
+  const auto checkpoint = storage->create_checkpoint().value();
+  const CheckpointManifest& manifest = checkpoint->get_manifest();
+  const fs::path directory = root / "node/temporary-checkpoint-1";
+  const auto joiner = open_storage("joiner");
+  std::uint64_t offset = 0;
+  for (const CheckpointFile& file : manifest.files) {
+    if (file.size == 0) {
+      continue;
+    }
+    checkpoint->release_prefix(offset + file.size - 1);
+    EXPECT_TRUE(fs::exists(directory / file.name));
+    stage_until(*checkpoint, *joiner, offset + file.size);
+    checkpoint->release_prefix(offset + file.size);
+    EXPECT_FALSE(fs::exists(directory / file.name));
+    EXPECT_TRUE(absl::IsNotFound(checkpoint->read_chunk(offset, 1).status()));
+    offset += file.size;
+  }
+  ASSERT_OK(joiner->install_staged_checkpoint());
+  expect_equal_snapshots(*joiner->get_snapshot(), *model->get_snapshot());
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
+TEST_F(DiskStorageTest, CheckpointStartsWithTheNewestTableFile) {
+  // Fewer files than level 0 is compacted at. The snapshot keeps the last level from being
+  // rewritten.
+  const auto old_snapshot = storage->get_snapshot();
+  for (int file_count = 0; file_count < 3; ++file_count) {
+    apply_random_batches(1);
+    ASSERT_OK(storage->flush());
+  }
+  const auto checkpoint = storage->create_checkpoint().value();
+  std::vector<std::string> names;
+  for (const CheckpointFile& file : checkpoint->get_manifest().files) {
+    if (file.name.ends_with(".sst")) {
+      names.push_back(file.name);
+    }
+  }
+  EXPECT_EQ(names.size(), 3U);
+  EXPECT_TRUE(std::ranges::is_sorted(names, std::greater())) << testing::PrintToString(names);
+}
+
+TEST_F(DiskStorageTest, FullDiskReleasesACheckpointOnceItRetainsReplacedFiles) {
+  DiskStorageOptions options = make_options("full");
+  options.reserved_disk_size = std::uint64_t{1} << 60U;
+  std::atomic<int> poll_count = 0;
+  options.measure_free_memory = [&] { return ++poll_count, std::int64_t{0}; };
+  storage = open_disk_storage(options).value();
+  apply_random_batches(1);
+  const auto checkpoint = storage->create_checkpoint().value();
+  for (const int expected_count = poll_count + 2; poll_count < expected_count;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(checkpoint->read_chunk(0, 1).status(), absl::OkStatus());
+
+  while (checkpoint->read_chunk(0, 1).ok()) {
+    apply_random_batches(10);
+    ASSERT_OK(storage->flush());
+  }
+  EXPECT_TRUE(absl::IsNotFound(checkpoint->read_chunk(0, 1).status()));
+  EXPECT_TRUE(fs::is_empty(root / "full/temporary-checkpoint-1"));
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+  storage.reset();
+}
+
+TEST_F(DiskStorageTest, StagingKeepsTheReserveAndTellsWhetherTheCurrentDataIsInTheWay) {
+  run_with_small_disk([this](const fs::path& disk) {
+    constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
+    storage = open_disk_storage({.directory = disk / "node", .reserved_disk_size = 16 * mebibyte})
+                  .value();
+    std::string mutations;
+    append_mutation(mutations, {MutationKind::put, "key", std::string(8 * mebibyte, 'v')});
+    apply({mutations});
+    ASSERT_OK(storage->flush());
+    const std::uint64_t usable_size = fs::space(disk).available - 16 * mebibyte;
+    const auto stage_all = [&](std::uint64_t size) {
+      std::uint64_t offset = storage->begin_staging({.files = {{"file", size}}}).value();
+      absl::Status status;
+      for (; status.ok() && offset < size; offset += mebibyte) {
+        status = storage->stage_chunk(offset, std::string(std::min(mebibyte, size - offset), 'x'));
+      }
+      return status;
+    };
+    EXPECT_TRUE(absl::IsResourceExhausted(stage_all(usable_size + 4 * mebibyte)));
+    EXPECT_GE(fs::space(disk).available, 14 * mebibyte);
+    std::ofstream(disk / "filler") << std::string(8 * mebibyte, 'f');
+    EXPECT_TRUE(absl::IsFailedPrecondition(stage_all(usable_size + 4 * mebibyte)));
+  });
+}
+
 TEST_F(DiskStorageTest, DamagedCheckpointIsRejectedAndKeepsTheCurrentData) {
   apply_random_batches(100);
   const auto checkpoint = storage->create_checkpoint().value();
@@ -467,17 +591,10 @@ TEST_F(DiskStorageTest, RejectsAManifestWithAPathAsFileName) {
   EXPECT_TRUE(absl::IsInvalidArgument(storage->begin_staging({.files = {{"a/b", 1}}}).status()));
 }
 
-// The mount is private to one thread and those that it starts.
 TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
-  std::jthread([this] {
-    fs::create_directory(root / "small");
-    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0 ||
-        mount("none", (root / "small").c_str(), "tmpfs", 0, "size=64m") != 0) {
-      GTEST_SKIP() << "mounting a file system needs root";
-    }
-    storage = open_disk_storage({root / "small/node"}).value();
-    std::ofstream(root / "small/filler")
-        << std::string(fs::space(root / "small").available - 1'500'000, 'f');
+  run_with_small_disk([this](const fs::path& disk) {
+    storage = open_disk_storage({disk / "node"}).value();
+    std::ofstream(disk / "filler") << std::string(fs::space(disk).available - 1'500'000, 'f');
     std::string mutations;
     for (int index = 0; index < 30'000; ++index) {
       append_mutation(mutations,
@@ -487,11 +604,10 @@ TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
     storage->request_flush();
     std::this_thread::sleep_for(std::chrono::milliseconds(500));
     EXPECT_EQ(storage->get_flushed_position(), LogPosition{});
-    fs::remove(root / "small/filler");
+    fs::remove(disk / "filler");
     ASSERT_OK(storage->flush());
     expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
-    storage.reset();
-  }).join();
+  });
 }
 
 TEST_F(DiskStorageTest, DamagedBlockFailsReadsThenFlushesThenTheNextStart) {

@@ -1,9 +1,12 @@
-#include "storage/directory_remover.h"
+#include "storage/file_remover.h"
 
 #include <fstream>
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
+
+#include "common/file_descriptor.h"
 
 namespace quorate {
 namespace {
@@ -12,14 +15,14 @@ namespace fs = std::filesystem;
 
 constexpr std::uintmax_t file_size = std::uintmax_t{32} << 20U;
 
-class DirectoryRemoverTest : public testing::Test {
+class FileRemoverTest : public testing::Test {
  protected:
-  DirectoryRemoverTest() {
+  FileRemoverTest() {
     fs::create_directories(directory);
     create_sparse_file(shared_path);
     fs::create_hard_link(shared_path, directory / "a-shared");
   }
-  ~DirectoryRemoverTest() override { fs::remove_all(parent); }
+  ~FileRemoverTest() override { fs::remove_all(parent); }
 
   static void create_sparse_file(const fs::path& path) {
     std::ofstream(path).close();
@@ -31,28 +34,26 @@ class DirectoryRemoverTest : public testing::Test {
   const fs::path shared_path = parent / "shared";
 };
 
-TEST_F(DirectoryRemoverTest, RemovesOnlyLinksAtOnce) {
-  DirectoryRemover remover;
+TEST_F(FileRemoverTest, RemovesTheNamesAtOnce) {
+  create_sparse_file(directory / "unshared");
+  FileRemover remover(parent, 0);
   remover.remove_directory(directory);
   EXPECT_FALSE(fs::exists(directory));
   EXPECT_EQ(fs::file_size(shared_path), file_size);
 }
 
-TEST_F(DirectoryRemoverTest, NeverShrinksAFileWithAnotherLink) {
-  create_sparse_file(directory / "unshared");
+TEST_F(FileRemoverTest, NeverShrinksAFileWithAnotherLink) {
+  create_sparse_file(parent / "unshared");
   fs::create_symlink(shared_path, directory / "symbolic");
-  DirectoryRemover remover;
+  const FileDescriptor unshared(open((parent / "unshared").c_str(), O_RDONLY | O_CLOEXEC));
+  FileRemover remover(parent, 0);
   remover.remove_directory(directory);
-  while (fs::exists(directory)) {
+  // Files are shrunk in the order of their removal.
+  remover.remove_file(parent / "unshared");
+  while (static_cast<std::uintmax_t>(lseek(unshared.get(), 0, SEEK_END)) == file_size) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   EXPECT_EQ(fs::file_size(shared_path), file_size);
-}
-
-TEST_F(DirectoryRemoverTest, FinishesWhenDestroyed) {
-  create_sparse_file(directory / "unshared");
-  DirectoryRemover().remove_directory(directory);
-  EXPECT_FALSE(fs::exists(directory));
 }
 
 }  // namespace

@@ -1,0 +1,107 @@
+#include "storage/file_remover.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <limits>
+
+#include <absl/status/statusor.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "common/file_descriptor.h"
+#include "common/removed_files.h"
+#include "storage/write_pacer.h"
+
+namespace quorate {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr double min_bytes_per_second = 64 << 20U;
+constexpr double max_backlog_seconds = 60;
+
+}  // namespace
+
+class FileRemover::OpenFile {
+ public:
+  explicit OpenFile(const fs::path& path)
+      : descriptor_(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)) {}
+
+  [[nodiscard]] absl::StatusOr<std::uint64_t> get_link_count() const {
+    return read_attribute(&stat::st_nlink);
+  }
+  [[nodiscard]] absl::StatusOr<std::uint64_t> get_size() const {
+    return read_attribute(&stat::st_size);
+  }
+  [[nodiscard]] absl::Status resize(std::uint64_t size) const {
+    return ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0
+               ? absl::OkStatus()
+               : absl::ErrnoToStatus(errno, "ftruncate");
+  }
+
+ private:
+  [[nodiscard]] absl::StatusOr<std::uint64_t> read_attribute(auto member) const {
+    struct stat attributes{};
+    if (fstat(descriptor_.get(), &attributes) != 0) {
+      return absl::ErrnoToStatus(errno, "fstat");
+    }
+    return attributes.*member;
+  }
+
+  FileDescriptor descriptor_;
+};
+
+void FileRemover::remove_file(const fs::path& path) {
+  auto file = std::make_shared<OpenFile>(path);
+  if (unlink(path.c_str()) != 0 || file->get_size().value_or(0) == 0) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  new_files_.push_back(std::move(file));
+  if (!thread_.joinable()) {
+    thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
+  }
+  changed_.notify_one();
+}
+
+void FileRemover::remove_directory(const fs::path& directory) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    remove_file(entry->path());
+  }
+  fs::remove_all(directory, error);
+}
+
+void FileRemover::run_thread(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "storage-remove");
+  RemovedFiles<OpenFile> files(std::numeric_limits<std::size_t>::max());
+  WritePacer pacer;
+  double bytes_per_second = 0;
+  const auto has_work = [&] { return !new_files_.empty() || !files.is_empty(); };
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop_token, has_work) && !stop_token.stop_requested()) {
+    std::vector<std::shared_ptr<OpenFile>> new_files = std::exchange(new_files_, {});
+    lock.unlock();
+    for (std::shared_ptr<OpenFile>& file : new_files) {
+      files.add_file(std::move(file));
+      bytes_per_second = std::max(
+          min_bytes_per_second, static_cast<double>(files.get_total_size()) / max_backlog_seconds);
+    }
+    pacer.set_rate(get_free_disk_size(directory_) < min_free_size_ ? WritePacer::unlimited_rate
+                                                                   : bytes_per_second);
+    const std::uint64_t previous_size = files.get_total_size();
+    files.shrink_oldest_file();
+    pacer.wait_before_write(previous_size - files.get_total_size());
+    lock.lock();
+  }
+}
+
+std::uint64_t get_free_disk_size(const fs::path& directory) {
+  std::error_code ignored;
+  return fs::space(directory, ignored).available;
+}
+
+}  // namespace quorate
