@@ -17,6 +17,12 @@ const char* get_flag_file_name(DirectoryFlag flag) {
   return flag == DirectoryFlag::diverged ? "diverged" : "recovery-incomplete";
 }
 
+std::size_t get_table_prefix_size(std::string_view key) {
+  std::string_view remainder = key;
+  sql::read_storage_prefix(remainder);
+  return key.size() - remainder.size();
+}
+
 }  // namespace
 
 void write_file_atomically(FileSystem& files, const std::string& name, std::string_view contents) {
@@ -56,7 +62,8 @@ void DataDirectory::open_stores(const NodeResources& resources, bool replaces_da
       .memory_budget = resources.get_storage_memory(),
       .page_cache_size = resources.page_cache_size,
       .background_thread_count = static_cast<int>(resources.storage_thread_count),
-      .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size},
+      .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size,
+                          get_table_prefix_size},
       .measure_free_memory = [budget = resources.memory_budget] {
         return measure_free_memory(budget);
       }};

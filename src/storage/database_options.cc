@@ -15,6 +15,7 @@
 #include "storage/level_zero_compaction.h"
 #include "storage/prefix_filter.h"
 #include "storage/table_file_system.h"
+#include "storage/table_partitioner.h"
 
 namespace quorate {
 namespace {
@@ -143,6 +144,7 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options)
   options.max_bytes_for_level_base = 16 * plan.recent_table_size;
   options.level0_file_num_compaction_trigger = LevelZeroCompactor::backlog_file_count;
   options.target_file_size_base = 64 * mebibyte;
+  options.sst_partitioner_factory = make_table_partitioner(options.key_prefix_rule);
   options.max_background_jobs = storage_options.background_thread_count;
   // More would finish sooner, but take the processors from clients in bursts.
   options.max_subcompactions = 2;

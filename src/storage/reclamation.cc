@@ -88,7 +88,8 @@ class GarbageCollector final : public rocksdb::TablePropertiesCollector {
     return rocksdb::Status::OK();
   }
   [[nodiscard]] bool NeedCompact() const override {
-    return has_discarded_range_ || removal_count_ > std::max(row_count_, min_garbage_count);
+    // Updates of an indexed column remove as many entries as they add, all over the index.
+    return has_discarded_range_ || removal_count_ > std::max(2 * row_count_, min_garbage_count);
   }
   [[nodiscard]] rocksdb::UserCollectedProperties GetReadableProperties() const override {
     return {};

@@ -36,6 +36,7 @@ struct RecordingNetwork final : Network {
   void set_peers(std::vector<PeerAddress>) override {}
   void set_receiver(Receiver) override {}
   [[nodiscard]] std::size_t get_queued_byte_count(NodeId, Channel) const override { return 0; }
+  [[nodiscard]] std::uint32_t get_message_version(NodeId) const override { return 1; }
 
   std::vector<PeerMessage> messages;
 };

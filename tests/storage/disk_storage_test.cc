@@ -462,6 +462,38 @@ TEST_F(DiskStorageTest, CheckpointTransferResumesAfterARestartAndKeepsOldSnapsho
   EXPECT_EQ(open_storage("joiner")->get_applied_state(), StorageState{});
 }
 
+TEST_F(DiskStorageTest, CompactionSeparatesLargeTablesAndCombinesSmallOnes) {
+  DiskStorageOptions options{.directory = root / "tables"};
+  options.key_prefix_rule.get_table_prefix_size = [](std::string_view key) -> std::size_t {
+    return is_valid_key(key) ? 1 : 0;
+  };
+  storage = open_disk_storage(options).value();
+  // Enough files for a compaction of level 0.
+  for (int flush_count = 0; flush_count < 5; ++flush_count) {
+    std::string mutations;
+    for (const char table : std::string_view("abcd")) {
+      for (int index = 0; index < (table == 'b' || table == 'c' ? 1 : 2000); ++index) {
+        append_mutation(mutations, {MutationKind::put, fmt::format("{}{:04}", table, index),
+                                    std::string(1000, 'v')});
+      }
+    }
+    apply({mutations});
+    ASSERT_OK(storage->flush());
+  }
+  // A flushed file holds both large tables, and has over 4 MB.
+  const auto count_files = [&] {
+    const auto checkpoint = storage->create_checkpoint().value();
+    return std::ranges::count_if(checkpoint->get_manifest().files, [](const CheckpointFile& file) {
+      return file.name.ends_with(".sst") && file.size < 3'000'000;
+    });
+  };
+  while (count_files() == 0) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(count_files(), 2);
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
 TEST_F(DiskStorageTest, DirectCompactionsAndCheckpointReadsMatchTheModel) {
   DiskStorageOptions options = make_options("direct");
   options.page_cache_size = 0;
