@@ -40,6 +40,35 @@ second, so the runs below add load.
   free, and retention yields to keep 5% free. That is the intended behaviour, but the size of the disk,
   not only `log_retention_size`, decides how long a node may be away.
 
+## Starvation
+
+Two runs of the cluster tests beside a benchmark had 11 and 4 failures, whose logs were not kept. To find
+out what starvation breaks, the suites ran on six processors beside 18 to 30 busy loops. Every 3 to 12 s
+one of four things stalled for up to 6 s: all processors, some nodes, a fifth of some nodes' threads (all
+three behind a real-time busy loop), or the file system with the tests' directories (`fsfreeze`).
+
+| Cause of a failure, in 514 tests | Count | Verdict |
+|---|---|---|
+| A statement or command of the test itself got 57P03, 25006 or 08007 from a node without a quorum | 34 | Correct. The tests require an available cluster |
+| The table of such a failed test was left in a shared cluster | 15 | The same |
+| A tool was missing on the machine | 8 | Unrelated |
+| **A node without a quorum refused a write after more than 5 s** | 3 | A bug |
+
+No run had a crash, a wrong answer or a node that did not return. A refusal ends a test before its history
+is checked, so in 95 of the tests the harness repeated its own refused statements.
+
+**The bug.** All three late refusals fell into a frozen file system. A node's output had a line stamped
+six seconds before its neighbours: the protocol thread had been blocked in writing "node is unreachable"
+to standard error. The hung-disk tests had missed it, because they freeze only the data directory. Lines
+now go through a bounded buffer to a thread of their own. spdlog's asynchronous logger was rejected: it
+joins its thread at exit, and has no flush that a caller can wait for with a timeout.
+
+**The counter that was 2 too high** beside five unknown outcomes needs only two of the five to have
+committed. To rule out a doubled commit, each increment of a hot row also added a bit of its own to a
+second column, in six modes (forwarded, merged, in a block, with a statement timeout and so on), under the
+same starvation plus pauses, kills and restarts. All 41,107 acknowledged increments counted once, none
+of 19,488 refused ones counted, and 750 of 1,684 unknown ones had committed, each once.
+
 ## What reading found
 
 An independent review of the transaction layer found two bugs that no random workload had reached. A
