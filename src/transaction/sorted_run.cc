@@ -8,6 +8,8 @@ namespace {
 
 // Lets about one absent key in 200 pass.
 constexpr std::size_t keys_per_filter_word = 4;
+// Enough for an index entry. Every merge copies these values again.
+constexpr std::size_t max_copied_value_size = 64;
 
 template <typename T>
 std::span<const T> copy_array(WriteArena& arena, std::span<const T> elements) {
@@ -16,38 +18,53 @@ std::span<const T> copy_array(WriteArena& arena, std::span<const T> elements) {
   return {copy, elements.size()};
 }
 
-auto search_entries(std::span<const WriteIndexEntry> entries, std::string_view key) {
-  return std::ranges::lower_bound(entries, key, is_key_less, &WriteIndexEntry::key);
-}
-
 }  // namespace
 
 SortedRun::SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_next,
                      const std::filesystem::path& directory) {
-  std::vector<WriteIndexEntry> entries;
+  std::vector<Record> records;
+  std::string buffer;
   while (const std::optional<WriteIndexEntry> entry = read_next()) {
-    entries.push_back({arena_.copy_bytes(entry->key), entry->latest_write});
-    if (entries.size() == segment_entry_count) {
-      append_segment(entries);
-      entries.clear();
+    records.push_back(copy_entry(*entry, buffer));
+    if (records.size() == segment_entry_count) {
+      append_segment(records);
+      records.clear();
     }
     arena_.spill_full_regions(directory);
   }
-  if (!entries.empty()) {
-    append_segment(entries);
+  if (!records.empty()) {
+    append_segment(records);
   }
   arena_.spill_all_regions(directory);
 }
 
-void SortedRun::append_segment(std::span<const WriteIndexEntry> entries) {
-  std::vector<std::uint64_t> filter_words(entries.size() / keys_per_filter_word + 1);
-  for (const WriteIndexEntry& entry : entries) {
-    const KeyHash hash(entry.key);
+SortedRun::Record SortedRun::copy_entry(const WriteIndexEntry& entry, std::string& buffer) {
+  std::string_view mutation = entry.encoded_mutation;
+  if (!entry.is_from_run && entry.latest_write != nullptr &&
+      entry.latest_write->mutation.value.size() <= max_copied_value_size) {
+    buffer.clear();
+    append_mutation(buffer, entry.latest_write->mutation);
+    mutation = buffer;
+  }
+  const std::string_view bytes = arena_.copy_bytes(mutation.empty() ? entry.key : mutation);
+  const std::string_view key = mutation.empty() ? bytes : (*MutationReader(bytes).begin()).key;
+  return {bytes.data(), entry.latest_write, static_cast<std::uint16_t>(key.data() - bytes.data()),
+          static_cast<std::uint16_t>(key.size()), static_cast<std::uint16_t>(mutation.size())};
+}
+
+void SortedRun::append_segment(std::span<const Record> records) {
+  std::vector<std::uint64_t> filter_words(records.size() / keys_per_filter_word + 1);
+  for (const Record& record : records) {
+    const KeyHash hash(record.get_key());
     filter_words[hash.get_index(filter_words.size())] |= hash.get_filter_mask();
   }
-  segments_.push_back({std::string(entries.back().key), copy_array(arena_, entries),
+  segments_.push_back({std::string(records.back().get_key()), copy_array(arena_, records),
                        copy_array<std::uint64_t>(arena_, filter_words)});
-  entry_count_ += entries.size();
+  entry_count_ += records.size();
+}
+
+std::size_t SortedRun::Segment::find_lower_bound(std::string_view key) const {
+  return std::ranges::lower_bound(records, key, is_key_less, &Record::get_key) - records.begin();
 }
 
 std::vector<SortedRun::Segment>::const_iterator SortedRun::find_segment(
@@ -59,18 +76,17 @@ std::size_t SortedRun::find_lower_bound(std::string_view key) const {
   const auto segment = find_segment(key);
   return segment == segments_.end()
              ? entry_count_
-             : (segment - segments_.begin()) * segment_entry_count +
-                   (search_entries(segment->entries, key) - segment->entries.begin());
+             : (segment - segments_.begin()) * segment_entry_count + segment->find_lower_bound(key);
 }
 
-const WriteIndexEntry* SortedRun::find_entry(std::string_view key, KeyHash hash) const {
+std::optional<WriteIndexEntry> SortedRun::find_entry(std::string_view key, KeyHash hash) const {
   const auto segment = find_segment(key);
   if (segment == segments_.end() ||
       !hash.passes_filter(segment->filter_words[hash.get_index(segment->filter_words.size())])) {
-    return nullptr;
+    return std::nullopt;
   }
-  const WriteIndexEntry& entry = *search_entries(segment->entries, key);
-  return entry.key == key ? &entry : nullptr;
+  const Record& record = segment->records[segment->find_lower_bound(key)];
+  return record.get_key() == key ? std::optional(record.to_entry()) : std::nullopt;
 }
 
 }  // namespace quorate

@@ -32,7 +32,7 @@ StagedCommit::StagedCommit(Transaction::State& state)
            next = reader.read_next()) {
         cover.add_key(next->key);
         if (next->latest_write != nullptr) {
-          builder.add_mutation(next->latest_write->mutation);
+          builder.add_mutation(next->get_mutation());
         }
       }
       if (!next) {

@@ -168,7 +168,7 @@ std::string WriteBuffer::encode_mutations() const {
   mutations.reserve(encoded_size_);
   for (WriteIndex::Reader reader = index_.read_entries(); const auto entry = reader.read_next();) {
     if (entry->latest_write != nullptr) {
-      append_mutation(mutations, entry->latest_write->mutation);
+      append_mutation(mutations, entry->get_mutation());
     }
     yield_if_time_slice_expired();
   }

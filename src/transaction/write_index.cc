@@ -29,11 +29,6 @@ void WriteIndex::Reader::step_back_in_tree() {
 }
 
 std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
-  const auto peek_entry = [](const RunPosition& position) {
-    return position.index < position.run->get_entry_count()
-               ? &position.run->get_entry(position.index)
-               : nullptr;
-  };
   std::optional<WriteIndexEntry> next;
   if (node_ != index_->tree_->end()) {
     next = {node_->first, node_->second};
@@ -41,13 +36,12 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
   // Of equal keys, the newest is found first.
   RunPosition* source = nullptr;
   for (RunPosition& position : run_positions_) {
-    const WriteIndexEntry* entry = peek_entry(position);
-    if (entry == nullptr) {
+    if (position.index >= position.run->get_entry_count()) {
       continue;
     }
-    const int order = next ? entry->key.compare(next->key) : 0;
+    const int order = next ? position.run->get_key(position.index).compare(next->key) : 0;
     if (!next || (is_forward_ ? order < 0 : order > 0)) {
-      next = *entry;
+      next = position.run->get_entry(position.index);
       source = &position;
     } else if (order == 0) {
       // A newer entry hides it, whether or not that is the next one.
@@ -64,8 +58,7 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
   } else {
     step_back_in_tree();
   }
-  next->latest_write = index_->skip_undone_writes(next->latest_write);
-  return next;
+  return index_->skip_undone_writes(*next);
 }
 
 WriteIndex::WriteIndex() {
@@ -105,15 +98,16 @@ void WriteIndex::undo_write(const BufferedWrite& write) {
   undone_ranges_.push_back({write.position, spilled_write_count_});
 }
 
-const BufferedWrite* WriteIndex::skip_undone_writes(const BufferedWrite* write) const {
-  for (; write != nullptr && !undone_ranges_.empty(); write = write->previous_version) {
-    const auto range =
-        std::ranges::upper_bound(undone_ranges_, write->position, {}, &PositionRange::end);
-    if (range == undone_ranges_.end() || write->position < range->begin) {
+WriteIndexEntry WriteIndex::skip_undone_writes(WriteIndexEntry entry) const {
+  while (entry.latest_write != nullptr && !undone_ranges_.empty()) {
+    const std::uint32_t position = entry.latest_write->position;
+    const auto range = std::ranges::upper_bound(undone_ranges_, position, {}, &PositionRange::end);
+    if (range == undone_ranges_.end() || position < range->begin) {
       break;
     }
+    entry = {entry.key, entry.latest_write->previous_version};
   }
-  return write;
+  return entry;
 }
 
 std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) const {
@@ -122,8 +116,8 @@ std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) co
   }
   const KeyHash hash(key);
   for (std::size_t run_index = runs_.size(); run_index > 0; --run_index) {
-    if (const WriteIndexEntry* entry = runs_[run_index - 1]->find_entry(key, hash)) {
-      return WriteIndexEntry{entry->key, skip_undone_writes(entry->latest_write)};
+    if (const auto entry = runs_[run_index - 1]->find_entry(key, hash)) {
+      return skip_undone_writes(*entry);
     }
   }
   return std::nullopt;
@@ -132,7 +126,7 @@ std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) co
 std::optional<WriteIndexEntry> WriteIndex::find_entry(std::string_view key) const {
   const auto node = seek_key(key);
   return node != tree_->end() && node->first == key
-             ? WriteIndexEntry{node->first, skip_undone_writes(node->second)}
+             ? skip_undone_writes({node->first, node->second})
              : find_in_runs(key);
 }
 
@@ -141,7 +135,7 @@ bool WriteIndex::contains_key_in(KeyRange range) const {
   return (node != tree_->end() && node->first < range.end) ||
          std::ranges::any_of(runs_, [&](const auto& run) {
            const std::size_t index = run->find_lower_bound(range.begin);
-           return index < run->get_entry_count() && run->get_entry(index).key < range.end;
+           return index < run->get_entry_count() && run->get_key(index) < range.end;
          });
 }
 

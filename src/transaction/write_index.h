@@ -63,7 +63,7 @@ class WriteIndex {
   void insert_write(std::string_view key, const auto& create_write) {
     const auto node = seek_key(key);
     if (node != tree_->end() && node->first == key) {
-      node->second = create_write(WriteIndexEntry{key, skip_undone_writes(node->second)});
+      node->second = create_write(skip_undone_writes({key, node->second}));
     } else {
       insert_node(node, key, create_write(find_in_runs(key)));
     }
@@ -101,7 +101,7 @@ class WriteIndex {
   [[nodiscard]] Tree::iterator seek_key(std::string_view key) const;
   void insert_node(Tree::iterator successor, std::string_view key, const BufferedWrite* write);
   [[nodiscard]] std::optional<WriteIndexEntry> find_in_runs(std::string_view key) const;
-  [[nodiscard]] const BufferedWrite* skip_undone_writes(const BufferedWrite* write) const;
+  [[nodiscard]] WriteIndexEntry skip_undone_writes(WriteIndexEntry entry) const;
 
   std::optional<WriteArena> arena_;
   // Lives in arena_ and is never destroyed, which would visit every node.

@@ -30,6 +30,13 @@ class WriteHistory {
     }
     return rows;
   }
+  [[nodiscard]] std::string encode_rows(WritePosition position) const {
+    std::string mutations;
+    for (const auto& [key, value] : get_rows({}, position)) {
+      append_mutation(mutations, {.key = key, .value = value});
+    }
+    return mutations;
+  }
 
   std::set<std::string> written_keys;
 
@@ -75,8 +82,10 @@ TEST_P(WriteBufferModelTest, SpillsChangeNoReadAcrossRollbacksAndOpenScans) {
     const WritePosition savepoint = savepoints[random() % savepoints.size()];
     const std::string key = draw_key();
     if (choice < 45) {
-      history.add_write(writes.get_position(), key, std::to_string(step));
-      writes.add({.key = key, .value = std::to_string(step)});
+      // A run copies only the short ones.
+      const std::string value = std::to_string(step) + std::string(random() % 128, 'v');
+      history.add_write(writes.get_position(), key, value);
+      writes.add({.key = key, .value = value});
     } else if (choice < 48) {
       writes.spill_to_files(testing::TempDir(), 0);
     } else if (choice < 54) {
@@ -85,6 +94,7 @@ TEST_P(WriteBufferModelTest, SpillsChangeNoReadAcrossRollbacksAndOpenScans) {
       savepoints.resize(savepoints.size() - random() % std::min<std::size_t>(savepoints.size(), 4));
       writes.roll_back_to(savepoints.back());
       history.roll_back_to(savepoints.back());
+      EXPECT_EQ(writes.encode_mutations(), history.encode_rows(writes.get_position()));
     } else if (choice < 70) {
       const BufferedWrite* write = writes.find(key, savepoint);
       EXPECT_EQ(write != nullptr ? Rows({{key, std::string(write->mutation.value)}}) : Rows(),
@@ -99,11 +109,7 @@ TEST_P(WriteBufferModelTest, SpillsChangeNoReadAcrossRollbacksAndOpenScans) {
       scan.check_next_row(history);
     }
   }
-  std::string expected;
-  for (const auto& [key, value] : history.get_rows({}, writes.get_position())) {
-    append_mutation(expected, {.key = key, .value = value});
-  }
-  EXPECT_EQ(writes.encode_mutations(), expected);
+  EXPECT_EQ(writes.encode_mutations(), history.encode_rows(writes.get_position()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, WriteBufferModelTest, testing::Range(0, 4));
