@@ -34,8 +34,8 @@ every node needed twice the transaction's size in memory.
 
 The layer is volatile, like any unflushed table: a restart replays the entry, and a checkpoint is either
 before it or after its flush. The entry carries each block's first and last key, at most 1/128 of the
-data. On the origin, values go to temporary files in regions of 4 MiB. Keys and their tree stay in
-memory, because a page fault during a comparison would block an event loop.
+data. On the origin, values go to temporary files in regions of 4 MiB; the keys followed
+[later](#the-keys).
 
 All figures are single runs with a 1 GiB budget, on a machine with a load of 50 to 70 from other work.
 
@@ -66,7 +66,63 @@ acceptable only while staged commits were rare:
 **The cost.** Eight connections that load 5 MiB batches into one table with a random secondary index
 overlap each other, so each commit makes the others compare their keys again. A million rows on three
 nodes took 11.9 s instead of 3.0 s, while the longest small commit fell from 393 to 197 ms. We kept the
-latency. Checking an overlapping commit's exact keys, from its fragments in the log, would be next.
+latency, and removed the cost [later](#parallel-batches).
+
+## Parallel batches
+
+Each commit made the seven others compare all their keys in two snapshots, so the work grew with the square
+of the connections.
+
+| Option | Result |
+|---|---|
+| Send key hashes, and let the sequencer compare them | Not built. It changes the wire format, and 8 bytes a key fit one step only up to 130,000 keys |
+| Let the applier keep a snapshot from before each staged commit | Not built. Pins tables on every node, and misses commits from before the transaction's own began |
+| Keep the fragments that pass in the log until their commit | Not built. Every waiting transaction would hold a copy of all the others |
+| **Check each fragment as it passes in the log, and remember only that it is independent** | Chosen. Fragments from before the transaction are rows of its own snapshot. Anything doubtful falls back to the comparison |
+
+A large transaction now also starts with the log, unless that is longer than 2 KiB per key. Three nodes on
+one 8-core virtual machine, eight connections, a random secondary index; three alternating runs each. A
+ninth connection commits one row at a time.
+
+| Rows, batch size | Seconds before | After | Longest small commit before, ms | After |
+|---|---|---|---|---|
+| 2 million, 1.6 MiB (not staged) | 5.6 / 4.7 / 4.3 | 4.7 / 4.6 / 5.2 | 182 / 174 / 133 | 153 / 161 / 157 |
+| 2 million, 5 MiB | 10.8 / 10.7 / 10.1 | 4.9 / 6.4 / 5.9 | 109 / 91 / 105 | 127 / 126 / 139 |
+| The same, offered at 160,000 rows a second | 13.5 / 12.3 / 13.0 | 11.7 / 11.7 / 11.8 | 127 / 122 / 117 | 70 / 87 / 67 |
+| 1 million, 5 MiB, emulated network | 3.9 / 4.2 / 4.2 | 3.0 / 2.8 / 3.1 | 89 / 87 / 94 | 114 / 92 / 104 |
+| 1.6 million, 20 MiB | 35.8 / 35.4 / 38.6 | 3.7 / 4.0 / 4.0 | 67 / 45 / 65 | 111 / 86 / 140 |
+
+At the same rate of loading, small commits wait less. At full speed they wait longer, with a median of 16 to
+19 ms instead of 3 to 4 beside 5 MiB batches, because the load now runs twice as fast and fills the
+processors; beside unstaged batches the median is 16 to 53 ms. One run of 20 MiB batches on another machine had
+a longest wait of 475 ms.
+
+## The keys
+
+The keys' tree cost about 70 bytes per row and index entry outside the budget: 1.1 GiB for eight million
+narrow rows with one index.
+
+| Option | Result |
+|---|---|
+| Count it, and refuse | Not built. Transactions that commit today would fail under a small budget |
+| Put the tree in a writable file mapping | Not built. Random inserts would dirty random pages, and a write fault can wait for the file system's journal |
+| A temporary RocksDB | Not built. It has no cheap equivalent of savepoints and statement positions, which need every version |
+| **Write the tree out as a sorted run whenever it reaches 16 MiB or a 32nd of the budget, and merge runs of similar size** | Chosen. Each run has Bloom filters, so an insert reads one word of it. A rollback lists the undone positions |
+
+One node with a budget of 256 MiB, single runs:
+
+| Eight million rows | Before | After |
+|---|---|---|
+| Peak anonymous memory while inserting, MiB | 1,062 | 63 |
+| The same through the commit | 1,141 | 195 |
+| Seconds to insert; to commit | 55; 16 | 64; 10 |
+
+Wrong guess: that this was enough. In a control group of 512 MiB, page cache included, a million rows of
+1,000 bytes did not commit within five minutes. The commit reads the writes in key order, which for index
+entries is random in the files, and each fault read a whole 4 MiB region: 47 GB in a minute. Runs now carry
+the mutations whose values have at most 64 bytes, and that commit takes 11 s. Still random are wider rows
+that were inserted out of key order, and a transaction's reads of its own rows through an index. Such a
+fault blocks the event loop; the longest small commit in that run was 2.3 s, and 19 ms with narrow rows.
 
 ## False aborts
 
