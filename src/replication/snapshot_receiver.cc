@@ -25,7 +25,7 @@ void SnapshotReceiver::send_due_requests() {
   }
   const ReplicaOptions& options = context_.options;
   if (phase_ == Phase::preparing || phase_ == Phase::installing) {
-    // Verifying a large checkpoint outlasts pin_timeout, and the log after it is needed next.
+    // Installing a large checkpoint may outlast pin_timeout, and the log after it is needed next.
     if (context_.current_time >= resend_time_) {
       resend_time_ = context_.current_time + options.transfer_timeout;
       context_.send(donor_, ChunkRequest{manifest_.checkpoint_id, staged_offset_, 0});

@@ -10,9 +10,11 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <rocksdb/convenience.h>
 #include <unistd.h>
 
 #include "common/random.h"
+#include "storage/rocksdb_status.h"
 
 namespace quorate {
 namespace {
@@ -79,6 +81,24 @@ StreamPosition locate_offset(const CheckpointManifest& manifest, std::uint64_t o
     offset -= file->size;
   }
   return {*file, offset};
+}
+
+// Reads every block of the table files among `files`.
+absl::Status verify_table_files(const fs::path& directory, std::span<const CheckpointFile> files) {
+  const rocksdb::Options options;
+  rocksdb::ReadOptions read_options;
+  read_options.readahead_size = std::size_t{2} << 20U;
+  for (const CheckpointFile& file : files) {
+    if (!file.name.ends_with(".sst")) {
+      continue;
+    }
+    if (const rocksdb::Status status = rocksdb::VerifySstFileChecksum(
+            options, rocksdb::EnvOptions(), read_options, directory / file.name);
+        !status.ok()) {
+      return convert_status(status);
+    }
+  }
+  return absl::OkStatus();
 }
 
 bool is_valid_file_name(std::string_view name) {
@@ -200,7 +220,11 @@ absl::Status StagingDirectory::reset_files(const CheckpointManifest& manifest) {
 }
 
 absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& manifest) {
-  manifest_.reset();
+  wait_for_verification();
+  if (std::exchange(manifest_, std::nullopt) != manifest) {
+    verified_file_count_ = verified_size_ = 0;
+    verification_status_ = absl::OkStatus();
+  }
   for (const CheckpointFile& file : manifest.files) {
     if (!is_valid_file_name(file.name)) {
       return absl::InvalidArgumentError("checkpoint manifest has an invalid file name");
@@ -248,7 +272,38 @@ absl::Status StagingDirectory::append_chunk(std::uint64_t offset, std::string_vi
     staged_size_ += part.size();
     chunk.remove_prefix(part.size());
   }
+  start_verification_if_due();
   return absl::OkStatus();
+}
+
+void StagingDirectory::start_verification_if_due() {
+  if (!manifest_ || (verification_.valid() &&
+                     verification_.wait_for(Duration::zero()) != std::future_status::ready)) {
+    return;
+  }
+  std::vector<CheckpointFile> files;
+  std::uint64_t size = 0;
+  for (const CheckpointFile& file : std::span(manifest_->files).subspan(verified_file_count_)) {
+    if (size >= verification_batch_size_ || verified_size_ + size + file.size > staged_size_) {
+      break;
+    }
+    files.push_back(file);
+    size += file.size;
+  }
+  if (size >= verification_batch_size_) {
+    wait_for_verification();
+    verified_file_count_ += files.size();
+    verified_size_ += size;
+    verification_ = std::async(std::launch::async, [path = path_, files = std::move(files)] {
+      return verify_table_files(path, files);
+    });
+  }
+}
+
+void StagingDirectory::wait_for_verification() {
+  if (verification_.valid()) {
+    verification_status_.Update(verification_.get());
+  }
 }
 
 absl::StatusOr<StorageState> StagingDirectory::finish() {
@@ -257,7 +312,11 @@ absl::StatusOr<StorageState> StagingDirectory::finish() {
     return absl::DataLossError(
         fmt::format("staged checkpoint is incomplete at staged_size={}", staged_size_));
   }
-  absl::Status status = remove_tree(path_ / manifest_file_name);
+  wait_for_verification();
+  absl::Status status = verification_status_;
+  status.Update(
+      verify_table_files(path_, std::span(manifest->files).subspan(verified_file_count_)));
+  status.Update(remove_tree(path_ / manifest_file_name));
   for (const CheckpointFile& file : manifest->files) {
     status.Update(sync_path(path_ / file.name));
   }

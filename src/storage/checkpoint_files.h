@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -52,13 +53,19 @@ class DirectoryCheckpoint final : public Checkpoint {
 // Receives a checkpoint into one directory, and resumes after a restart. Not thread-safe.
 class StagingDirectory {
  public:
-  StagingDirectory(std::filesystem::path path, std::shared_ptr<FileRemover> remover)
-      : path_(std::move(path)), remover_(std::move(remover)) {}
+  // Complete table files are verified in the background, verification_batch_size bytes at a time,
+  // while later ones arrive and the page cache still has them.
+  StagingDirectory(std::filesystem::path path, std::shared_ptr<FileRemover> remover,
+                   std::uint64_t verification_batch_size = std::uint64_t{256} << 20U)
+      : path_(std::move(path)),
+        remover_(std::move(remover)),
+        verification_batch_size_(verification_batch_size) {}
 
   // See Storage::begin_staging() and Storage::stage_chunk().
   absl::StatusOr<std::uint64_t> begin(const CheckpointManifest& manifest);
   absl::Status append_chunk(std::uint64_t offset, std::string_view chunk);
-  // Makes the complete files durable, ends the staging and returns the state that they should hold.
+  // Verifies and syncs the complete files, ends the staging and returns the state that they should
+  // hold.
   absl::StatusOr<StorageState> finish();
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_missing_size() const {
@@ -67,11 +74,19 @@ class StagingDirectory {
 
  private:
   absl::Status reset_files(const CheckpointManifest& manifest);
+  void start_verification_if_due();
+  void wait_for_verification();
 
   std::filesystem::path path_;
   std::shared_ptr<FileRemover> remover_;
+  std::uint64_t verification_batch_size_;
   std::optional<CheckpointManifest> manifest_;
   std::uint64_t staged_size_ = 0;
+  // The first files of the manifest, which `verification_` or an earlier batch covers.
+  std::size_t verified_file_count_ = 0;
+  std::uint64_t verified_size_ = 0;
+  absl::Status verification_status_;
+  std::future<absl::Status> verification_;
 };
 
 // Syncs a file or a directory.

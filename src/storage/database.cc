@@ -268,12 +268,6 @@ std::vector<std::string> Database::list_files_by_expected_lifetime() const {
   return names;
 }
 
-absl::Status Database::verify_checksums() {
-  rocksdb::ReadOptions options;
-  options.readahead_size = std::size_t{2} << 20U;
-  return convert_status(rocksdb_->VerifyChecksum(options));
-}
-
 void Database::compact_expired_files() {
   quorate::compact_expired_files(*rocksdb_, expiry_horizon_->get_timestamp(), is_stopping_);
 }

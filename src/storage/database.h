@@ -43,8 +43,6 @@ class Database : public std::enable_shared_from_this<Database> {
   // The names of the table files, starting with those that compaction should replace soonest.
   [[nodiscard]] std::vector<std::string> list_files_by_expected_lifetime() const;
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
-  // Reads every block.
-  absl::Status verify_checksums();
   // One thread at a time calls these two, which block while they compact.
   void compact_level_zero_if_due();
   void compact_expired_files();

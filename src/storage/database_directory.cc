@@ -85,7 +85,7 @@ absl::Status DatabaseDirectory::verify_staged() {
     return absl::DataLossError(fmt::format("it holds position {}, expected {}", state->position,
                                            expected_state->position));
   }
-  return (*database)->verify_checksums();
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_staged() {

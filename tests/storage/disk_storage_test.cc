@@ -18,6 +18,7 @@
 #include <unistd.h>
 
 #include "common/file_descriptor.h"
+#include "storage/checkpoint_files.h"
 #include "storage/database.h"
 #include "storage/memory_storage.h"
 #include "storage/nonblocking_scope.h"
@@ -617,6 +618,35 @@ TEST_F(DiskStorageTest, DamagedCheckpointIsRejectedAndKeepsTheCurrentData) {
   EXPECT_TRUE(absl::IsDataLoss(storage->install_staged_checkpoint()));
   EXPECT_EQ(storage->begin_staging(checkpoint->get_manifest()).value(), 0U);
   expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
+TEST_F(DiskStorageTest, VerificationDuringStagingReportsDamageInAnyTableFile) {
+  const auto old_snapshot = storage->get_snapshot();
+  for (int file_count = 0; file_count < 3; ++file_count) {
+    apply_random_batches(10);
+    ASSERT_OK(storage->flush());
+  }
+  const auto checkpoint = storage->create_checkpoint().value();
+  const CheckpointManifest& manifest = checkpoint->get_manifest();
+  StagingDirectory staging(root / "staging", std::make_shared<FileRemover>(root, 0), 1);
+  const auto stage_with_damage = [&](std::string_view damaged_name) {
+    std::uint64_t offset = staging.begin(manifest).value();
+    for (const CheckpointFile& file : manifest.files) {
+      std::string chunk = file.size == 0 ? "" : checkpoint->read_chunk(offset, file.size).value();
+      if (file.name == damaged_name) {
+        chunk[10] = static_cast<char>(~chunk[10]);
+      }
+      EXPECT_EQ(staging.append_chunk(offset, chunk), absl::OkStatus());
+      offset += chunk.size();
+    }
+    return staging.finish().status();
+  };
+  for (const CheckpointFile& file : manifest.files) {
+    if (file.name.ends_with(".sst")) {
+      EXPECT_TRUE(absl::IsDataLoss(stage_with_damage(file.name))) << file.name;
+      EXPECT_EQ(stage_with_damage(""), absl::OkStatus());
+    }
+  }
 }
 
 TEST_F(DiskStorageTest, RejectsAManifestWithAPathAsFileName) {
