@@ -61,7 +61,10 @@ is checked, so in 95 of the tests the harness repeated its own refused statement
 six seconds before its neighbours: the protocol thread had been blocked in writing "node is unreachable"
 to standard error. The hung-disk tests had missed it, because they freeze only the data directory. Lines
 now go through a bounded buffer to a thread of their own. spdlog's asynchronous logger was rejected: it
-joins its thread at exit, and has no flush that a caller can wait for with a timeout.
+joins its thread at exit, and has no flush that a caller can wait for with a timeout. With only the file
+system stalling, for 5.5 to 7 s, 11 of 16 partition tests had a late refusal before, and none after.
+Two five-minute runs of the promises' long workload under starvation, with 64 faults and 63,693 successful
+transactions, then found no violation.
 
 **The counter that was 2 too high** beside five unknown outcomes needs only two of the five to have
 committed. To rule out a doubled commit, each increment of a hot row also added a bit of its own to a
