@@ -144,6 +144,10 @@ void WriteBuffer::roll_back_to(WritePosition position) {
 }
 
 const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition position) const {
+  // A transaction's first statement reads none of its writes.
+  if (position.write_count == 0) {
+    return nullptr;
+  }
   const std::optional<WriteIndexEntry> entry = index_.find_entry(key);
   return entry ? find_version(entry->latest_write, position) : nullptr;
 }
