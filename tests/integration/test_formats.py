@@ -9,6 +9,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import psycopg
 import pytest
 from cluster import Cluster, run_program
 
@@ -25,6 +26,17 @@ SCHEMA = """
         SELECT p.id, d.name, p.weight, p.labels FROM parcels p JOIN depots d ON d.id = p.depot_id;
     INSERT INTO depots (name) VALUES ('north');
     INSERT INTO parcels VALUES (1, 1, 2.50, '{"fragile": true}');
+"""
+REJECTED_LITERALS_SCHEMA = """
+    CREATE TABLE delays (
+        id int PRIMARY KEY, delay interval DEFAULT '1 ago'::interval,
+        is_late bool GENERATED ALWAYS AS (delay > '1 ago') STORED,
+        CONSTRAINT bounded CHECK (delay > '9 ago')
+    );
+    CREATE INDEX partial ON delays (id) WHERE delay > '1 ago';
+    CREATE INDEX shifted ON delays ((delay + '1 ago'));
+    CREATE VIEW late AS SELECT id FROM delays WHERE delay > '1 ago';
+    INSERT INTO delays VALUES (1);
 """
 
 
@@ -67,6 +79,24 @@ def test_fixture_opens(create_cluster, fixture_path, source):
     ]
     assert node.execute_sql("SELECT id FROM parcels WHERE depot_id = 1 AND weight > 3") == [(2,)]
     assert node.execute_sql("INSERT INTO depots (name) VALUES ('south') RETURNING id > 1")[0][0]
+    cluster.verify_data()
+
+
+def test_definitions_with_rejected_literals_can_be_dropped(create_cluster):
+    """Version 0.1.0 wrote the fixture, with REJECTED_LITERALS_SCHEMA added to SCHEMA."""
+    cluster = create_cluster(node_count=1)
+    with tarfile.open(FIXTURES_DIRECTORY / "rejected_literals/0.1.0.tar.xz") as archive:
+        archive.extractall(cluster.directory)
+    cluster.start_nodes()
+    node = cluster.nodes[0]
+    assert node.execute_sql("SELECT id, is_late FROM delays WHERE id = 1") == [(1, False)]
+    with pytest.raises(psycopg.errors.InvalidDatetimeFormat):
+        node.execute_sql("INSERT INTO delays VALUES (2, '1 day')")
+    node.execute_sql("DROP VIEW late; DROP INDEX partial, shifted")
+    node.execute_sql("ALTER TABLE delays DROP is_late")
+    node.execute_sql("ALTER TABLE delays DROP CONSTRAINT bounded, ALTER delay DROP DEFAULT")
+    node.execute_sql("INSERT INTO delays VALUES (2, '1 day')")
+    assert node.execute_sql("SELECT count(*) FROM delays") == [(2,)]
     cluster.verify_data()
 
 

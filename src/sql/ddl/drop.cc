@@ -223,7 +223,7 @@ void ObjectDropper::drop_column(Oid table_oid, ColumnIndex column) {
     }
   }
   for (const ColumnIndex other : list_all_columns(table)) {
-    if (is_generated_from(table, other, column, ddl_.context)) {
+    if (other != column && is_generated_from(table, other, column, ddl_.context)) {
       require_cascade(description, describe_column(table, other));
       drop_column(table_oid, other);
     }

@@ -148,7 +148,16 @@ RangeEntry Binder::make_table_entry(const Relation& relation, std::string_view a
   }
   if (!is_standalone_) {
     for (const Index& index : relation.indexes) {
-      table->indexes.push_back(bind_index(index, entry));
+      try {
+        table->indexes.push_back(bind_index(index, entry));
+      } catch (const SqlError& error) {
+        // Version 0.1.0 accepted some malformed date literals. The table stays readable without
+        // such an index; writes fail, because they cannot maintain it.
+        if (!format_sqlstate(error.sqlstate).starts_with("22") &&
+            error.sqlstate != SqlState::feature_not_supported) {
+          throw;
+        }
+      }
     }
   }
   return entry;
