@@ -84,8 +84,11 @@ class CopyLoader {
     std::uint64_t row_count = 0;
     client_.begin_copy_in(columns_.size(), options_.is_binary);
     try {
-      if (options_.header != CopyHeader::absent && reader_.read_record() &&
-          options_.header == CopyHeader::matched) {
+      if (options_.header != CopyHeader::absent) {
+        std::ignore = reader_.read_record();
+      }
+      // Input without any line has an empty header.
+      if (options_.header == CopyHeader::matched) {
         match_header();
       }
       while (options_.is_binary ? read_binary_row(row) : read_text_row(row)) {

@@ -69,13 +69,24 @@ bool CopyReader::is_end_marker(std::size_t offset) {
   if (!input_.require_byte(offset + 1) || input_.get_byte(offset + 1) != '.') {
     return false;
   }
-  if (input_.require_byte(offset + 2) && is_line_break(input_.get_byte(offset + 2))) {
-    return true;
+  const auto peek_byte = [this](std::size_t byte_offset) {
+    return input_.require_byte(byte_offset) ? input_.get_byte(byte_offset) : '\0';
+  };
+  const bool expects_both = line_ending_ == LineEnding::both;
+  const char last_byte = peek_byte(offset + (expects_both ? 3 : 2));
+  if (!is_line_break(last_byte) || (expects_both && peek_byte(offset + 2) != '\r')) {
+    if (!format_.is_csv) {
+      throw_sql_error(SqlState::bad_copy_file_format, "end-of-copy marker corrupt");
+    }
+    return false;
   }
-  if (!format_.is_csv) {
-    throw_sql_error(SqlState::bad_copy_file_format, "end-of-copy marker corrupt");
+  // Otherwise data that only looks like the marker would drop the rest of the input.
+  if (line_ending_ != LineEnding::unknown &&
+      (last_byte == '\r') != (line_ending_ == LineEnding::carriage_return)) {
+    throw_sql_error(SqlState::bad_copy_file_format,
+                    "end-of-copy marker does not match previous newline style");
   }
-  return false;
+  return true;
 }
 
 // Every line must end like the first. Returns the offset after the line ending.
@@ -162,16 +173,21 @@ const std::vector<CopyField>& CopyReader::split_fields(std::size_t max_field_cou
 CopyField CopyReader::read_text_field(std::size_t& offset) {
   const std::size_t start = offset;
   const std::size_t output_start = unescaped_.size();
+  // Excludes a backslash that ends the record.
+  std::size_t end = offset;
   while (offset < record_.size() && record_[offset] != format_.delimiter) {
     const char byte = record_[offset++];
     if (byte != '\\') {
       unescaped_.push_back(byte);
     } else if (offset < record_.size()) {
       unescaped_.push_back(read_escape(record_, offset));
+    } else {
+      break;
     }
+    end = offset;
   }
   return {std::string_view(unescaped_).substr(output_start),
-          record_.substr(start, offset - start) == format_.null_marker};
+          record_.substr(start, end - start) == format_.null_marker};
 }
 
 CopyField CopyReader::read_csv_field(std::size_t& offset) {
