@@ -4,6 +4,7 @@
 
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
+#include "sql/types/interval.h"
 
 namespace quorate::sql {
 namespace {
@@ -44,10 +45,20 @@ class PercentileAccumulator final : public Accumulator {
       return values_[static_cast<std::size_t>(std::max(std::ceil(fraction * size), 1.0)) - 1];
     }
     const double position = fraction * (size - 1);
-    const double lower = values_[static_cast<std::size_t>(position)].get_double();
-    const double upper = values_[static_cast<std::size_t>(std::ceil(position))].get_double();
+    const Value& lower = values_[static_cast<std::size_t>(position)];
+    const Value& upper = values_[static_cast<std::size_t>(std::ceil(position))];
     const double weight = position - std::floor(position);
-    return Value::from_double(weight == 0 ? lower : lower + weight * (upper - lower));
+    if (weight == 0) {
+      return lower;
+    }
+    if (lower.get_kind() == ValueKind::interval) {
+      const Interval distance =
+          add_intervals(upper.get_interval(), negate_interval(lower.get_interval()));
+      return Value::from_interval(
+          add_intervals(multiply_interval(distance, weight), lower.get_interval()));
+    }
+    return Value::from_double(lower.get_double() +
+                              weight * (upper.get_double() - lower.get_double()));
   }
 
   bool interpolates_;
@@ -89,6 +100,10 @@ void register_ordered_set_aggregates(FunctionRegistry& registry) {
   for (const Type fractions : {types::float8, types::float8_array}) {
     registry.add_aggregate("percentile_cont", {fractions, types::float8}, fractions,
                            make_percentile<true>);
+    registry.add_aggregate(
+        "percentile_cont", {fractions, types::interval},
+        fractions.is(types::float8) ? types::interval : get_array_type(types::interval),
+        make_percentile<true>);
     registry.add_aggregate("percentile_disc", {fractions, types::anyelement},
                            fractions.is(types::float8) ? types::anyelement : types::anyarray,
                            make_percentile<false>);

@@ -29,18 +29,20 @@ WindowFunction identify_function(const FunctionDefinition& definition) {
   return static_cast<WindowFunction>(std::ranges::find(names, definition.name) - names.begin());
 }
 
-void check_offset_range(const Value& offset, Type type, const EvaluationContext& context) {
+[[noreturn]] void throw_invalid_offset() {
+  throw SqlError(SqlState::invalid_preceding_or_following_size,
+                 "invalid preceding or following size in window function");
+}
+
+bool is_valid_offset(const Value& offset, Type type, const EvaluationContext& context) {
   const auto compare_with = [&](std::string_view text) {
     return compare_values(offset, parse_text_value(text, type.drop_typmod(), context));
   };
   const bool has_special_values = type.is(types::float8) || type.is(types::numeric);
-  if (compare_with("0") < 0 || (has_special_values && compare_with("NaN") == 0)) {
-    throw SqlError(SqlState::invalid_preceding_or_following_size,
-                   "invalid preceding or following size in window function");
-  }
   if (has_special_values && compare_with("Infinity") == 0) {
     throw_unsupported("an infinite RANGE offset");
   }
+  return compare_with("0") >= 0 && !(has_special_values && compare_with("NaN") == 0);
 }
 
 class WindowCallState {
@@ -79,8 +81,12 @@ class WindowCallState {
       if (offset.is_null()) {
         throw_sql_error(SqlState::null_value_not_allowed, "frame {} offset must not be null", name);
       }
-      check_offset_range(offset, bound->definition->offset->type, *instance_.frame.evaluation);
+      bound->has_valid_offset =
+          is_valid_offset(offset, bound->definition->offset->type, *instance_.frame.evaluation);
       if (call_.unit != FrameUnit::range) {
+        if (!bound->has_valid_offset) {
+          throw_invalid_offset();
+        }
         const Position distance = std::min<Position>(offset.get_integer(), INT64_MAX / 4);
         bound->offset = bound->definition->kind == FrameBoundKind::preceding ? -distance : distance;
       }
@@ -130,6 +136,8 @@ class WindowCallState {
     // RANGE: the column of the key, followed by that of the limit, and the previous result.
     std::size_t key_column = 0;
     Position range_position = 0;
+    // An invalid RANGE offset is an error only for a row whose key is not NULL.
+    bool has_valid_offset = true;
   };
 
   // Returns the first position of the frame, or for `end_` the position after it.
@@ -146,6 +154,9 @@ class WindowCallState {
                             : Value();
     if (limit.is_null()) {
       return partition.find_group_start(partition.group_index + bound.offset + end_shift);
+    }
+    if (!bound.has_valid_offset) {
+      throw_invalid_offset();
     }
     const KeyOrder order = window_.order_keys[0].order;
     for (Position& position = bound.range_position; partition.has_row(position); ++position) {

@@ -2,6 +2,7 @@
 
 #include "sql/executor/ordered_set_aggregates.h"
 #include "sql/planner/binder.h"
+#include "sql/types/interval.h"
 
 namespace quorate::sql {
 namespace {
@@ -228,6 +229,12 @@ void Binder::bind_frame_offset(const Node& offset, const WindowNode& window, Fra
     throw_unsupported(
         fmt::format("RANGE with offset PRECEDING/FOLLOWING for column type {} and offset type {}",
                     describe_type(key_type), describe_type(value->type)));
+  }
+  // As when it is added to a time, the offset's months and days have no effect.
+  if (key_type.is(types::time)) {
+    const Type day_interval{types::interval.oid, get_day_interval_typmod()};
+    bound.offset = make_operator(
+        "-", {bound.offset, coerce(bound.offset, day_interval, CastContext::explicit_cast)});
   }
   bound.range_key = coerce(window.order_keys[0].expression, wide_type, CastContext::explicit_cast);
   const bool subtracts =

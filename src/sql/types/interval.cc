@@ -119,6 +119,10 @@ std::int32_t make_interval_typmod(std::int32_t field_mask, std::int32_t precisio
   return (field_mask << 16) | (precision < 0 ? full_precision : precision);
 }
 
+std::int32_t get_day_interval_typmod() {
+  return make_interval_typmod(day_bit, -1);
+}
+
 std::string format_interval_typmod(std::int32_t typmod) {
   std::string text;
   if (const std::int32_t field_mask = get_field_mask(typmod); field_mask != all_fields_mask) {

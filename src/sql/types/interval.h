@@ -35,6 +35,8 @@ enum class TimeUnit : std::uint8_t {
 // Accepts PostgreSQL's plurals and abbreviations, in lower case.
 [[nodiscard]] std::optional<TimeUnit> find_time_unit(std::string_view name);
 
+// The modifier of INTERVAL DAY.
+[[nodiscard]] std::int32_t get_day_interval_typmod();
 // `field_mask` is the parser's encoding of a qualifier such as DAY TO SECOND. `precision` may be
 // -1.
 [[nodiscard]] std::int32_t make_interval_typmod(std::int32_t field_mask, std::int32_t precision);
