@@ -79,10 +79,21 @@ Value decode_bytes(const FunctionCall& call) {
   }
   std::string text(call.get_string(0));
   std::erase_if(text, is_whitespace);
+  const std::size_t padding_offset = text.find('=');
+  const bool has_padding = padding_offset != std::string::npos;
+  std::ranges::replace(text, '=', 'A');
   std::string bytes;
-  if (text.size() % 4 != 0 || text.find('.') != std::string::npos ||
-      !absl::Base64Unescape(text, &bytes)) {
+  if (text.size() % 4 != 0 || (has_padding && padding_offset % 4 < 2) ||
+      text.find('.') != std::string::npos || !absl::Base64Unescape(text, &bytes)) {
     throw_sql_error(SqlState::invalid_parameter_value, "invalid base64 sequence");
+  }
+  // As in PostgreSQL, every group from the first padded one on has as many bytes as that one.
+  if (has_padding) {
+    const std::string padded_groups = bytes.substr(padding_offset / 4 * 3);
+    bytes.resize(padding_offset / 4 * 3);
+    for (std::size_t offset = 0; offset < padded_groups.size(); offset += 3) {
+      bytes.append(padded_groups, offset, padding_offset % 4 - 1);
+    }
   }
   return Value::from_string(bytes);
 }

@@ -31,6 +31,7 @@ void register_binary_functions(FunctionRegistry& registry);
 void register_comparison_operators(FunctionRegistry& registry);
 void register_datetime_fields(FunctionRegistry& registry);
 void register_datetime_formatting(FunctionRegistry& registry);
+void register_datetime_parsing(FunctionRegistry& registry);
 void register_datetime_functions(FunctionRegistry& registry);
 void register_json_construction(FunctionRegistry& registry);
 void register_json_functions(FunctionRegistry& registry);

@@ -189,7 +189,11 @@ std::optional<FieldValue> extract_from_interval(std::string_view name, std::opti
 }
 
 Value extract_field(const FunctionCall& call) {
-  const std::string name = convert_to_lower_case(call.get_string(0));
+  std::string name = convert_to_lower_case(call.get_string(0));
+  // PostgreSQL compares only the first ten letters.
+  if (name.starts_with("timezone_h") || name.starts_with("timezone_m")) {
+    name = name.starts_with("timezone_h") ? "timezone_hour" : "timezone_minute";
+  }
   const std::optional<TimeUnit> unit = find_time_unit(name);
   const Type type = call.function.argument_types[1];
   const bool is_exact = call.function.result_type.is(types::numeric);
@@ -221,7 +225,10 @@ TimeUnit get_truncation_unit(const FunctionCall& call) {
   const std::string name = convert_to_lower_case(call.get_string(0));
   const std::optional<TimeUnit> unit = find_time_unit(name);
   if (!unit || (unit == TimeUnit::week && call.function.result_type.is(types::interval))) {
-    throw_invalid_unit(name, unit || name.starts_with("timezone"), call.function.result_type);
+    throw_invalid_unit(name,
+                       unit || name == "timezone" || name.starts_with("timezone_h") ||
+                           name.starts_with("timezone_m"),
+                       call.function.result_type);
   }
   return *unit;
 }

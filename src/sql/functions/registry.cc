@@ -162,6 +162,7 @@ FunctionRegistry make_builtin_registry() {
   register_binary_functions(registry);
   register_datetime_fields(registry);
   register_datetime_formatting(registry);
+  register_datetime_parsing(registry);
   register_datetime_functions(registry);
   register_json_construction(registry);
   register_json_functions(registry);

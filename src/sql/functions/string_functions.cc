@@ -313,6 +313,10 @@ class MessageFormatter {
     const std::string_view start = input_;
     const std::optional<std::int64_t> position = consume_number();
     if (position && consume_character(input_, '$')) {
+      if (position == 0) {
+        throw SqlError(SqlState::invalid_parameter_value,
+                       "format specifies argument 0, but arguments are numbered from 1");
+      }
       return position;
     }
     input_ = start;
@@ -321,7 +325,7 @@ class MessageFormatter {
 
   std::optional<std::string> take_argument(std::optional<std::int64_t> position) {
     argument_index_ = position ? static_cast<std::size_t>(*position) : argument_index_ + 1;
-    if (argument_index_ == 0 || argument_index_ >= call_.get_argument_count()) {
+    if (argument_index_ >= call_.get_argument_count()) {
       throw_sql_error(SqlState::invalid_parameter_value, "too few arguments for format()");
     }
     return call_[argument_index_].is_null()
@@ -333,15 +337,17 @@ class MessageFormatter {
     const std::optional<std::int64_t> position = consume_position();
     const bool has_minus_flag =
         !consume_while(input_, [](char character) { return character == '-'; }).empty();
-    const std::int64_t width =
-        consume_character(input_, '*')
-            ? parse_integer(take_argument(consume_position()).value_or("0"), types::int4)
-            : consume_number().value_or(0);
+    const bool has_width_argument = consume_character(input_, '*');
+    const std::optional<std::int64_t> number =
+        has_width_argument ? consume_position() : consume_number();
     if (input_.empty() || std::string_view("sIL").find(input_[0]) == not_found) {
       throw_sql_error(SqlState::invalid_parameter_value,
                       "unrecognized format() type specifier \"{}\"",
                       input_.substr(0, find_character_offset(input_, 1)));
     }
+    const std::int64_t width = has_width_argument
+                                   ? parse_integer(take_argument(number).value_or("0"), types::int4)
+                                   : number.value_or(0);
     const std::optional<std::string> argument = take_argument(position);
     if (input_[0] == 'I' && !argument) {
       throw_sql_error(SqlState::null_value_not_allowed,

@@ -248,8 +248,12 @@ class DatetimeParser {
       require_syntax(!token.empty());
       if (is_digit(token[0])) {
         numbers.push_back(consume_while(token, is_digit));
+      } else if (const std::string_view word = consume_while(token, is_letter);
+                 word == "at" || word == "on") {
+        // PostgreSQL rejects these only after the numbers before them.
+        numbers.push_back(word);
       } else {
-        const auto keyword = find_datetime_keyword(consume_while(token, is_letter));
+        const auto keyword = find_datetime_keyword(word);
         require_syntax(keyword && keyword->kind == DatetimeKeywordKind::month);
         date_.month = keyword->value;
         has_month_name = true;

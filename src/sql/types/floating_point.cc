@@ -25,6 +25,11 @@ Float parse_as(std::string_view text, Type type) {
   Float value = 0;
   const char* const end = number.data() + number.size();
   const auto result = fast_float::from_chars(number.data(), end, value);
+  if (const std::string_view parsed(number.data(), result.ptr);
+      (parsed == "0" || parsed == "-0") && result.ptr != end &&
+      (*result.ptr == 'x' || *result.ptr == 'X')) {
+    throw_unsupported("a hexadecimal floating-point number");
+  }
   if (result.ec == std::errc::invalid_argument) {
     throw_invalid_input(format_type(type), text);
   }
