@@ -41,6 +41,9 @@ Differences were fixed between runs.
 | 2,025,655, from 900000, against 15.18 | 12 | all from an overflow in that version's `right()` |
 | 964,621, from 910000, with damaged dates and simple queries | 5 | a summer-time abbreviation before a date |
 | 1,021,050, from 920000 | 0 | the first million on new seeds to pass at once |
+| 1,022,104, from 930000 | 0 | |
+| 1,008,963, from 940000, with three more generators | 4 | the width of `HH` in a negative interval; the order of two errors; an unpaired surrogate in `json` |
+| 1,016,354, from 950000, with `COPY` | 2 | `HEADER match` of input without a header |
 
 ## Date and time input
 
@@ -54,6 +57,25 @@ avoided damaged dates, now makes them on purpose (`datetime_texts.py`). Mismatch
 | One pass | 10,525 | 14 of them were accepted by both servers with different values |
 | Two passes | 23 | A summer-time abbreviation before a date; units match on ten letters; `epoch` before `T` |
 | After those fixes, two new seeds | 2, and 0 | Text that starts with `P` and overflows in the other formats |
+
+## What the generator had left out
+
+Two millions in a row then passed, which only showed the generator's limits. `to_timestamp`, for example,
+had been given nothing but the output of `to_char`. Each new generator found differences in its first run:
+
+| Generator | Statements | Mismatches | Causes |
+|---|---|---|---|
+| `to_date` and `to_timestamp` of text that follows its format roughly | 60,000 | 12,614 | Skipping of separators, repeated fields, the day of the year; 583 had different values |
+| Tokens for input syntax, formats and patterns | 30,000 | 539 | `to_char` fields of intervals; `TM`; base64 after padding; hexadecimal floats, now 0A000 |
+| Aggregates, frames, modifiers and JSON paths over typed values | 25,000 | 261 | **Wrong rows** in a `RANGE` frame over `time` with an offset in days; `percentile_cont` of intervals |
+| `COPY` with random options and data | 9,000 | 21 | An end marker with another line ending **dropped the rest of the input**; a trailing backslash |
+
+After the fixes each ran at least as many statements on new seeds without a mismatch. Binary parameters
+that are malformed, `ALTER TYPE` of all types, and settings such as `extra_float_digits` still have no generator.
+
+A stricter parser can reject a literal in a definition that an earlier version stored. Reading such a table
+failed while it had such an index, and a generated column could not be dropped. Both work now. Keeping the
+old parser for stored text would have doubled the code.
 
 ## Shared plans
 
@@ -75,7 +97,7 @@ Two were wider than their reasons:
 
 ## What the generator finds
 
-No run found wrong rows from a join, index scan, grouping or window. Almost everything was in text
+No run found wrong rows from a join, index scan or grouping. Almost everything was in text
 input. A hand-picked list of edge cases then found six regular-expression differences in its first run,
 none of which the generator's small pattern grammar could produce.
 
@@ -86,4 +108,5 @@ none of which the generator's small pattern grammar could produce.
 | The type modifier of `CASE` and `COALESCE` over constants | PostgreSQL describes the result after folding it to one branch |
 | `width_bucket` with 2^31 - 1 buckets | PostgreSQL wraps to a negative number |
 | `right(text, -2147483648)`, on servers before 15.20 | 15.18 overflows and returns the whole text |
-| Dates after the year 99999 as operands | A documented difference of Quorate |
+| Dates after the year 99999 as operands; unpaired surrogates in `json`; a percentile above 1 | Documented differences of Quorate |
+| `HEADER match` in `COPY TO` | With a second mistake in the options, the servers report different ones |

@@ -3,7 +3,7 @@
 from random import Random
 
 from expressions import split_words
-from literals import TYPES, make_digits, make_input_text, quote_text, spell_type
+from literals import TYPES, corrupt_text, make_digits, make_input_text, quote_text, spell_type
 from oracle import Statement
 
 DATETIME_TYPES = ("date", "time", "timestamp", "timestamptz", "interval")
@@ -14,6 +14,29 @@ WORDS = split_words("""
     year dec century millennium quarter P PT Y M W D H S e
 """)
 SEPARATORS = ("", "", "", " ", " ", " ", " ", "-", "-", ":", ":", ".", "/", ",", " -", " +", "_")
+FORMAT_FIELDS = {
+    "YYYY": ["2024", "1999", "24", "0"],
+    "YY": ["24", "70", "5", "2024", "600"],
+    "MM": ["01", "02", "2", "12", "13", "00"],
+    "FMMM": ["2", "11"],
+    "Mon": ["Jan", "FEB", "June"],
+    "Month": ["February", "may      ", "Sep"],
+    "DD": ["01", "7", "29", "31", "32"],
+    "DDth": ["1st", "22nd", "3"],
+    "DDD": ["001", "60", "366", "400"],
+    "Dy": ["Mon", "sun"],
+    "HH24": ["00", "9", "23", "24"],
+    "HH12": ["01", "12", "13"],
+    "MI": ["00", "5", "59", "60"],
+    "SS": ["00", "7", "59", "60"],
+    "MS": ["5", "003", "1234"],
+    "US": ["5", "000123", "1234567"],
+    "AM": ["am", "PM"],
+    "BC": ["AD", "bc"],
+    "TZH": ["+02", "-8", "05", "+16"],
+    "TZM": ["00", "30", "60"],
+}
+FORMAT_LITERALS = ("", "", " ", " ", " ", "-", "-", ":", "/", ".", ", ", "  ", " - ", "T", "é", "0")
 
 
 def generate_token(random: Random, type_name: str) -> str:
@@ -42,7 +65,23 @@ def generate_text(random: Random, type_name: str) -> str:
     return text[:index] + insertion + text[index + random.choice([0, 0, 1, 3]) :]
 
 
+def generate_formatted_statement(random: Random) -> Statement:
+    """Returns a call of to_date or to_timestamp whose text follows its format only roughly."""
+    format_text = text = ""
+    for field in random.choices(list(FORMAT_FIELDS), k=random.randint(1, 4)):
+        literal = random.choice(FORMAT_LITERALS)
+        format_text += field + (f'"{literal}"' if random.random() < 0.1 else literal)
+        text += random.choice(FORMAT_FIELDS[field])
+        text += literal if random.random() < 0.75 else random.choice(FORMAT_LITERALS)
+    if random.random() < 0.15:
+        text = corrupt_text(random, text)
+    function = random.choice(["to_date", "to_timestamp", "to_timestamp"])
+    return Statement(f"SELECT {function}({quote_text(text)}, {quote_text(format_text)})", function)
+
+
 def generate_datetime_statement(random: Random) -> Statement:
+    if random.random() < 0.25:
+        return generate_formatted_statement(random)
     type_name = random.choice(DATETIME_TYPES)
     literal = quote_text(generate_text(random, type_name))
     return Statement(f"SELECT {literal}::{spell_type(random, type_name)}", f"text as {type_name}")

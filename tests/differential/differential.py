@@ -15,18 +15,28 @@ from pathlib import Path
 from random import Random
 
 from cluster import Cluster
+from copy_texts import check_copy_statements
 from datetime_texts import generate_datetime_statement
 from expressions import ExpressionChecker
+from format_texts import generate_format_statement
 from literals import ENUM_LABELS, TIME_ZONES
 from oracle import Oracle, Statement
 from patterns import generate_pattern_statement
 from postgres_server import run_postgres
 from tables import DivergenceError, TableChecker
+from typed_calls import generate_typed_statement
 
 EXPRESSIONS_PER_SEED = 1200
 TABLE_STEPS_PER_SEED = 500
-PATTERNS_PER_SEED = 200
-DATETIME_TEXTS_PER_SEED = 200
+COPIES_PER_SEED = 50
+STATEMENTS_PER_GENERATOR = 200
+# Each returns one statement that needs no table.
+GENERATORS = (
+    generate_pattern_statement,
+    generate_datetime_statement,
+    generate_format_statement,
+    generate_typed_statement,
+)
 
 
 @dataclass
@@ -68,10 +78,10 @@ def check_seed(postgres_address: str, quorate_address: str, seed: int) -> Report
         for _ in range(TABLE_STEPS_PER_SEED):
             tables.check_random_statement()
         tables.check_contents()
-    for _ in range(PATTERNS_PER_SEED):
-        oracle.compare_statement(generate_pattern_statement(random))
-    for _ in range(DATETIME_TEXTS_PER_SEED):
-        oracle.compare_statement(generate_datetime_statement(random))
+    for generate_statement in GENERATORS:
+        for _ in range(STATEMENTS_PER_GENERATOR):
+            oracle.compare_statement(generate_statement(random))
+    check_copy_statements(oracle, random, COPIES_PER_SEED)
     for sql in ["DROP TABLE IF EXISTS t0, t1, t2", "DROP TYPE priority"]:
         oracle.compare_statement(Statement(sql, "drop"))
     oracle.close_connections()

@@ -176,3 +176,13 @@ SELECT '04:05 2024-01-02'::timestamp
 SELECT 'PM:9:81432'::interval
 SELECT 'cest 2005-02-15'::date
 SELECT '2 millenniums'::interval, '2002-03-29 epoch t0405'::timestamp
+SELECT to_timestamp('2024 -05', 'YYYY TZH'), to_timestamp('2024  -05', 'YYYY  TZH'), to_date('2024 1 60', 'YYYY MM DDD')
+SELECT to_date('2024-01-02 2025', 'YYYY-MM-DD YYYY')
+SELECT to_char('-14 months -3 days'::interval, 'DDD WW W Q RM CC Y,YYY'), to_char('04:05'::time, 'TMSS Q FM"x"')
+SELECT decode('QQ==QQ==', 'base64'), date_part('timezone_m', now())
+SELECT '0x10'::float8 -- refused
+SELECT count(*) OVER (ORDER BY x RANGE '1 day 1 hour' PRECEDING) FROM (VALUES ('01:00'::time), ('01:30'), ('09:00')) v(x)
+SELECT count(*) OVER (ORDER BY x RANGE -1 PRECEDING) FROM (VALUES (NULL::int)) v(x)
+SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY x) FROM (VALUES ('1 mon'::interval), ('2 hours')) v(x)
+SELECT '9131278616/at'::timestamptz
+SELECT to_char('-12 hours'::interval, 'HH'), to_char('-13 hours'::interval, 'HH12')

@@ -31,6 +31,8 @@ class Statement:
     is_simple_query: bool = False
     # PostgreSQL describes CASE and COALESCE of constants after it has folded them to one branch.
     compares_type_modifiers: bool = True
+    # The CopyData messages of a COPY FROM STDIN, which needs is_simple_query.
+    copy_input: tuple[bytes, ...] = ()
     # (type OID, value, format) of each parameter.
     parameters: tuple[tuple[int, bytes | None, int], ...] = ()
 
@@ -46,6 +48,23 @@ class Result:
     message: str = field(default="", compare=False)
 
 
+def finish_copy(
+    connection: pq.abc.PGconn, is_input: bool, statement: Statement
+) -> tuple[pq.abc.PGresult, list[Row]]:
+    """Returns the final result, and one row per line of output."""
+    lines: list[Row] = []
+    if is_input:
+        for data in statement.copy_input:
+            connection.put_copy_data(data)
+        connection.put_copy_end()
+        while connection.flush():
+            pass
+    else:
+        while (message := connection.get_copy_data(0))[0] >= 0:
+            lines.append((bytes(message[1]),))
+    return list(iter(connection.get_result, None))[-1], lines
+
+
 def execute_statement(connection: pq.abc.PGconn, statement: Statement) -> Result:
     types, values, formats = list(zip(*statement.parameters, strict=True)) or ((), (), ())
     if statement.is_simple_query:
@@ -54,6 +73,10 @@ def execute_statement(connection: pq.abc.PGconn, statement: Statement) -> Result
         result = connection.exec_params(
             statement.sql.encode(), values, types, formats, int(statement.has_binary_result)
         )
+    copied_lines: list[Row] = []
+    if result.status in (pq.ExecStatus.COPY_IN, pq.ExecStatus.COPY_OUT):
+        is_input = result.status == pq.ExecStatus.COPY_IN
+        result, copied_lines = finish_copy(connection, is_input, statement)
     if connection.status != pq.ConnStatus.OK:
         raise ConnectionError(f"connection lost while executing: {statement.sql}")
     if sqlstate := result.error_field(pq.DiagnosticField.SQLSTATE):
@@ -68,7 +91,7 @@ def execute_statement(connection: pq.abc.PGconn, statement: Statement) -> Result
         )
         for index in indexes
     ]
-    rows = [
+    rows = copied_lines + [
         tuple(result.get_value(row, index) for index in indexes) for row in range(result.ntuples)
     ]
     if not statement.is_ordered:
@@ -163,8 +186,9 @@ class Oracle:
             bool(expected.sqlstate) == bool(actual.sqlstate)
         )
         if outcome == "mismatch":
+            inputs = statement.parameters or statement.copy_input or ""
             description = (
-                f"{statement.sql} {statement.parameters or ''} -- {self.context}\n"
+                f"{statement.sql} {inputs} -- {self.context}\n"
                 f"   PostgreSQL: {describe_result(expected, actual)}\n"
                 f"   Quorate:    {describe_result(actual, expected)}"
             )

@@ -21,6 +21,26 @@ def test_random_statements_agree_with_postgres(tmp_path: Path, first_seed: int) 
 
 
 @pytest.mark.sanitizer
+def test_copy_edge_cases_agree_with_postgres(shared_cluster: Cluster) -> None:
+    with run_postgres() as postgres_address:
+        oracle = Oracle(postgres_address, shared_cluster.nodes[0].get_connection_string())
+        oracle.compare_statement(Statement("CREATE TABLE copied (a text, b text)", "create"))
+        for options, data in [
+            ("DELIMITER ','", b"a,b\n\\.\rc,d\n"),
+            ("FORMAT csv", b"a,b\r\n\\.\nc,d\r\n"),
+            ("FORMAT csv", b"a,b\r\n\\.\r\nc,d\r\n"),
+            ("DELIMITER ',', NULL ''", b"a,\\"),
+            ("HEADER match", b""),
+        ]:
+            sql = f"COPY copied FROM STDIN ({options})"
+            oracle.compare_statement(Statement(sql, sql, is_simple_query=True, copy_input=(data,)))
+            oracle.compare_statement(Statement("DELETE FROM copied RETURNING *", sql))
+        oracle.compare_statement(Statement("DROP TABLE copied", "drop"))
+        oracle.close_connections()
+    assert not oracle.mismatches, "\n".join(description for _, description in oracle.mismatches)
+
+
+@pytest.mark.sanitizer
 def test_edge_cases_agree_with_postgres(shared_cluster: Cluster) -> None:
     lines = Path(__file__).with_name("edge_cases.sql").read_text().splitlines()
     with run_postgres() as postgres_address:
