@@ -64,7 +64,7 @@ Less parity and longer batch intervals save packets and cost latency, so neither
 | **Two: west's also goes through the other central node** | 40,300 | 38.1 | 283 | 142 | 122,000 |
 
 At the peak nothing is dropped any more, and a relay only adds its hop. Above it, relays halve the tail. So
-they are used from 12 MiB/s on, which is about 80,000 writes a second. That threshold suits these machines; a
+they are used from 18 MiB of log a second on, which is about 80,000 writes a second. That threshold suits these machines; a
 faster network would do better with a higher one, by the latency of one hop within a site.
 
 A batch names its epoch and position, so its route cannot affect safety. The fallback does not leave the gap

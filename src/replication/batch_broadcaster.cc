@@ -11,15 +11,31 @@ void BatchBroadcaster::send_batch(std::vector<NodeId> nodes, const LiveBatch& ba
   if (nodes_.empty()) {
     return;
   }
-  const NodeId own_node = context_.group.get_identity().node;
-  const SharedBytes message = context_.encode_stream_message(nodes_, batch);
-  StreamRouter::Routes routes = router_.route_batch(
-      context_.find_site(own_node), describe_destinations(),
-      Batch::parse_prefix(batch.bytes).value().get_last_position(), message, context_.current_time);
-  for (auto& [relay, relayed_nodes] : routes.nodes_by_relay) {
-    context_.send(relay, RelayedBatch{own_node, std::move(relayed_nodes), message});
-  }
-  context_.environment.network.send(routes.direct_nodes, Channel::stream, message);
+  send_along_routes(
+      router_.route_batch(context_.find_site(context_.group.get_identity().node),
+                          describe_destinations(),
+                          Batch::parse_prefix(batch.bytes).value().get_last_position(), batch.bytes,
+                          context_.current_time),
+      batch);
+}
+
+// The sequencer's protocol thread limits the cluster's rate, so the network's thread compresses.
+void BatchBroadcaster::send_along_routes(StreamRouter::Routes routes, LiveBatch batch) const {
+  const bool is_compressed = context_.should_compress_stream_message(nodes_, batch.bytes.size());
+  Network& network = context_.environment.network;
+  network.post_send_task([&network, identity = context_.group.get_identity(), is_compressed,
+                          routes = std::move(routes), batch = std::move(batch)]() mutable {
+    SharedBytes message = encode_message(identity.boot, std::move(batch));
+    if (is_compressed) {
+      message = compress_message(std::move(message));
+    }
+    for (auto& [relay, nodes] : routes.nodes_by_relay) {
+      network.send(
+          {&relay, 1}, Channel::stream,
+          encode_message(identity.boot, RelayedBatch{identity.node, std::move(nodes), message}));
+    }
+    network.send(routes.direct_nodes, Channel::stream, std::move(message));
+  });
 }
 
 void BatchBroadcaster::handle_relayed_batch(const RelayedBatch& batch) {
@@ -37,11 +53,11 @@ void BatchBroadcaster::handle_tick() {
     return;
   }
   const GroupMember& group = context_.group;
-  for (const auto& [node, message] :
+  for (const auto& [node, bytes] :
        router_.check_relays(describe_destinations(),
                             {group.get_promised_epoch(), group.get_stable_sequence_number()},
                             context_.current_time)) {
-    context_.environment.network.send({&node, 1}, Channel::stream, message);
+    send_along_routes({.direct_nodes = {node}}, {bytes});
   }
 }
 

@@ -21,6 +21,7 @@ class BatchBroadcaster {
   void handle_tick();
 
  private:
+  void send_along_routes(StreamRouter::Routes routes, LiveBatch batch) const;
   [[nodiscard]] std::vector<StreamRouter::Destination> describe_destinations() const;
 
   ReplicaContext& context_;

@@ -64,6 +64,17 @@ SharedBytes compress_message(SharedBytes bytes) {
   return output.size() < bytes.size() ? SharedBytes(std::move(output)) : std::move(bytes);
 }
 
+SharedBytes decompress_message(SharedBytes bytes) {
+  try {
+    Decoder decoder(bytes);
+    return decoder.read_varint() == compressed_message_version
+               ? decompress_envelope(decoder.get_remaining())
+               : bytes;
+  } catch (const DecodeError&) {
+    return bytes;
+  }
+}
+
 Envelope decode_message(const SharedBytes& bytes) {
   Decoder decoder(bytes);
   return decoder.read_varint() == compressed_message_version

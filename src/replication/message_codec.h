@@ -18,6 +18,9 @@ inline constexpr std::size_t max_compressed_envelope_size = std::size_t{4} << 20
 // Returns a result of encode_message() in compressed form, or unchanged if that is no smaller or
 // exceeds max_compressed_envelope_size.
 [[nodiscard]] SharedBytes compress_message(SharedBytes bytes);
+// The inverse of compress_message(). Returns a malformed message unchanged, for decode_message() to
+// report.
+[[nodiscard]] SharedBytes decompress_message(SharedBytes bytes);
 // Takes either form. Throws DecodeError.
 [[nodiscard]] Envelope decode_message(const SharedBytes& bytes);
 

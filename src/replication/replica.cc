@@ -58,6 +58,7 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
 
 void Replica::Implementation::start() {
   update_peers();
+  context_.environment.network.set_receive_filter(decompress_message);
   context_.environment.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
     run_event([&] { handle_message(sender, bytes); });
   });

@@ -8,8 +8,8 @@
 namespace quorate {
 namespace {
 
-// Compressing this much takes the protocol thread about 3 ms.
-constexpr std::size_t max_inline_compression_size = std::size_t{1} << 20U;
+// Compressing this much holds up other messages for about 3 ms.
+constexpr std::size_t max_compressed_stream_message_size = std::size_t{1} << 20U;
 
 Channel select_channel(const PeerMessage& message) {
   if (std::holds_alternative<GroupMessage>(message) ||
@@ -44,13 +44,10 @@ bool ReplicaContext::should_compress(std::span<const NodeId> destinations) const
   });
 }
 
-SharedBytes ReplicaContext::encode_stream_message(std::span<const NodeId> destinations,
-                                                  PeerMessage message) const {
-  SharedBytes bytes = encode_message(group.get_identity().boot, std::move(message));
-  return bytes.size() >= options.min_compressed_message_size &&
-                 bytes.size() <= max_inline_compression_size && should_compress(destinations)
-             ? compress_message(std::move(bytes))
-             : bytes;
+bool ReplicaContext::should_compress_stream_message(std::span<const NodeId> destinations,
+                                                    std::size_t size) const {
+  return size >= options.min_compressed_message_size &&
+         size <= max_compressed_stream_message_size && should_compress(destinations);
 }
 
 void ReplicaContext::send(std::span<const NodeId> destinations, PeerMessage message) const {
@@ -58,10 +55,12 @@ void ReplicaContext::send(std::span<const NodeId> destinations, PeerMessage mess
     return;
   }
   const Channel channel = select_channel(message);
-  environment.network.send(destinations, channel,
-                           std::holds_alternative<SubmissionBatch>(message)
-                               ? encode_stream_message(destinations, std::move(message))
-                               : encode_message(group.get_identity().boot, std::move(message)));
+  const bool has_submissions = std::holds_alternative<SubmissionBatch>(message);
+  SharedBytes bytes = encode_message(group.get_identity().boot, std::move(message));
+  if (has_submissions && should_compress_stream_message(destinations, bytes.size())) {
+    bytes = compress_message(std::move(bytes));
+  }
+  environment.network.send(destinations, channel, std::move(bytes));
 }
 
 }  // namespace quorate

@@ -43,10 +43,10 @@ struct ReplicaContext {
   [[nodiscard]] std::string_view find_site(NodeId node) const;
   // Within a site, bandwidth costs less than the processor time to save it.
   [[nodiscard]] bool should_compress(std::span<const NodeId> destinations) const;
+  // The same for a LiveBatch or a SubmissionBatch of `size` bytes, which commits wait for.
+  [[nodiscard]] bool should_compress_stream_message(std::span<const NodeId> destinations,
+                                                    std::size_t size) const;
 
-  // The bytes of a LiveBatch or a SubmissionBatch, compressed if that helps.
-  [[nodiscard]] SharedBytes encode_stream_message(std::span<const NodeId> destinations,
-                                                  PeerMessage message) const;
   // A LiveBatch goes through the BatchBroadcaster instead.
   void send(std::span<const NodeId> destinations, PeerMessage message) const;
   void send(NodeId destination, PeerMessage message) const {

@@ -20,10 +20,9 @@ bool contains_node(std::span<const StreamRouter::Destination> destinations, Node
 
 StreamRouter::Routes StreamRouter::route_batch(std::string_view own_site,
                                                std::span<const Destination> destinations,
-                                               LogPosition last_position,
-                                               const SharedBytes& message,
+                                               LogPosition last_position, const SharedBytes& bytes,
                                                MonotonicTime current_time) {
-  update_rate(message.size(), current_time);
+  update_rate(bytes.size(), current_time);
   for (auto& [node, state] : nodes_) {
     if (!is_stream_heavy_ || !contains_node(destinations, node) ||
         !contains_node(destinations, state.relay)) {
@@ -41,7 +40,7 @@ StreamRouter::Routes StreamRouter::route_batch(std::string_view own_site,
   std::erase_if(routes.direct_nodes,
                 [&](NodeId node) { return routes.nodes_by_relay.contains(node); });
   if (!routes.nodes_by_relay.empty()) {
-    sent_batches_.push_back({last_position, current_time, message});
+    sent_batches_.push_back({last_position, current_time, bytes});
   }
   return routes;
 }
@@ -105,7 +104,7 @@ std::vector<StreamRouter::Retransmission> StreamRouter::check_relays(
     state.hold_down_end_time = current_time + hold_down_duration;
     for (const SentBatch& batch : sent_batches_) {
       if (batch.last_position > destination.acknowledged_position) {
-        retransmissions.push_back({destination.node, batch.message});
+        retransmissions.push_back({destination.node, batch.bytes});
       }
     }
   }

@@ -37,16 +37,16 @@ class StreamRouter {
   };
   struct Retransmission {
     NodeId node;
-    SharedBytes message;
+    SharedBytes bytes;
   };
 
   // `options` must outlive the router.
   explicit StreamRouter(const ReplicaOptions& options) : options_(options) {}
 
-  // `message` holds the batch that ends at `last_position`.
+  // `bytes` are the batch, which ends at `last_position`.
   [[nodiscard]] Routes route_batch(std::string_view own_site,
                                    std::span<const Destination> destinations,
-                                   LogPosition last_position, const SharedBytes& message,
+                                   LogPosition last_position, const SharedBytes& bytes,
                                    MonotonicTime current_time);
   // Bypasses the relays that have failed, and returns what they may not have passed on, in order.
   [[nodiscard]] std::vector<Retransmission> check_relays(std::span<const Destination> destinations,
@@ -63,7 +63,7 @@ class StreamRouter {
   struct SentBatch {
     LogPosition last_position;
     MonotonicTime send_time;
-    SharedBytes message;
+    SharedBytes bytes;
   };
   struct NodeState {
     // Zero if batches go to the node directly.

@@ -8,6 +8,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include "common/executor.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
 
@@ -49,19 +50,28 @@ struct PeerAddress {
 
 // Best-effort messaging between authenticated nodes. Messages are never corrupted, but may be lost:
 // queues are bounded, and drop messages when full or when the destination is unreachable.
-// Every method is called, and the receiver is invoked, on the protocol thread's executor.
+// Unless a method says otherwise, it is called, and the receiver is invoked, on the protocol
+// thread's executor.
 class Network {
  public:
   using Receiver = absl::AnyInvocable<void(NodeId sender, SharedBytes message)>;
+  using MessageFilter = SharedBytes (*)(SharedBytes message);
 
   virtual ~Network() = default;
 
   // Never blocks and never invokes the receiver. Ignores unknown destinations and the local node.
   // One call with several destinations is cheaper than several calls.
   virtual void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) = 0;
+  // Runs `task` on the thread that transmits, in the order of these calls and before its next
+  // transmission, so that preparing a message costs the protocol thread nothing. The task may call
+  // send(), and no other method.
+  virtual void post_send_task(Task task) = 0;
   // Replaces the set of nodes that may exchange messages with this one. May include the local node.
   virtual void set_peers(std::vector<PeerAddress> peers) = 0;
   virtual void set_receiver(Receiver receiver) = 0;
+  // Messages pass through `filter`, on the thread that receives, before they are delivered.
+  // The filter may enlarge messages, so it is skipped while the queue of deliveries is full.
+  virtual void set_receive_filter(MessageFilter filter) = 0;
   // Bytes that send() accepted for `destination` and that have not been transmitted yet.
   [[nodiscard]] virtual std::size_t get_queued_byte_count(NodeId destination,
                                                           Channel channel) const = 0;

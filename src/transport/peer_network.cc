@@ -1,6 +1,7 @@
 #include "transport/peer_network.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -88,10 +89,13 @@ class UdpPeerNetwork final : public PeerNetwork,
         outbox_.push_back({destination, channel, message});
       }
     }
-    if (!outbox_.empty() && !std::exchange(is_cycle_posted_, true)) {
-      lock.unlock();
-      loop_.post([this] { run_posted_cycle(); });
-    }
+    request_cycle(lock);
+  }
+
+  void post_send_task(Task task) override {
+    std::unique_lock lock(mutex_);
+    send_tasks_.push_back(std::move(task));
+    request_cycle(lock);
   }
 
   void set_peers(std::vector<PeerAddress> peers) override {
@@ -113,6 +117,8 @@ class UdpPeerNetwork final : public PeerNetwork,
   }
 
   void set_receiver(Receiver receiver) override { deliveries_->set_receiver(std::move(receiver)); }
+
+  void set_receive_filter(MessageFilter filter) override { receive_filter_ = filter; }
 
   std::size_t get_queued_byte_count(NodeId destination, Channel channel) const override {
     const std::lock_guard lock(mutex_);
@@ -167,6 +173,15 @@ class UdpPeerNetwork final : public PeerNetwork,
     std::erase_if(entries_by_id, [&](const auto& entry) {
       return std::ranges::find(peers, entry.first, &PeerAddress::id) == peers.end();
     });
+  }
+
+  // Precondition for both: mutex_ is held.
+  bool has_outbound_work() const { return !outbox_.empty() || !send_tasks_.empty(); }
+  void request_cycle(std::unique_lock<std::mutex>& lock) {
+    if (has_outbound_work() && !std::exchange(is_cycle_posted_, true)) {
+      lock.unlock();
+      loop_.post([this] { run_posted_cycle(); });
+    }
   }
 
   // ConnectionService::Listener, on the connection thread.
@@ -225,7 +240,9 @@ class UdpPeerNetwork final : public PeerNetwork,
   }
   bool can_accept_messages(Channel channel) override { return !deliveries_->is_full(channel); }
   void deliver_message(NodeId sender, Channel channel, SharedBytes message) override {
-    deliveries_->push_message(sender, channel, std::move(message));
+    const MessageFilter filter = deliveries_->is_full(channel) ? nullptr : receive_filter_.load();
+    deliveries_->push_message(sender, channel,
+                              filter != nullptr ? filter(std::move(message)) : std::move(message));
   }
 
   // DescriptorHandler.
@@ -235,7 +252,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   void run_posted_cycle() {
     run_cycle();
     const std::lock_guard lock(mutex_);
-    is_cycle_posted_ = !outbox_.empty();
+    is_cycle_posted_ = has_outbound_work();
     if (is_cycle_posted_) {
       loop_.post([this] { run_posted_cycle(); });
     }
@@ -276,7 +293,19 @@ class UdpPeerNetwork final : public PeerNetwork,
     }
   }
 
+  void run_send_tasks() {
+    {
+      const std::lock_guard lock(mutex_);
+      taken_tasks_.swap(send_tasks_);
+    }
+    for (Task& task : taken_tasks_) {
+      task();
+    }
+    taken_tasks_.clear();
+  }
+
   void transmit_packets() {
+    run_send_tasks();
     const MonotonicTime now = get_current_time();
     take_outbox(now);
     const MonotonicTime deadline = protocol_.transmit_packets(now);
@@ -394,6 +423,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
   std::unique_ptr<ConnectionService> connections_;
+  std::atomic<MessageFilter> receive_filter_{nullptr};
 
   // Guarded by mutex_.
   mutable std::mutex mutex_;
@@ -401,6 +431,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::optional<std::vector<PeerAddress>> new_peers_;
   bool has_peer_list_ = false;
   std::vector<OutboundMessage> outbox_;
+  std::vector<Task> send_tasks_;
   bool is_cycle_posted_ = false;
 
   std::optional<UdpSocket> socket_;
@@ -408,6 +439,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::map<NodeId, Link> links_;
   CycleLimiter cycle_limiter_;
   std::vector<OutboundMessage> taken_messages_;
+  std::vector<Task> taken_tasks_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   MonotonicTime next_statistics_time_;
   EpollLoop loop_{"peer-udp"};

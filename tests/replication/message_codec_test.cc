@@ -24,6 +24,8 @@ TEST(MessageCodecTest, TextWithoutRepetitionsShrinksAndIsRestored) {
   const SharedBytes compressed = compress_message(message);
   EXPECT_LT(compressed.size(), 6'500U);
   EXPECT_EQ(encode(decode_message(compressed)), message.get_view());
+  EXPECT_EQ(decompress_message(compressed).get_view(), message.get_view());
+  EXPECT_EQ(decompress_message(message).get_view(), message.get_view());
 }
 
 TEST(MessageCodecTest, IncompressibleAndOversizedMessagesStayUnchanged) {
@@ -49,7 +51,7 @@ TEST(MessageCodecTest, DeclaredSizeAboveTheLimitIsRejected) {
   encoder.write_fixed(std::uint32_t{0xFD2FB528});
   encoder.write_fixed(std::uint8_t{0xE0});
   encoder.write_fixed(std::uint64_t{1} << 40U);
-  EXPECT_THROW((void)decode_message(SharedBytes(bytes)), DecodeError);
+  EXPECT_THROW((void)decode_message(decompress_message(SharedBytes(bytes))), DecodeError);
 }
 
 TEST(MessageCodecTest, LaterFormatVersionIsRejected) {

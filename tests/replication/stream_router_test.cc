@@ -16,8 +16,8 @@ constexpr NodeId central{1};
 constexpr NodeId east_1{2};
 constexpr NodeId east_2{3};
 constexpr NodeId west{4};
-constexpr std::size_t light_batch_size = 9'000;
-constexpr std::size_t heavy_batch_size = 20'000;
+constexpr std::size_t light_batch_size = 14'000;
+constexpr std::size_t heavy_batch_size = 30'000;
 
 // A sequencer in central orders one batch per millisecond, and each is stable at once.
 class StreamRouterTest : public testing::Test {

@@ -122,7 +122,7 @@ void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
   }
   endpoint->executor_.dispatch(
       [endpoint, sender_id = node_ids_[sender], message = std::move(message)]() mutable {
-        endpoint->receiver_(sender_id, std::move(message));
+        endpoint->receiver_(sender_id, endpoint->receive_filter_(std::move(message)));
       });
 }
 

@@ -75,6 +75,16 @@ class TestNode {
   void send_message(NodeId destination, Channel channel, std::string message) {
     run_task([&] { network_->send({&destination, 1}, channel, SharedBytes(std::move(message))); });
   }
+  void send_message_from_task(NodeId destination, std::string message) {
+    run_task([&] {
+      network_->post_send_task([this, destination, bytes = SharedBytes(std::move(message))] {
+        network_->send({&destination, 1}, Channel::stream, bytes);
+      });
+    });
+  }
+  void set_receive_filter(Network::MessageFilter filter) {
+    run_task([&] { network_->set_receive_filter(filter); });
+  }
   void set_peers(std::vector<PeerAddress> peers) {
     run_task([&] { network_->set_peers(std::move(peers)); });
   }
@@ -187,6 +197,20 @@ TEST_F(PeerNetworkTest, ReconnectsToARestartedPeer) {
       return !messages.empty() && messages.back().second == response;
     }));
   }
+}
+
+TEST_F(PeerNetworkTest, SendTasksKeepTheirOrderAndMessagesPassTheFilter) {
+  const auto a = start_node(a_, {b_});
+  const auto b = start_node(b_, {a_});
+  b->set_receive_filter(
+      [](SharedBytes message) { return SharedBytes(std::string(message.get_view()) + "!"); });
+  ASSERT_TRUE(a->wait_until_connected(b_));
+  std::vector<std::pair<NodeId, std::string>> expected_messages;
+  for (int index = 0; index < 100; ++index) {
+    a->send_message_from_task(b_.id, std::to_string(index));
+    expected_messages.emplace_back(a_.id, std::to_string(index) + "!");
+  }
+  EXPECT_EQ(b->wait_for_messages(expected_messages.size()), expected_messages);
 }
 
 TEST_F(PeerNetworkTest, RelaysToAPeerThatCannotBeDialed) {
