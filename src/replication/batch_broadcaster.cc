@@ -49,6 +49,7 @@ void BatchBroadcaster::handle_relayed_batch(const RelayedBatch& batch) {
 }
 
 void BatchBroadcaster::handle_tick() {
+  router_.record_retransmissions(context_.environment.network.count_retransmitted_packets());
   if (!router_.has_relayed_batches()) {
     return;
   }

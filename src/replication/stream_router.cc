@@ -8,6 +8,10 @@ namespace {
 constexpr Duration rate_period = std::chrono::milliseconds(250);
 // Relaying continues down to this share of the rate that starts it, so routes do not oscillate.
 constexpr double min_continued_rate_fraction = 0.85;
+// Random loss defeats the parity of a block or two in a period; an overflowing queue, of dozens.
+constexpr std::uint64_t min_burst_packet_count = 100;
+// After such a burst, this share of the usual rate starts relaying.
+constexpr double lossy_rate_fraction = 0.5;
 // A relayed node may be this many relay timeouts behind the quorum.
 constexpr int max_lag_timeout_count = 3;
 
@@ -48,8 +52,15 @@ StreamRouter::Routes StreamRouter::route_batch(std::string_view own_site,
 void StreamRouter::update_rate(std::size_t byte_count, MonotonicTime current_time) {
   const Duration elapsed = current_time - period_start_time_;
   if (elapsed >= rate_period) {
+    // A much longer period is the time before this node was the sequencer.
+    if (elapsed < 2 * rate_period &&
+        retransmitted_packet_count_ >= period_start_packet_count_ + min_burst_packet_count) {
+      loss_expiry_time_ = current_time + loss_memory_duration;
+    }
+    period_start_packet_count_ = retransmitted_packet_count_;
     is_stream_heavy_ = static_cast<double>(period_byte_count_) / to_seconds(elapsed) >=
                        static_cast<double>(options_.min_relayed_bytes_per_second) *
+                           (current_time < loss_expiry_time_ ? lossy_rate_fraction : 1) *
                            (is_stream_heavy_ ? min_continued_rate_fraction : 1);
     period_start_time_ = current_time;
     period_byte_count_ = 0;

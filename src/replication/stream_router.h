@@ -21,6 +21,9 @@ class StreamRouter {
   // After its relay has failed, a node gets direct copies for this long.
   static constexpr Duration hold_down_duration = std::chrono::seconds(1);
 
+  // After a burst of loss, a lighter stream is relayed too for this long.
+  static constexpr Duration loss_memory_duration = std::chrono::minutes(2);
+
   // A node that receives the stream.
   struct Destination {
     NodeId node;
@@ -56,6 +59,10 @@ class StreamRouter {
   void record_message(NodeId sender, MonotonicTime current_time) {
     nodes_[sender].message_time = current_time;
   }
+  // Takes the network's running count of retransmitted packets.
+  void record_retransmissions(std::uint64_t packet_count) {
+    retransmitted_packet_count_ = packet_count;
+  }
   // While false, check_relays() has nothing to do.
   [[nodiscard]] bool has_relayed_batches() const { return !sent_batches_.empty(); }
 
@@ -87,6 +94,9 @@ class StreamRouter {
   std::deque<SentBatch> sent_batches_;
   MonotonicTime period_start_time_;
   std::uint64_t period_byte_count_ = 0;
+  std::uint64_t retransmitted_packet_count_ = 0;
+  std::uint64_t period_start_packet_count_ = 0;
+  MonotonicTime loss_expiry_time_;
   bool is_stream_heavy_ = false;
 };
 

@@ -75,6 +75,8 @@ class Network {
   // Bytes that send() accepted for `destination` and that have not been transmitted yet.
   [[nodiscard]] virtual std::size_t get_queued_byte_count(NodeId destination,
                                                           Channel channel) const = 0;
+  // Packets that were sent again because parity did not repair their block, over all current peers.
+  [[nodiscard]] virtual std::uint64_t count_retransmitted_packets() const = 0;
   // The latest message version that `peer` has announced, or base_message_version. After the peer
   // restarts, the value can briefly be that of its previous process.
   [[nodiscard]] virtual std::uint32_t get_message_version(NodeId peer) const = 0;

@@ -129,6 +129,15 @@ class UdpPeerNetwork final : public PeerNetwork,
                                                  position->second.queued_byte_counts[index];
   }
 
+  std::uint64_t count_retransmitted_packets() const override {
+    const std::lock_guard lock(mutex_);
+    std::uint64_t packet_count = 0;
+    for (const auto& [id, peer] : shared_peers_) {
+      packet_count += peer.statistics.retransmitted_packet_count;
+    }
+    return packet_count;
+  }
+
   std::uint32_t get_message_version(NodeId peer) const override {
     const std::lock_guard lock(mutex_);
     const auto position = shared_peers_.find(peer);

@@ -30,6 +30,9 @@ struct ManualExecutor final : Executor {
 };
 
 struct RecordingNetwork final : Network {
+  void post_send_task(Task task) override { task(); }
+  void set_receive_filter(MessageFilter /*filter*/) override {}
+  [[nodiscard]] std::uint64_t count_retransmitted_packets() const override { return 0; }
   void send(std::span<const NodeId>, Channel, SharedBytes message) override {
     messages.push_back(decode<Envelope>(message).message);
   }

@@ -68,6 +68,20 @@ TEST_F(StreamRouterTest, OnlyAHeavyStreamIsRelayed) {
   EXPECT_FALSE(router_.has_relayed_batches());
 }
 
+TEST_F(StreamRouterTest, BurstOfLossMakesALighterStreamRelayedForAWhile) {
+  run_stream(1s, light_batch_size);
+  router_.record_retransmissions(20);
+  run_stream(1s, light_batch_size);
+  EXPECT_THAT(routes_.nodes_by_relay, IsEmpty());
+  router_.record_retransmissions(500);
+  run_stream(1s, light_batch_size);
+  EXPECT_THAT(routes_.direct_nodes, IsEmpty());
+  run_stream(1s, light_batch_size / 3);
+  EXPECT_THAT(routes_.nodes_by_relay, IsEmpty());
+  run_stream(StreamRouter::loss_memory_duration, light_batch_size);
+  EXPECT_THAT(routes_.nodes_by_relay, IsEmpty());
+}
+
 TEST_F(StreamRouterTest, SilentRelayIsBypassedAndWhatItLostIsSentAgain) {
   run_stream(1s, heavy_batch_size);
   silent_nodes_ = {east_2};

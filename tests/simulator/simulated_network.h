@@ -38,6 +38,7 @@ class SimulatedNetwork {
                                                     Channel /*channel*/) const override {
       return 0;
     }
+    [[nodiscard]] std::uint64_t count_retransmitted_packets() const override { return 0; }
     [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const override;
 
    private:

@@ -202,8 +202,10 @@ TEST_F(PeerNetworkTest, ReconnectsToARestartedPeer) {
 TEST_F(PeerNetworkTest, SendTasksKeepTheirOrderAndMessagesPassTheFilter) {
   const auto a = start_node(a_, {b_});
   const auto b = start_node(b_, {a_});
-  b->set_receive_filter(
-      [](SharedBytes message) { return SharedBytes(std::string(message.get_view()) + "!"); });
+  b->set_receive_filter([](SharedBytes message) {
+    message = SharedBytes(std::string(message.get_view()) + "!");
+    return message;
+  });
   ASSERT_TRUE(a->wait_until_connected(b_));
   std::vector<std::pair<NodeId, std::string>> expected_messages;
   for (int index = 0; index < 100; ++index) {
