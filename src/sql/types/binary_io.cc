@@ -23,6 +23,9 @@ constexpr std::uint16_t numeric_nan = 0xC000;
 constexpr std::uint16_t numeric_infinity = 0xD000;
 constexpr std::uint16_t numeric_negative_infinity = 0xF000;
 constexpr char jsonb_version = 1;
+constexpr Oid first_unstable_oid = 10'000;
+// PostgreSQL's limit. A lower count that the input cannot hold is reported as missing data.
+constexpr std::uint32_t max_declared_element_count = 134'217'727;
 
 std::string_view read_bytes(std::string_view& input, std::size_t byte_count) {
   if (input.size() < byte_count) {
@@ -56,6 +59,9 @@ Value read_numeric(std::string_view& input) {
   const int weight = read_integer<std::int16_t>(input);
   const auto sign = read_integer<std::uint16_t>(input);
   const int scale = read_integer<std::uint16_t>(input);
+  if (scale > max_numeric_scale) {
+    throw_invalid_binary("numeric scale is out of range");
+  }
   NumericDigits number{.is_negative = sign == numeric_negative,
                        .scale = 4 * (group_count - weight - 1)};
   for (int index = 0; index < group_count; ++index) {
@@ -77,9 +83,6 @@ Value read_numeric(std::string_view& input) {
       break;
     default:
       throw_invalid_binary("unknown numeric sign");
-  }
-  if (scale > max_numeric_scale) {
-    throw_invalid_binary("numeric scale is out of range");
   }
   const auto digit_count = std::ssize(number.digits) + scale - number.scale;
   number.digits.resize(static_cast<std::size_t>(std::max<std::ptrdiff_t>(digit_count, 0)), '0');
@@ -120,13 +123,19 @@ void write_numeric(std::string& output, const Value& value) {
 
 Value read_array(std::string_view& input, Type array_type, const EvaluationContext& context) {
   const Type element_type = get_element_type(array_type);
-  const auto dimension_count = read_integer<std::uint32_t>(input);
-  const auto flags = read_integer<std::uint32_t>(input);
-  const Oid element_oid = read_integer<Oid>(input);
-  if (dimension_count > 6 || flags > 1) {
+  const auto dimension_count = read_integer<std::int32_t>(input);
+  if (dimension_count > 6) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "number of array dimensions ({}) exceeds the maximum allowed (6)",
+                    dimension_count);
+  }
+  if (dimension_count < 0 || read_integer<std::uint32_t>(input) > 1) {
     throw_invalid_binary("invalid array header");
   }
-  if (element_oid != element_type.oid) {
+  // An enum has another OID in the database that wrote the data.
+  if (const Oid element_oid = read_integer<Oid>(input);
+      element_oid != element_type.oid &&
+      std::max(element_oid, element_type.oid) < first_unstable_oid) {
     throw_sql_error(SqlState::datatype_mismatch,
                     "binary data has array element type {} instead of expected {}", element_oid,
                     element_type.oid);
@@ -139,7 +148,8 @@ Value read_array(std::string_view& input, Type array_type, const EvaluationConte
   }
   const auto element_count = read_integer<std::uint32_t>(input);
   const auto lower_bound = read_integer<std::int32_t>(input);
-  if (element_count > max_array_element_count ||
+  if (element_count > max_declared_element_count ||
+      std::min<std::size_t>(element_count, input.size() / 4) > max_array_element_count ||
       !std::in_range<std::int32_t>(std::int64_t{lower_bound} + element_count)) {
     throw_sql_error(SqlState::program_limit_exceeded, "array size exceeds the maximum allowed ({})",
                     max_array_element_count);
@@ -148,6 +158,9 @@ Value read_array(std::string_view& input, Type array_type, const EvaluationConte
   elements.reserve(std::min<std::size_t>(element_count, input.size() / 4));
   while (elements.size() < element_count) {
     const auto size = read_integer<std::int32_t>(input);
+    if (size < -1 || size > std::ssize(input)) {
+      throw_invalid_binary("insufficient data left in message");
+    }
     if (size == -1 && is_vector_type(array_type)) {
       throw_invalid_binary("vector contains NULL");
     }
