@@ -44,6 +44,9 @@ Differences were fixed between runs.
 | 1,022,104, from 930000 | 0 | |
 | 1,008,963, from 940000, with three more generators | 4 | the width of `HH` in a negative interval; the order of two errors; an unpaired surrogate in `json` |
 | 1,016,354, from 950000, with `COPY` | 2 | `HEADER match` of input without a header |
+| 1,015,933, from 960000 | 0 | |
+| 1,016,660, from 970000 | 1 | PostgreSQL overflows on day 332 of the year 74400405 |
+| 1,030,923, from 980000, with damaged binary parameters | 0 | |
 
 ## Date and time input
 
@@ -69,9 +72,10 @@ had been given nothing but the output of `to_char`. Each new generator found dif
 | Tokens for input syntax, formats and patterns | 30,000 | 539 | `to_char` fields of intervals; `TM`; base64 after padding; hexadecimal floats, now 0A000 |
 | Aggregates, frames, modifiers and JSON paths over typed values | 25,000 | 261 | **Wrong rows** in a `RANGE` frame over `time` with an offset in days; `percentile_cont` of intervals |
 | `COPY` with random options and data | 9,000 | 21 | An end marker with another line ending **dropped the rest of the input**; a trailing backslash |
+| Damaged binary parameters | about 6,000 | 436 | SQLSTATEs of array headers; an element OID from another database |
 
-After the fixes each ran at least as many statements on new seeds without a mismatch. Binary parameters
-that are malformed, `ALTER TYPE` of all types, and settings such as `extra_float_digits` still have no generator.
+After the fixes each ran at least as many statements on new seeds without a mismatch.
+`ALTER TYPE` of all types, and settings such as `extra_float_digits` still have no generator.
 
 A stricter parser can reject a literal in a definition that an earlier version stored. Reading such a table
 failed while it had such an index, and a generated column could not be dropped. Both work now. Keeping the
@@ -109,4 +113,5 @@ none of which the generator's small pattern grammar could produce.
 | `width_bucket` with 2^31 - 1 buckets | PostgreSQL wraps to a negative number |
 | `right(text, -2147483648)`, on servers before 15.20 | 15.18 overflows and returns the whole text |
 | Dates after the year 99999 as operands; unpaired surrogates in `json`; a percentile above 1 | Documented differences of Quorate |
+| A year in the millions with a day number; a damaged version of binary `jsonb` | PostgreSQL wraps around, and reports an internal error |
 | `HEADER match` in `COPY TO` | With a second mistake in the options, the servers report different ones |

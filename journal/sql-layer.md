@@ -33,7 +33,7 @@ free slots are unchanged. An operator tree is kept per plan and thread, and rese
 | Update a parcel | 17 | 0.61 |
 | Both in one statement, with a data-modifying `WITH` | 36 | 1.33 |
 
-The executor is a few percent of the budget, so it got no further tuning.
+With warm caches the executor is a few percent of the budget; [request-cpu.md](request-cpu.md) has the cold case.
 
 The design has one trap: a slot is an identity as well as a location. `SELECT a AS x, a AS y` in a
 subquery first shared one slot, and `GROUP BY ROLLUP (x, y)` above it then could not set only `y` to

@@ -1,5 +1,6 @@
 """Input for the date and time types that is damaged, meant for another type, or random tokens."""
 
+import re
 from random import Random
 
 from expressions import split_words
@@ -14,6 +15,8 @@ WORDS = split_words("""
     year dec century millennium quarter P PT Y M W D H S e
 """)
 SEPARATORS = ("", "", "", " ", " ", " ", " ", "-", "-", ":", ":", ".", "/", ",", " -", " +", "_")
+# PostgreSQL can overflow on a year in the millions with a day number, or a long compact date.
+WRAPPING_YEAR = re.compile(r"\d{7}\D+\d{3}(?!\d)|\d{14}")
 FORMAT_FIELDS = {
     "YYYY": ["2024", "1999", "24", "0"],
     "YY": ["24", "70", "5", "2024", "600"],
@@ -83,5 +86,8 @@ def generate_datetime_statement(random: Random) -> Statement:
     if random.random() < 0.25:
         return generate_formatted_statement(random)
     type_name = random.choice(DATETIME_TYPES)
-    literal = quote_text(generate_text(random, type_name))
+    text = generate_text(random, type_name)
+    while type_name != "interval" and WRAPPING_YEAR.search(text):
+        text = generate_text(random, type_name)
+    literal = quote_text(text)
     return Statement(f"SELECT {literal}::{spell_type(random, type_name)}", f"text as {type_name}")

@@ -14,6 +14,7 @@ from literals import (
     JSON_KEYS,
     TIME_ZONES,
     TYPES,
+    corrupt_bytes,
     corrupt_text,
     make_input_text,
     quote_text,
@@ -571,6 +572,12 @@ class ExpressionChecker:
         if result := self._oracle.compare_statement(statement):
             parameter = (result.columns[0][1], result.rows[0][0], 1)
             self._oracle.compare_statement(Statement("SELECT $1", label, parameters=(parameter,)))
+            # PostgreSQL reports an unknown version of jsonb as an internal error.
+            if (value := parameter[1]) and type_name != "jsonb":
+                parameters = ((parameter[0], corrupt_bytes(self._random, value), 1),)
+                self._oracle.compare_statement(
+                    Statement("SELECT $1", f"damaged {label}", parameters=parameters)
+                )
 
     def check_random_expression(self) -> None:
         kind = self._random.random()

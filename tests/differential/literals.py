@@ -200,3 +200,11 @@ def corrupt_text(random: Random, text: str) -> str:
     return random.choice(
         [f" {text} ", text[:index], text[:index] + random.choice("!9 ") + text[index:], ""]
     )
+
+
+def corrupt_bytes(random: Random, value: bytes) -> bytes:
+    index = random.randrange(len(value))
+    byte = bytes([random.choice([0, 1, 2, 0x40, 0x7F, 0x80, 0xFF])])
+    return random.choice(
+        [value[:index], value + byte] + [value[:index] + byte + value[index + 1 :]] * 4
+    )
