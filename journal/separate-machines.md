@@ -105,9 +105,3 @@ much later. The load with the small budget then ran without a handover.
 | `3f30edf` | 17.6 | Both, and blocks aligned to pages | Holds 60,000/s |
 
 The changes were not measured one at a time on these machines.
-
-## Open
-
-- A donor whose checkpoint fills its disk keeps donating and stalls its own clients. It should end the
-  transfer, or pause compaction.
-- A joiner whose installed snapshot is too old needs room for a second one.

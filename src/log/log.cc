@@ -8,7 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/assert.h"
-#include "log/evicted_files.h"
+#include "common/removed_files.h"
 #include "log/manifest.h"
 #include "log/recovery.h"
 #include "log/segment.h"
@@ -453,7 +453,7 @@ class Log::Implementation {
 
   // The evicting thread's state.
   std::uint64_t first_cached_id_ = 0;
-  log_format::EvictedFiles evicted_files_;
+  RemovedFiles<File> evicted_files_{/*max_file_count=*/2};
 
   // Held across manifest writes, and never by append or sync unless the segment is full.
   // Locked before state_mutex_.

@@ -7,7 +7,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "log/evicted_files.h"
+#include "common/removed_files.h"
 #include "log_test_support.h"
 #include "simulated_file_system.h"
 
@@ -84,10 +84,10 @@ TEST_F(LogTest, EvictionStopsAtRetentionSize) {
   EXPECT_LE(log->get_size(), 20000U);
 }
 
-TEST(EvictedFilesTest, FreesInStepsAndBoundsTheBacklog) {
+TEST(RemovedFilesTest, FreesInStepsAndBoundsTheBacklog) {
   constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
   simulation::SimulatedFileSystem file_system(1);
-  log_format::EvictedFiles evicted_files;
+  RemovedFiles<File> evicted_files(2);
   std::vector<std::shared_ptr<File>> files;
   for (const char* name : {"first", "second", "third"}) {
     files.push_back(file_system.open_file(name, OpenMode::create_if_missing).value());
@@ -232,7 +232,7 @@ TEST_F(PosixLogTest, EvictionLeavesAHardLinkWhole) {
   ASSERT_TRUE(file->resize(size).ok());
   std::filesystem::create_hard_link(directory / "log/segment", directory / "copy");
   ASSERT_TRUE(file_system->remove_file("segment").ok());
-  log_format::EvictedFiles evicted_files;
+  RemovedFiles<File> evicted_files(2);
   evicted_files.add_file(file);
   evicted_files.shrink_oldest_file();
   EXPECT_EQ(std::filesystem::file_size(directory / "copy"), size);
