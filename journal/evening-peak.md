@@ -74,8 +74,8 @@ Everything that writes or frees blocks is now paced:
 | Flushes, compactions, obsolete table files | Rates that grow with the backlog, and fewer compactions (`storage-cpu.md`) |
 | Replaced databases and finished checkpoints | Truncated over up to a minute |
 
-The first three together took a 4-minute run from 125 to 54 ms on a machine that other work shared. The
-table above is each one's own evidence; they were not switched on one at a time in a cluster.
+The first three together took a 4-minute run from 125 to 54 ms on a machine that other work shared.
+[One at a time](#each-change-switched-off), only the first still shows.
 
 Not adopted: direct I/O for the log (p50 0.56 and 0.32 against 0.64 and 0.47 ms, the same p99, and
 catch-up would lose the page cache), and dropping the sync marker (0.02 to 0.17 ms, but it is what tells
@@ -153,14 +153,108 @@ under 100 ms depends on the host's other tenants. Latency is 4 to 5 ms above the
 for the client and the SQL, about 1 ms for the sync, and the rest in some twenty thread hand-offs and
 batch boundaries, of which no single one showed in the table of knobs.
 
-## What remains
+## The slow seconds are the hypervisor
 
-Two 5-minute runs had a p99 of 53 and 75 ms, with medians of 25 and 29 ms where quiet runs have 17. In
-the second the host was measurably contended; in the first, steal time was not recorded. Three 90 s runs
-on a quiet host had a p99 of 27 ms in the median second and 74 to 78 ms overall, from four or five seconds
-with commit gaps of 56 to 102 ms. An 80 s run on another machine had no such second, and 33 ms. With
-1 million parcels, single sites had 138 to 334 ms while commits elsewhere went on, which points at one
-node's SQL loops rather than the disk.
+After all of the above, one binary's p99 over minutes was 36 ms in one run and 115 ms in the next. We
+guessed the shared disk again, and traced every event-loop iteration of 8 ms or more, with its stacks, from
+outside the process. In the good run the longest sync in 190 s took 32 ms. In the bad one the median itself
+rose to 45 ms for half a minute at a time, in every stage at once, and the samples sat on the instruction
+after an interrupt to another processor. Sampling `/proc/stat` beside each second explained it. These are
+the seconds of one 110 s run at 60,000 a second:
 
-Next: keep the trace of long loop iterations, with disk and steal counters per second, running through
-several 5-minute runs, so that each slow second has a recorded cause.
+| Processors that the host withheld | Seconds | Median p50, ms | Median p99, ms | Seconds with p99 over 50 ms |
+|---|---|---|---|---|
+| Under 0.5 | 29 | 18 | 35 | 0 |
+| 0.5 to 4 | 15 | 25 | 54 | 9 |
+| 4 to 7 | 33 | 36 | 67 | 32 |
+| Over 7 | 32 | 64 | 134 | 32 |
+
+A commit passes about 23 hand-offs between threads, four of them inside the emulator, and each waits
+whenever the host has descheduled that processor. `quorate-bench` now reports steal time per second, which
+should have been there from the start. It does not show the other way in which neighbours slow a run: with
+no steal at all, CPU per write at 150,000 a second varied from 105 to 147 us, presumably through shared
+cores and caches.
+
+Fewer hand-offs do help under steal. With the transport on the protocol thread, six of them disappear. Two
+clusters ran side by side at 30,000 a second each:
+
+| Steal, processors | p50 ms, two threads | One thread | CPU per write, two threads | One thread |
+|---|---|---|---|---|
+| Under 0.1, three pairs | 16.9 / 17.7 / 17.2 | 16.3 / 17.0 / 16.9 | 220 / 237 / 238 us | 195 / 219 / 230 us |
+| 2 to 4, three pairs | 33.3 / 28.9 / 26.0 | 28.0 / 27.5 / 22.8 | 222 / 263 / 255 us | 220 / 253 / 240 us |
+
+It was not kept, because on separate machines that one thread of the sequencer was 79% busy at the peak
+([transport-cpu.md](transport-cpu.md)).
+
+## Page faults
+
+The same trace showed SQL loops stalling for 15 to 150 ms in the kernel's page clearing. The heap uses huge
+pages, and this hypervisor backs a page only when it is first touched, so one fault took up to 20 ms. A
+physical machine has a milder form of it when the kernel compacts memory to find a huge page. The applier
+had the same stalls in the first table of recent rows after a start, the only one that was not prepared.
+
+Milliseconds that five nodes spent clearing pages, in 20 s at the peak after a restart:
+
+| | SQL loops | Appliers | Background threads that now take the faults |
+|---|---|---|---|
+| Before | 622 | 4,460 | |
+| The heap grows by blocks that a background thread has touched | 12 / 0 | 8,250 / 4,518 | 25,244 / 3,046 |
+| **And the active table is touched up to 64 MiB ahead** | 0 | 12 | 28,834 |
+
+Most of the last column is probably the row cache's reload, which always ran in the background. Never returning
+freed pages to the kernel changed nothing. `MADV_POPULATE_WRITE` was not used, because it holds the lock
+that every new fiber's `mmap` needs. The gain is in the first minute after a start or a rise in load; in the
+steady state of the next table it is nil.
+
+## Each change switched off
+
+One run of 576 s at 60,000 a second switched one change off for 12 s at a time, in random order, six times
+each. Seconds with more than 0.2 processors of steal are left out, which leaves 41 to 61 per row. The whole
+run had a p99 of 36 ms (east 32, central 31, west 44).
+
+| Switched off | Median second's p99, ms | 90th percentile | Seconds over 50 ms, of all 72 | SQL CPU per write, us |
+|---|---|---|---|---|
+| Nothing | 30.6 | 38 | 1 | 96 |
+| Gradual freeing of evicted segments | 28.9 | **83** | **17** | 99 |
+| Pacing of the spare segment | 29.6 | 37 | 4 | 102 |
+| Pacing of flushes and compactions | 31.4 | 40 | 5 | 96 |
+| The local rerun of a resend | 29.6 | 36 | 0 | 97 |
+| The files' filters for scans | 32.3 | 40 | 6 | **108** |
+| The recent tables' filter | 31.0 | 37 | 2 | 99 |
+| The heap's reserve | 30.4 | 38 | 1 | 98 |
+
+So freeing 64 MiB at once was nearly all of the disk's tail, and the two other kinds of pacing are worth a
+few slow seconds at most. The resend's rerun cannot show here, because it affects west's p99 and these
+seconds cover all sites.
+
+## Above 125,000 a second
+
+With 1 million parcels, single sites had shown 138 to 334 ms at 60,000 a second. That did not recur without
+steal (24 to 35 ms). What does recur, at 125,000 and more, has two causes:
+
+- **A node has 2,040 connections.** At 30,000 writes a second they are all busy once a write takes 68 ms.
+  Further arrivals wait in the client, reads too, and west gets there first.
+- **A wait over 40 ms costs more.** The kernel then acknowledges the request in a segment of its own, and
+  `recv` grew from 5% to 16% of the SQL loops. Its timer cannot be lengthened. So the cluster has two stable
+  states near its capacity, with medians of about 20 and over 50 ms, and a compaction can tip it into the second.
+
+Switched every 3 s within one run at 140,000 a second, six rounds:
+
+| Scheduling | p50 ms | Median second's p99, ms |
+|---|---|---|
+| Unchanged | 21.1 | 38 |
+| SQL loops at nice 5 | 19.3 | 37 |
+| And 300 us slices for the protocol, network, log and apply threads | 20.7 | 40 |
+| Flushes and compactions in `SCHED_IDLE` | 22.8 | 45 |
+| All three | 19.1 | 35 |
+| One processor per SQL loop | 21.2 | 42 |
+
+At 60,000 a second the same settings were 1 ms slower, so none was kept. Four SQL loops instead of three
+made no difference in two alternating pairs at 150,000.
+
+Compressing and relaying the log ([sequencer-bandwidth.md](sequencer-bandwidth.md)) costs 5 to 10% of the
+saturation on one machine, where packets are free: 146,000 against 153,000, and 158,000 against 178,000 in a
+shorter run. It adds half on separate machines, so it stays.
+
+With 1 million parcels at saturation, the busiest parcel gets 13 reroutes a second, more than its
+reservations can serve at three round trips each. Their `COMMIT`s then queued for up to 19 s, and 61 timed out.
