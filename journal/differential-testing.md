@@ -47,6 +47,7 @@ Differences were fixed between runs.
 | 1,015,933, from 960000 | 0 | |
 | 1,016,660, from 970000 | 1 | PostgreSQL overflows on day 332 of the year 74400405 |
 | 1,030,923, from 980000, with damaged binary parameters | 0 | |
+| 1,030,099, from 990000 | 0 | |
 
 ## Date and time input
 

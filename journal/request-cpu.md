@@ -82,5 +82,5 @@ for the table files would help.
 
 `DELETE ... USING` probed a table of 300 rows once per deleted row, and recorded every probe, so the
 read-set was sorted and merged again and again. It now remembers 4,096 recent reads. With the inline
-comparison, 300,000 rows took 1,212 ms instead of 1,628, in one simultaneous pair. What remains is two
-tree insertions per row, and staging.
+comparison, 300,000 rows took 1,212 ms instead of 1,628, in one simultaneous pair. PostgreSQL took 182
+and 377 ms beside them. What remains is two tree insertions per row, and staging.
