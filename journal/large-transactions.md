@@ -113,9 +113,9 @@ One node with a budget of 256 MiB, single runs:
 
 | Eight million rows | Before | After |
 |---|---|---|
-| Peak anonymous memory while inserting, MiB | 1,062 | 63 |
-| The same through the commit | 1,141 | 195 |
-| Seconds to insert; to commit | 55; 16 | 64; 10 |
+| Peak anonymous memory while inserting, MiB | 1,062 | 61 |
+| The same through the commit | 1,141 | 196 |
+| Seconds to insert; to commit | 55; 16 | 59; 5 |
 
 Wrong guess: that this was enough. In a control group of 512 MiB, page cache included, a million rows of
 1,000 bytes did not commit within five minutes. The commit reads the writes in key order, which for index

@@ -5,10 +5,8 @@
 At twice the capacity, goodput should stay above 90% of it, memory within the budget, and latency should
 recover within seconds. None of that had been measured.
 
-    tests/benchmarks/measure.py overload --node-processors 0-3 --parcels 1000000 --memory-budget 1GiB
-
-It confines five nodes to four processors, takes the closed-loop rate of 10,200 connections as the
-capacity, and offers half of that, twice that for 15 s, and half again.
+The first version of `measure.py overload` confined five nodes to four processors, took the closed-loop
+rate of 10,200 connections as the capacity, and offered half of that, twice that for 15 s, and half again.
 
 ## Figures
 
@@ -52,5 +50,29 @@ so no admission control was added.
   The sequencer's role still moved twice between the two central nodes, whose round trips include their
   queueing.
 
-Two later runs are in `docs/performance.md`. In the one with 70%, throughput under constant overload moved
-between 22,000 and 41,000 a second, so the ratio mostly compares two moments of a shared host.
+Two later runs had a goodput of 123% and 70%. In the second, throughput under constant overload moved
+between 22,000 and 41,000 a second, so the ratio mostly compared two moments of a shared host.
+
+## A sound measurement
+
+| Flaw | Change |
+|---|---|
+| 10,200 connections in a closed loop are themselves an overload, so a collapse would have lowered the capacity too | The capacity is that of the best of 2,500, 5,000 and 10,200 connections. On a machine of its own they gave 25,800, 24,900 and 24,700 |
+| Periods of 10 to 20 s gave 14,700 to 21,900 for one build, because five nodes flush and compact at the same moments | One minute each, with the capacity measured before and after each of three bursts |
+| Recovery measured the clients' queue | `--queue-timeout 100`. With the 10 s queue, a 20 s burst had 88% and no recovery in 35 s, on three processors |
+| Recovery was the first second with a good median | Three consecutive seconds with a good p99 |
+
+Six bursts then had a goodput of 95% to 109%, and at most 754 of 1,024 MiB; `docs/performance.md` has the
+table. The product needed no change for that.
+
+**What remains of the recovery** is 2 to 5 s for the 10,200 requests in flight, and then compactions. At nice 8
+they get 14% of the processors during the burst, and 25 to 30% for about ten seconds after it. No node's
+applier lagged by more than 300 entries or stalled. Five nodes on four processors exaggerate this.
+
+| Compaction threads, alternating | Seconds until the p99 is below 250 ms | Worst later second's p99, ms |
+|---|---|---|
+| Nice 8 | 4 / 3 / 5 | 618 / 196 / 1,277 |
+| `SCHED_IDLE` | 2 / 2 / 1 | 194 / 243 / 358 |
+
+`SCHED_IDLE` was not adopted. An unprivileged thread cannot leave it when the debt grows, so other work on
+the host, or a longer overload, could starve compaction until writes stall. That was not tested.
