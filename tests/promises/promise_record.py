@@ -70,6 +70,8 @@ class Record:
     final_rows: dict[str, dict[str, list[Any]]] = field(default_factory=dict)
     # Violations that a fault's own procedure observed, such as an exit status.
     violations: list[str] = field(default_factory=list)
+    # Evidence that a code path ran, such as "kill relay".
+    observations: list[str] = field(default_factory=list)
 
     def select_operations(
         self, workload: str, kind: str = "", outcome: str = ""
@@ -124,6 +126,10 @@ class Client:
             self._connection.close()
         self._connection = None
 
+    def _is_in_failed_block(self) -> bool:
+        failed_status = psycopg.pq.TransactionStatus.INERROR
+        return bool(self._connection and self._connection.info.transaction_status == failed_status)
+
     def _apply_settings(self, settings: dict[str, str]) -> None:
         if self.is_weakened:
             settings = settings | {"read_consistency": "prefix"}
@@ -160,7 +166,8 @@ class Client:
             operation.outcome = "unknown" if is_write and is_unknown else "failed"
         operation.end_time = operation.end_time or time.monotonic()
         self.record.operations.append(operation)
-        if self._is_in_block:
+        # As in PostgreSQL, a COMMIT that is cancelled before it starts leaves a failed block.
+        if self._is_in_block or (operation.sqlstate == "57014" and self._is_in_failed_block()):
             try:
                 self.execute_sql("ROLLBACK")
             except psycopg.Error:
