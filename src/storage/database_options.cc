@@ -134,6 +134,7 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options)
   options.background_io = std::make_shared<BackgroundIo>();
   options.environment = make_database_environment(options.background_io);
   options.env = options.environment.get();
+  options.listeners = {make_compaction_listener()};
   options.statistics = make_block_load_statistics();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(plan)));
   options.compression = rocksdb::kNoCompression;

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "storage/rocksdb_status.h"
-#include "storage/table_file_system.h"
 
 namespace quorate {
 namespace {
@@ -43,7 +42,6 @@ void LevelZeroCompactor::compact_if_due(rocksdb::DB& database, bool is_disk_near
   options.output_file_size_limit = database.GetOptions().target_file_size_base;
   // More threads would finish sooner, but take the processors from clients in bursts.
   options.max_subcompactions = 1;
-  const LevelZeroScope scope;
   // Fails at once while RocksDB compacts a file of level 0 or the base level.
   if (database.CompactFiles(options, names, static_cast<int>(base_level)).ok()) {
     due_file_count_ = choose_file_count();

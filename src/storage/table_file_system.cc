@@ -19,7 +19,7 @@ namespace {
 
 // The thread's CachedReadAttempt if it is enabled or reads ahead, or null.
 constinit thread_local CachedReadAttempt* current_attempt = nullptr;
-constinit thread_local bool is_compacting_level_zero = false;
+constinit thread_local bool is_compacting_below_level_zero = false;
 
 // A compaction's read-ahead is at least this large.
 constexpr std::size_t min_direct_read_size = std::size_t{64} << 10U;
@@ -41,7 +41,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     *result = {scratch, 0};
     int flags = current_attempt != nullptr ? RWF_NOWAIT : 0;
     std::size_t done_size = size >= min_direct_read_size && current_attempt == nullptr &&
-                                    !is_compacting_level_zero && io_.bypasses_page_cache
+                                    is_compacting_below_level_zero && io_.bypasses_page_cache
                                 ? read_direct(path_, offset, {scratch, size})
                                 : 0;
     while (done_size < size) {
@@ -165,6 +165,16 @@ class InfoLogWriter final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 };
 
+class CompactionListener final : public rocksdb::EventListener {
+ public:
+  void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo& job) override {
+    is_compacting_below_level_zero = job.base_input_level > 0;
+  }
+  void OnSubcompactionCompleted(const rocksdb::SubcompactionJobInfo&) override {
+    is_compacting_below_level_zero = false;
+  }
+};
+
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   explicit TableFileSystem(std::shared_ptr<BackgroundIo> io)
@@ -177,7 +187,7 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     const bool is_compaction = path.ends_with(".sst");
     rocksdb::FileOptions file_options = options;
     file_options.use_direct_writes =
-        is_compaction && !is_compacting_level_zero && io_->bypasses_page_cache;
+        is_compaction && is_compacting_below_level_zero && io_->bypasses_page_cache;
     rocksdb::IOStatus status = target()->NewWritableFile(path, file_options, file, context);
     if (!status.ok() && file_options.use_direct_writes) {
       status = target()->NewWritableFile(path, options, file, context);
@@ -227,12 +237,8 @@ std::size_t read_direct(const std::string& path, std::uint64_t offset, std::span
       pread(descriptor.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset)), 0);
 }
 
-LevelZeroScope::LevelZeroScope() {
-  is_compacting_level_zero = true;
-}
-
-LevelZeroScope::~LevelZeroScope() {
-  is_compacting_level_zero = false;
+std::shared_ptr<rocksdb::EventListener> make_compaction_listener() {
+  return std::make_shared<CompactionListener>();
 }
 
 CachedReadAttempt::CachedReadAttempt(bool is_enabled, std::int64_t read_ahead_size)

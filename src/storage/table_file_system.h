@@ -7,6 +7,7 @@
 #include <string>
 
 #include <rocksdb/env.h>
+#include <rocksdb/listener.h>
 
 #include "storage/write_pacer.h"
 
@@ -19,7 +20,8 @@ inline constexpr const char* flush_file_name = "flush.partial";
 struct BackgroundIo {
   WritePacer flush_pacer;
   WritePacer compaction_pacer;
-  // Compactions outside a LevelZeroScope use direct I/O, where the file system supports it.
+  // Checkpoints and compactions use direct I/O, where the file system supports it. Those of level 0
+  // do not, because their rows are the most likely to be read.
   std::atomic<bool> bypasses_page_cache = false;
 };
 
@@ -30,14 +32,8 @@ std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<Backgrou
 // range that is not aligned to pages, and the caller reads the rest in the usual way.
 std::size_t read_direct(const std::string& path, std::uint64_t offset, std::span<char> buffer);
 
-// Marks the calling thread as compacting level 0, whose rows are the most likely to be read.
-class LevelZeroScope {
- public:
-  LevelZeroScope();
-  ~LevelZeroScope();
-  LevelZeroScope(const LevelZeroScope&) = delete;
-  LevelZeroScope& operator=(const LevelZeroScope&) = delete;
-};
+// Tells that environment which compaction each thread runs. Add it to Options::listeners.
+std::shared_ptr<rocksdb::EventListener> make_compaction_listener();
 
 // While an enabled one exists on a thread, reads of table files fail unless the page cache has the
 // bytes. RocksDB hides some read errors, so check has_missed() before trusting any result.

@@ -499,16 +499,16 @@ TEST_F(DiskStorageTest, DirectCompactionsAndCheckpointReadsMatchTheModel) {
   DiskStorageOptions options = make_options("direct");
   options.page_cache_size = 0;
   storage = open_disk_storage(options).value();
-  // An open snapshot leaves level 0 to RocksDB's own compactions, which are the direct ones.
-  const auto old_snapshot = storage->get_snapshot();
-  const auto get_file_count = [&] {
-    return std::ranges::count(fs::directory_iterator(root / "direct/database-1"), ".sst",
-                              [](const auto& entry) { return entry.path().extension(); });
-  };
-  for (int flush_count = 0; flush_count < 30 || get_file_count() > 10; ++flush_count) {
-    apply_random_batches(40);
-    ASSERT_OK(storage->flush());
+  // The rewrite of a file of expired rows is such a compaction.
+  std::string mutations;
+  for (int index = 0; index < 4000; ++index) {
+    append_mutation(mutations,
+                    {MutationKind::put, fmt::format("a{:04}", index), std::string(500, 'v'),
+                     index % 2 == 0 ? state.timestamp + Duration(5) : no_expiry});
   }
+  apply({mutations});
+  ASSERT_OK(storage->flush());
+  wait_until_disk_usage_is_below(1'600'000);
   const auto checkpoint = storage->create_checkpoint().value();
   const auto joiner = open_storage("joiner");
   stage_until(*checkpoint, *joiner, checkpoint->get_manifest().get_total_size());
