@@ -37,3 +37,13 @@ if the link can carry it.
 
 The joiner cannot ask ahead by itself, because a range must start at a batch. The donor therefore announces
 the end of each reply on the control channel, ahead of its data. A lost notice only costs the overlap.
+
+## What remains
+
+With only the nodes cut off, so that the log grows by the full 60,000 a second, 19 of 28 cuts of 3 to 10 s were
+followed by `synced` within 3 s; the median was 2.6 s. A node fetches 200,000 to 275,000 entries a second. When
+both nodes of a site return they choose the same donor, whose machine then sends 100,000 packets a second and
+drops 3% to 15% of them. Letting one node fetch from the other, or from a second donor, was not built.
+
+In the slowest case, 6.1 s, the joiner fetched only 70,000 entries a second for 3 s. Its host stole up to a core,
+and it was sending 30,000 packets a second, apparently refusals to clients that kept retrying it.

@@ -49,9 +49,12 @@ The closed loop's 96,000 is too low: that variant followed the uncompressed one 
 Compression takes a third off the log. Most of a parcel is 170 random characters of 5 bits, so the gain is
 entropy coding, which LZ4 lacks; it was not tried. The text alone needs 106 bytes and an entry now takes 157,
 so a tighter encoding of the rest could gain little. Sending only changed columns would gain more, but every
-node would have to read the old row to apply an entry. The price of compression is 2.6 us a write on the
-sequencer's protocol thread, which stays near 70% up to saturation because its batches grow. Messages within
-one site are not compressed.
+node would have to read the old row to apply an entry. Messages within one site are not compressed.
+
+Compression costs the sequencer 2.6 us a write. I first left that on the protocol thread, which stayed near 70%
+up to saturation here. On one machine it went from 56% to 76% at 125,000 to 150,000 a second and became the
+limit. The network thread now compresses batches and decompresses what arrives. At 60,000 a second the protocol
+thread is back at 43%, and the network thread went from about 35% to 53%. Faster parameters were not tried.
 
 Less parity and longer batch intervals save packets and cost latency, so neither was kept.
 
@@ -63,9 +66,17 @@ Less parity and longer batch intervals save packets and cost latency, so neither
 | Three: one per other site | 50,000 | 36.5 | 735 | 249 | 114,000 |
 | **Two: west's also goes through the other central node** | 40,300 | 38.1 | 283 | 142 | 122,000 |
 
-At the peak nothing is dropped any more, and a relay only adds its hop. Above it, relays halve the tail. So
+In this run nothing was dropped at the peak, and a relay only added its hop. Above it, relays halve the tail. So
 they are used from 18 MiB of log a second on, which is about 80,000 writes a second. That threshold suits these machines; a
 faster network would do better with a higher one, by the latency of one hop within a site.
+
+A fixed threshold was not enough. In the first 5-minute run at the peak, the host of the sequencer's machine was
+busier, and that machine dropped 400 of its 60,000 packets a second; the p99 was 147 ms. The threshold is now
+halved for two minutes after 100 packets were retransmitted within 250 ms. In the next run the relays were in use
+for about three quarters of the time, 3 packets a second were dropped, and the p99 was 50 ms. The two runs do not isolate
+the change: the host stole 0.22 and then 0.03 of the sequencer's cores, and compression had moved threads. A
+third run had relays, 34 drops a second and a p99 of 160 ms, with 0.48 cores stolen. So the packets no longer set
+the tail at the peak, but a busy host still does.
 
 A batch names its epoch and position, so its route cannot affect safety. The fallback does not leave the gap
 to the follower's fetch, because the nearest donor is the failed relay, which stays reachable for 500 ms. The
@@ -73,6 +84,10 @@ sequencer resends from the follower's last acknowledgement instead.
 
 Not built: origins that send their write-sets to every node, and a sequencer that sends only the order. That
 spreads the load evenly, but every node then waits for the slowest of four links instead of one.
+
+With everything together, saturation on these machines went from 77,000 to 148,000 writes a second; two of the five
+machines were replaced in between. The sequencer's machine is still the limit. Over a third of its packets then go
+to its own clients, so a sequencer that serves fewer clients would be the next step.
 
 ## Mixed releases
 
