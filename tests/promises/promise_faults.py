@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator, Sequence
 from random import Random
 
-from cluster import SITES, Cluster, Node, wait_until
+from cluster import BINARY_DIRECTORY, SITES, Cluster, Node, wait_until
 from promise_checks import REFUSAL_SECONDS
 from promise_record import Client, QuorumLoss, Record
 from promise_workloads import read_counters
@@ -25,10 +25,13 @@ class Faults:
         self.cluster = cluster
         self.record = record
         self.generator = generator
+        # These nodes keep their programs until upgrade_node() selects them.
+        self._binary_directories = dict.fromkeys(cluster.nodes, cluster.binary_directory)
 
     def _start_nodes(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
             self.record.process_starts.append((node.name, time.monotonic()))
+            self.cluster.binary_directory = self._binary_directories.get(node, BINARY_DIRECTORY)
             node.start_process()
 
     def _kill_nodes(self, nodes: Sequence[Node]) -> None:
@@ -264,8 +267,17 @@ class Faults:
         self._start_nodes([node])
 
     def drain_node(self) -> None:
+        self._restart_node(self._choose_nodes(1)[0])
+
+    def upgrade_node(self) -> None:
+        """Restarts a node that has the initial programs with those of BINARY_DIRECTORY."""
+        if nodes := [node for node in self.cluster.nodes if node in self._binary_directories]:
+            node = self.generator.choice(nodes)
+            del self._binary_directories[node]
+            self._restart_node(node)
+
+    def _restart_node(self, node: Node) -> None:
         """SIGTERM lets an open block finish, and the process exits with status 0."""
-        (node,) = self._choose_nodes(1)
         client = Client(self.record, node)
         is_draining = False
         start_time = time.monotonic()
@@ -302,4 +314,4 @@ class Faults:
         shutil.rmtree(removed.data_directory)
 
 
-FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_")]
+FAULT_NAMES = [name for name in vars(Faults) if name[0] != "_" and name != "upgrade_node"]

@@ -1,6 +1,6 @@
 """Checks that only the long run adds. Each yields its violations."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from promise_checks import check_writers
 from promise_record import Record
@@ -14,6 +14,7 @@ LONG_WRITERS = {
     "scans": ("resend", "send"),
     "rewritten_writes": ("rewrite", "increment"),
 }
+HEAVY_WRITERS = {"document_writes": ("document", ""), "spilled_writes": ("spill", "")}
 
 
 def check_long_outcomes(record: Record) -> Iterator[str]:
@@ -21,9 +22,9 @@ def check_long_outcomes(record: Record) -> Iterator[str]:
     yield from check_writers(record, LONG_WRITERS)
 
 
-def check_totals(record: Record) -> Iterator[str]:
+def check_totals(record: Record, table: str = "totals") -> Iterator[str]:
     """No increment of those writes is lost, repeated or partly applied."""
-    for workload, total, expected in record.get_rows("totals"):
+    for workload, total, expected in record.get_rows(table):
         if total != expected:
             yield f"the total of workload {workload} is {total}, expected {expected}"
 
@@ -59,7 +60,13 @@ def check_expiry_deadlines(record: Record) -> Iterator[str]:
                 yield f"row {row} is visible {delay:.3f} s late in operation {read.identifier}"
 
 
-LONG_CHECKS = [
+def check_heavy_writes(record: Record) -> Iterator[str]:
+    """P1 for documents and spilled transactions, whose contents must also be intact."""
+    yield from check_writers(record, HEAVY_WRITERS)
+    yield from check_totals(record, "heavy_totals")
+
+
+LONG_CHECKS: list[Callable[[Record], Iterator[str]]] = [
     check_long_outcomes,
     check_totals,
     check_equal_results,

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import dataclasses
+import itertools
 import json
 import shutil
 import sys
@@ -18,8 +19,15 @@ from typing import Any
 import psycopg
 from cluster import Cluster, Node, wait_until
 from promise_checks import CHECKS
-from promise_faults import FAULT_NAMES, Faults
-from promise_long_checks import LONG_CHECKS
+from promise_faults import FAULT_NAMES
+from promise_heavy_faults import HEAVY_FAULT_NAMES, HeavyFaults
+from promise_heavy_workloads import (
+    HEAVY_FINAL_QUERIES,
+    HEAVY_SCHEMA,
+    HEAVY_SETTINGS,
+    HEAVY_WORKLOADS,
+)
+from promise_long_checks import LONG_CHECKS, check_heavy_writes
 from promise_long_workloads import (
     LONG_FINAL_QUERIES,
     LONG_SCHEMA,
@@ -39,9 +47,16 @@ CLUSTER_SIZE = 5
 # The fixture has ports for 20 nodes.
 MAXIMUM_REPLACEMENT_COUNT = 15
 SETTINGS = {"drain_timeout": "100s", "log_retention_size": "16MiB"}
-ALL_SINGLE_CLIENT_WORKLOADS = SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS
+# Seconds between a client's transactions.
+DEFAULT_MEAN_DELAY = 0.15
+MEAN_DELAYS = {"counter": 0.04, "snapshot": 0.04, "document": 0.25, "spill": 20}
+CLIENT_COUNTS_PER_NODE = {"document": 4}
+FAULT_COUNT_PER_UPGRADE = 3
+ALL_SINGLE_CLIENT_WORKLOADS = (
+    SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS | HEAVY_WORKLOADS
+)
 ALL_TWO_CLIENT_WORKLOADS = TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS
-ALL_WORKLOAD_NAMES = [*ALL_SINGLE_CLIENT_WORKLOADS, *ALL_TWO_CLIENT_WORKLOADS]
+LONG_WORKLOAD_NAMES = [*WORKLOAD_NAMES, *LONG_SINGLE_CLIENT_WORKLOADS, *LONG_TWO_CLIENT_WORKLOADS]
 
 
 def execute_with_retry(node: Node, sql: str) -> list[Any]:
@@ -59,7 +74,7 @@ def execute_with_retry(node: Node, sql: str) -> list[Any]:
 
 
 class Load:
-    """One client thread for each workload and node."""
+    """Client threads for each workload and node."""
 
     def __init__(
         self, cluster: Cluster, record: Record, workloads: list[str], seed: int, is_weakened: bool
@@ -72,13 +87,13 @@ class Load:
         self._threads = [
             threading.Thread(target=self._run_client, args=[name, index, seed], daemon=True)
             for name in workloads
-            for index in range(CLUSTER_SIZE)
+            for index in range(CLUSTER_SIZE * CLIENT_COUNTS_PER_NODE.get(name, 1))
         ]
         for thread in self._threads:
             thread.start()
 
-    def _run_client(self, workload: str, node_index: int, seed: int) -> None:
-        generator = Random(f"{seed} {workload} {node_index}")
+    def _run_client(self, workload: str, client_index: int, seed: int) -> None:
+        generator = Random(f"{seed} {workload} {client_index}")
         clients: dict[tuple[str, bool], Client] = {}
 
         def get_client(index: int, is_first: bool) -> Client:
@@ -86,10 +101,10 @@ class Load:
             client = Client(self._record, node, self._is_weakened)
             return clients.setdefault((node.name, is_first), client)
 
-        mean_delay = 0.04 if workload in ("counter", "snapshot") else 0.15
+        mean_delay = MEAN_DELAYS.get(workload, DEFAULT_MEAN_DELAY)
         try:
             while not self._is_stopping.wait(generator.expovariate(1 / mean_delay)):
-                client = get_client(node_index, True)
+                client = get_client(client_index % CLUSTER_SIZE, True)
                 if workload in ALL_SINGLE_CLIENT_WORKLOADS:
                     ALL_SINGLE_CLIENT_WORKLOADS[workload](client, generator)
                 else:
@@ -101,9 +116,9 @@ class Load:
             client.close_connection()
 
     def wait_for_progress(self) -> None:
-        """Waits until every workload has succeeded, and every node has committed a write."""
+        """Waits for a success of every frequent workload, and for a commit on every node."""
         first_index = len(self._record.operations)
-        expected = {*self._workloads, *(node.name for node in self._cluster.nodes)}
+        expected = {*self._workloads, *(node.name for node in self._cluster.nodes)} - {"spill"}
 
         def has_progressed() -> bool:
             done = [each for each in self._record.operations[first_index:] if each.outcome == "ok"]
@@ -125,22 +140,31 @@ def record_run(
     seed: int,
     is_weakened: bool = False,
     is_long: bool = False,
+    is_heavy: bool = False,
+    initial_binary_directory: Path | None = None,
 ) -> Record:
     """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
     record = Record()
     schema = SCHEMA + LONG_SCHEMA if is_long else SCHEMA
-    workloads = ALL_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES
+    workloads = LONG_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES
     final_queries = FINAL_QUERIES | LONG_FINAL_QUERIES if is_long else FINAL_QUERIES
+    settings = SETTINGS
+    if is_heavy:
+        schema += HEAVY_SCHEMA
+        workloads = [*workloads, *HEAVY_WORKLOADS]
+        final_queries = final_queries | HEAVY_FINAL_QUERIES
+        settings = SETTINGS | HEAVY_SETTINGS
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
-        cluster = stack.enter_context(Cluster(directory, CLUSTER_SIZE, SETTINGS, is_emulated=True))
+        cluster = stack.enter_context(Cluster(directory, CLUSTER_SIZE, settings, is_emulated=True))
+        cluster.binary_directory = initial_binary_directory or cluster.binary_directory
         record.process_starts += [(node.name, time.monotonic()) for node in cluster.nodes]
         cluster.initialize_cluster().nodes[0].execute_sql(schema)
         for node in cluster.nodes:
             execute_with_retry(node, FINAL_QUERIES["counters"])
         load = Load(cluster, record, workloads, seed, is_weakened)
         stack.callback(load.stop_clients)
-        faults = Faults(cluster, record, Random(seed))
+        faults = HeavyFaults(cluster, record, Random(seed))
         load.wait_for_progress()
         for name in fault_names:
             record.faults.append((name, time.monotonic()))
@@ -175,26 +199,50 @@ def generate_fault_names(names: list[str], seed: int, duration: float) -> Iterat
                 yield name
 
 
+def insert_upgrades(names: Iterator[str]) -> Iterator[str]:
+    """Upgrades every node, with other faults in between, even if `names` ends earlier."""
+    for _ in range(CLUSTER_SIZE):
+        yield "upgrade_node"
+        yield from itertools.islice(names, FAULT_COUNT_PER_UPGRADE)
+    yield from names
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="new; keeps logs and record")
     parser.add_argument("--duration", type=float, default=300, help="seconds of faults")
     parser.add_argument("--seed", type=int, default=Random().randrange(10**6))
-    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES)
+    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES + HEAVY_FAULT_NAMES)
+    parser.add_argument("--heavy", action="store_true", help="add bulk writes and their faults")
+    parser.add_argument("--upgrade-from", type=Path, help="directory of an earlier release")
     parser.add_argument("--weaken", action="store_true", help="request weaker guarantees")
     arguments = parser.parse_args()
+    if not arguments.heavy and set(arguments.faults or []) & set(HEAVY_FAULT_NAMES):
+        parser.error(f"the faults {HEAVY_FAULT_NAMES} require --heavy")
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
     print(f"seed={arguments.seed}")
-    names = generate_fault_names(arguments.faults, arguments.seed, arguments.duration)
+    choices = arguments.faults or FAULT_NAMES + (HEAVY_FAULT_NAMES if arguments.heavy else [])
+    names = generate_fault_names(choices, arguments.seed, arguments.duration)
+    if arguments.upgrade_from:
+        names = insert_upgrades(names)
     with (directory / "log-tails.txt").open("w") as output, contextlib.redirect_stdout(output):
-        record = record_run(directory, names, arguments.seed, arguments.weaken, is_long=True)
+        record = record_run(
+            directory,
+            names,
+            arguments.seed,
+            arguments.weaken,
+            is_long=True,
+            is_heavy=arguments.heavy,
+            initial_binary_directory=arguments.upgrade_from and arguments.upgrade_from.resolve(),
+        )
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
     print("outcomes:", dict(Counter(f"{o.outcome} {o.sqlstate}" for o in record.operations)))
     print("successes:", dict(Counter(o.workload for o in record.operations if o.outcome == "ok")))
+    print("observations:", dict(Counter(record.observations)))
     violation_count = 0
-    for check in CHECKS + LONG_CHECKS:
+    for check in CHECKS + LONG_CHECKS + ([check_heavy_writes] if arguments.heavy else []):
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")

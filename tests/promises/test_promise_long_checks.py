@@ -18,6 +18,8 @@ def create_record() -> Record:
         Operation(7, "cells", "compare", "node", 0, 1, values={"results": [[(0, 1)], [(0, 1)]]}),
         Operation(8, "expiry", "insert", "node", 0, 1, is_write=True),
         Operation(9, "expiry", "read", "node", 7.1, 8, values={"rows": [8]}),
+        Operation(10, "document", "write", "node", 0, 1, is_write=True),
+        Operation(11, "spill", "write", "node", 0, 1, "failed", "40001", is_write=True),
     ]
     record = Record(operations)
     record.final_rows["node"] = {
@@ -26,6 +28,9 @@ def create_record() -> Record:
         "scans": [(4, 7)],
         "rewritten_writes": [],
         "totals": [("cancel", 1, 1)],
+        "document_writes": [(10,)],
+        "spilled_writes": [],
+        "heavy_totals": [("document", 1, 1)],
     }
     return record
 
@@ -63,6 +68,14 @@ def expire_late(record: Record) -> None:
     record.select_operations("expiry", "read")[0].start_time = 7.2
 
 
+def commit_aborted_spill(record: Record) -> None:
+    record.get_rows("spilled_writes").append((11,))
+
+
+def damage_document(record: Record) -> None:
+    record.get_rows("heavy_totals")[0] = ("document", 0, 1)
+
+
 @pytest.mark.parametrize(
     ("corrupt_record", "check"),
     [
@@ -74,6 +87,8 @@ def expire_late(record: Record) -> None:
         (acknowledge_resend_without_original, checks.check_resends),
         (hide_acknowledged_scan, checks.check_resends),
         (expire_late, checks.check_expiry_deadlines),
+        (commit_aborted_spill, checks.check_heavy_writes),
+        (damage_document, checks.check_heavy_writes),
     ],
 )
 def test_check_rejects_corrupted_record(
