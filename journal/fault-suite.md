@@ -89,3 +89,18 @@ needs no state at the donor besides a pin.
 contiguous with the first, and votes that account for both. Instead the donor pins its log from the
 checkpoint on, as far as its disk allows. A test writes four times the retention during a snapshot
 and requires that one snapshot suffices.
+
+## The promises under bulk writes
+
+The promises' long run never reached relayed batches, interrupted snapshots or spilled keys, so it got `--heavy`.
+
+- Documents were first generated by the clients. Their one Python process was saturated at 39 documents a
+  second, close to the rate that starts relaying. The server now copies them from templates.
+- The first attempt to make a joiner delete its data sized its file system before the restart. The start freed
+  other files, and the snapshot always fitted. The file system now shrinks during the transfer.
+- No metric shows spilled keys. A profile of the run has `WriteIndex::spill_tree` and `SortedRun::find_entry`.
+- Paced deletion keeps up to 90 s of replaced files: 2.9 GB of `*.trash` beside 0.4 GB of tables on one node.
+- Seed 219793 failed with 855 times 25P02 on one connection. A `statement_timeout` of 2 ms had expired before a
+  `COMMIT` started, which leaves a failed block, and the recording client assumed that the block had ended.
+  An 8 MB comment after `COMMIT` reproduces that on Quorate and on PostgreSQL 15 alike. The client now rolls
+  back after 57014 if the server reports a failed block. No check changed.
