@@ -153,7 +153,7 @@ under 100 ms depends on the host's other tenants. Latency is 4 to 5 ms above the
 for the client and the SQL, about 1 ms for the sync, and the rest in some twenty thread hand-offs and
 batch boundaries, of which no single one showed in the table of knobs.
 
-## The slow seconds are the hypervisor
+## Most slow seconds are the hypervisor
 
 After all of the above, one binary's p99 over minutes was 36 ms in one run and 115 ms in the next. We
 guessed the shared disk again, and traced every event-loop iteration of 8 ms or more, with its stacks, from
@@ -258,3 +258,21 @@ shorter run. It adds half on separate machines, so it stays.
 
 With 1 million parcels at saturation, the busiest parcel gets 13 reroutes a second, more than its
 reservations can serve at three round trips each. Their `COMMIT`s then queued for up to 19 s, and 61 timed out.
+
+## The other slow seconds are the disk after all
+
+Steal did not explain a second kind of slow second, seen on freshly started machines: one commit gap of 80 to 130 ms,
+then several seconds of backlog. It ended all six series of rising rates there. We first looked for a complete stall of
+the device, polling its counters every 3 ms, and found none in a run that had such a gap. The counters' averages per
+second showed it. Medians, at 100,000 and 125,000 a second:
+
+| Seconds | Count | Mean write, ms | Mean flush, ms | Written, MiB/s |
+|---|---|---|---|---|
+| p99 up to 100 ms, five steps | 50 | 0.26 to 0.43 | 0.15 to 0.25 | 570 to 640 |
+| Slower, in the three steps that ended a series | 24 | 3.4 to 7.0 | 1.9 to 4.9 | 400 to 510 |
+
+The disk gets ten times slower while it is given less to write, which looks like the host throttling a sustained
+600 MiB/s. At 60,000 a second the nodes write about 330 MiB/s, and only 9 of 900 seconds were above 60 ms. So "the volume
+is harmless" above holds only below that limit. By arithmetic, a fifth of the volume is the log itself and another fifth the
+zero fill of its spare segments. Recycling evicted segments would remove the fill and their discards. It was not built:
+recovery relies on unwritten space being zero, and a node with the default retention recycles nothing in its first hour.
