@@ -276,3 +276,6 @@ The disk gets ten times slower while it is given less to write, which looks like
 is harmless" above holds only below that limit. By arithmetic, a fifth of the volume is the log itself and another fifth the
 zero fill of its spare segments. Recycling evicted segments would remove the fill and their discards. It was not built:
 recovery relies on unwritten space being zero, and a node with the default retention recycles nothing in its first hour.
+
+With the data directories in memory, three of three series passed 175,000 a second, the highest step, with a p99 of 56 to
+70 ms and no commit gap above 26 ms. So written bytes, not processors, are what to cut next on one machine.
