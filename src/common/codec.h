@@ -40,6 +40,8 @@ class Encoder {
   explicit Encoder(std::string& output) : output_(output) {}
 
   void operator()(const auto&... values) { (write(values), ...); }
+  // For fields that a later format appends to the end of an encoding. Returns whether they follow.
+  static bool has_trailing_fields(bool is_present) { return is_present; }
 
   void write_varint(std::uint64_t value) {
     for (; value >= 0x80; value >>= 7U) {
@@ -122,6 +124,7 @@ class Decoder {
   explicit Decoder(const SharedBytes& input) : remaining_(input.get_view()), owner_(&input) {}
 
   void operator()(auto&... values) { (read(values), ...); }
+  [[nodiscard]] bool has_trailing_fields(bool /*is_present*/) const { return !is_at_end(); }
 
   std::uint64_t read_varint() {
     std::uint64_t value = 0;

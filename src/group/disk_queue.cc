@@ -81,6 +81,11 @@ void DiskQueue::reset_log(LogPosition position, View view) {
 }
 
 std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime current_time) {
+  if (const ClusterVersion version = log_.get_latest_view().cluster_version;
+      version > state_.format_version) {
+    state_.format_version = version;
+    is_state_dirty_ = true;
+  }
   if (outstanding_write_ || (!is_state_dirty_ && pending_write_.is_empty())) {
     return std::nullopt;
   }

@@ -12,9 +12,9 @@ namespace quorate {
 
 // What a node keeps on disk besides its log.
 struct DurableState {
-  static constexpr std::uint32_t current_format_version = 1;
-
-  std::uint32_t format_version = current_format_version;
+  // The highest cluster version that the log has held. A release that does not support it refuses
+  // to start.
+  ClusterVersion format_version = ClusterVersion::v1;
   Incarnation incarnation;
   bool is_restored = false;
   Epoch promised_epoch;

@@ -7,7 +7,8 @@
 namespace quorate {
 namespace {
 
-// A node of another cluster is reported once per this many of its heartbeats.
+// A node of another cluster or of an outdated release is reported once per this many of its
+// heartbeats.
 constexpr std::uint64_t heartbeats_per_cluster_mismatch_notice = 1024;
 
 }  // namespace
@@ -211,6 +212,16 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
     }
     return;
   }
+  // An unstable view may still be truncated, by a sequencer of the earlier release too.
+  if (const ClusterVersion version = get_log().get_stable_view().cluster_version;
+      status.supported_cluster_version < version) {
+    // A node's first heartbeats may precede its knowledge that this node decodes the extension.
+    if (heartbeat.counter % heartbeats_per_cluster_mismatch_notice == 0) {
+      context_.add_notice("ignoring node {}: its release does not support cluster_version={}",
+                          get_node_name(sender), fmt::underlying(version));
+    }
+    return;
+  }
   detect_rollback(heartbeat.destination_record, sender);
   Peer& peer = context_.nodes.get_peers().at(sender);
   if (!peer.handle_heartbeat(sender_boot, heartbeat, context_.identity.boot,
@@ -297,6 +308,7 @@ void GroupMember::update_own_status() {
       .distance = context_.nodes.compute_distance(election_.get_view()),
       .service = service_status_,
       .successor = handover_.get_successor(),
+      .supported_cluster_version = latest_cluster_version,
   };
   // Outdated reachability would make a minority serve clients.
   own_status.has_quorum =
@@ -328,14 +340,17 @@ void GroupMember::send_heartbeats() {
   for (const auto& [node, peer] : get_peers()) {
     context_.effects.messages.push_back(
         {{node},
-         Heartbeat{.counter = heartbeat_counter_,
-                   .send_time = current_time,
-                   .wall_time = wall_time_,
-                   .echo = peer.make_echo(current_time),
-                   .status = context_.nodes.get_own_status(),
-                   .destination_record = peer.get_record(),
-                   .epoch_end = log_.find_epoch_end_for(peer),
-                   .stream_start = membership_.get_stream_start(node)}});
+         Heartbeat{
+             .counter = heartbeat_counter_,
+             .send_time = current_time,
+             .wall_time = wall_time_,
+             .echo = peer.make_echo(current_time),
+             .status = context_.nodes.get_own_status(),
+             .destination_record = peer.get_record(),
+             .epoch_end = log_.find_epoch_end_for(peer),
+             .stream_start = membership_.get_stream_start(node),
+             .has_extension = peer.has_sent_extension() ||
+                              get_log().get_stable_view().cluster_version > ClusterVersion::v1}});
   }
 }
 

@@ -5,9 +5,12 @@
 namespace quorate {
 namespace {
 
+void add_reason(View& view, std::string_view reason) {
+  view.reason += fmt::format("{}{}", view.reason.empty() ? "" : "; ", reason);
+}
+
 void add_reason(View& view, const ViewNode& node, std::string_view change) {
-  view.reason +=
-      fmt::format("{}{} {}", view.reason.empty() ? "" : "; ", node.descriptor.name, change);
+  add_reason(view, fmt::format("{} {}", node.descriptor.name, change));
 }
 
 }  // namespace
@@ -65,6 +68,7 @@ absl::StatusOr<View> Membership::validate_proposal(const std::vector<NodeDescrip
 
 Batch Membership::make_opening_entry(View view) const {
   update_view_nodes(view);
+  raise_cluster_version(view);
   return encode_next_view(std::move(view));
 }
 
@@ -77,6 +81,7 @@ std::optional<Batch> Membership::take_view_change() {
     view.reason = "configuration changed";
   }
   update_view_nodes(view);
+  raise_cluster_version(view);
   return view.reason.empty() ? std::nullopt : std::optional(encode_next_view(std::move(view)));
 }
 
@@ -125,6 +130,19 @@ void Membership::update_view_nodes(View& view) const {
       node.member_boot = observation->boot;
       add_reason(view, node, "joined");
     }
+  }
+}
+
+void Membership::raise_cluster_version(View& view) const {
+  ClusterVersion version = latest_cluster_version;
+  for (const ViewNode& node : view.nodes) {
+    const auto observation = context_.nodes.observe_node(node.id);
+    version = std::min(version, observation ? observation->status->supported_cluster_version
+                                            : view.cluster_version);
+  }
+  if (version > view.cluster_version) {
+    view.cluster_version = version;
+    add_reason(view, fmt::format("cluster version raised to {}", fmt::underlying(version)));
   }
 }
 

@@ -32,12 +32,13 @@ class Membership {
 
   // Returns the view entry that continues the log and opens the promised epoch.
   [[nodiscard]] Batch make_opening_entry(View view) const;
-  // Returns the view entry that continues the log, if members, incarnations or the configuration
-  // have changed.
+  // Returns the view entry that continues the log, if members, incarnations, the configuration or
+  // the cluster version have changed.
   [[nodiscard]] std::optional<Batch> take_view_change();
 
  private:
   void update_view_nodes(View& view) const;
+  void raise_cluster_version(View& view) const;
   [[nodiscard]] Batch encode_next_view(View view) const;
 
   GroupContext& context_;

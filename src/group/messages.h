@@ -8,6 +8,7 @@
 #include <optional>
 #include <variant>
 
+#include "common/cluster_version.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
 #include "common/time.h"
@@ -90,6 +91,9 @@ struct MemberStatus {
   // Set by a sequencer that has stopped ordering so that this node can open the next epoch.
   NodeId successor;
 
+  // In the heartbeat's extension.
+  ClusterVersion supported_cluster_version = ClusterVersion::v1;
+
   void serialize(auto& archive) {
     archive(cluster_id, incarnation, is_restored, role, promised_epoch, durable_promised_epoch,
             promised_boot, has_sequencer, is_starting, is_verified, base_position, last_position,
@@ -127,10 +131,17 @@ struct Heartbeat {
   std::optional<EpochEnd> epoch_end;
   // From a sequencer: the first entry that it sent live to the destination; zero if it sends none.
   SequenceNumber stream_start;
+  // False for a destination that may run release 0.1, which cannot decode the extension's fields.
+  // They then arrive with their default values.
+  bool has_extension = false;
 
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
             stream_start);
+    has_extension = archive.has_trailing_fields(has_extension);
+    if (has_extension) {
+      archive(status.supported_cluster_version);
+    }
   }
 };
 

@@ -17,6 +17,7 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
     heard_boot_ = boot;
     heard_send_time_ = heartbeat.send_time;
     heard_receive_time_ = current_time;
+    has_sent_extension_ = heartbeat.has_extension;
   }
   const HeartbeatEcho& echo = heartbeat.echo;
   // Boots have no order, but a delayed heartbeat of an earlier boot carries an older echo.

@@ -26,6 +26,7 @@ class Peer {
   [[nodiscard]] HeartbeatEcho make_echo(MonotonicTime current_time) const;
 
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
+  [[nodiscard]] bool has_sent_extension() const { return has_sent_extension_; }
   // Zero until a heartbeat is accepted.
   [[nodiscard]] BootId get_boot() const { return boot_; }
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
@@ -46,6 +47,7 @@ class Peer {
   BootId heard_boot_;
   MonotonicTime heard_send_time_;
   MonotonicTime heard_receive_time_;
+  bool has_sent_extension_ = false;
 
   BootId boot_;
   std::uint64_t counter_ = 0;

@@ -6,6 +6,14 @@
 
 namespace quorate {
 
+void require_supported_cluster_version(ClusterVersion version) {
+  if (version < ClusterVersion::v1 || version > latest_cluster_version) {
+    throw DecodeError(fmt::format("cluster_version={}, but this release supports 1 to {}",
+                                  fmt::underlying(version),
+                                  fmt::underlying(latest_cluster_version)));
+  }
+}
+
 const ViewNode* View::find_node(NodeId id) const {
   const auto node = std::ranges::find(nodes, id, &ViewNode::id);
   return node == nodes.end() ? nullptr : &*node;

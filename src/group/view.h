@@ -9,6 +9,7 @@
 #include <absl/status/status.h>
 
 #include "common/batch.h"
+#include "common/cluster_version.h"
 #include "common/identifiers.h"
 
 namespace quorate {
@@ -46,6 +47,9 @@ struct ViewNode {
   }
 };
 
+// Throws DecodeError.
+void require_supported_cluster_version(ClusterVersion version);
+
 // The payload of a view entry: the whole configuration and membership. A view applies from the
 // moment it is appended, and is reverted if it is truncated.
 struct View {
@@ -59,6 +63,8 @@ struct View {
   std::vector<ViewNode> nodes;
   // Why the view changed, for operators.
   std::string reason;
+  // Applies to the entries after this one.
+  ClusterVersion cluster_version = ClusterVersion::v1;
 
   [[nodiscard]] const ViewNode* find_node(NodeId id) const;
   [[nodiscard]] bool has_member(NodeId id, BootId boot) const;
@@ -81,6 +87,10 @@ struct View {
   void serialize(auto& archive) {
     archive(cluster_id, view_id, sequence_number, configuration_sequence_number, sequencer, nodes,
             reason);
+    if (archive.has_trailing_fields(cluster_version > ClusterVersion::v1)) {
+      archive(cluster_version);
+      require_supported_cluster_version(cluster_version);
+    }
   }
 };
 

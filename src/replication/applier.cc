@@ -16,6 +16,10 @@ Applier::Applier(ReplicaContext& context, Origin& origin, MarkerHandler handle_m
       last_progress_time_(context.current_time) {}
 
 void Applier::apply_stable_batches() {
+  if (const ClusterVersion version = context_.group.get_log().get_stable_view().cluster_version;
+      version > cluster_version_) {
+    cluster_version_ = version;
+  }
   if (get_lag_entry_count() == 0) {
     last_progress_time_ = context_.current_time;
   }

@@ -23,6 +23,7 @@ class Applier {
   // See Replica. Thread-safe.
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
+  [[nodiscard]] ClusterVersion get_cluster_version() const { return cluster_version_; }
 
   [[nodiscard]] const StorageState& get_state() const { return state_; }
   [[nodiscard]] SequenceNumber get_sequence_number() const {
@@ -49,6 +50,7 @@ class Applier {
   std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;
   View view_;
+  std::atomic<ClusterVersion> cluster_version_ = view_.cluster_version;
   bool is_busy_ = false;
   std::optional<Installation> installation_;
   MonotonicTime last_progress_time_;

@@ -11,6 +11,8 @@ namespace quorate {
 
 // The first message version that has compressed messages.
 inline constexpr std::uint32_t compressed_message_version = 2;
+// The first whose heartbeats can have an extension.
+inline constexpr std::uint32_t heartbeat_extension_message_version = 3;
 // Limit on the size of an envelope that is sent compressed.
 inline constexpr std::size_t max_compressed_envelope_size = std::size_t{4} << 20U;
 

@@ -31,10 +31,10 @@ absl::StatusOr<DurableState> decode_durable_state(const std::string& metadata) {
     return DurableState{};
   }
   const std::uint64_t format_version = Decoder(metadata).read_varint();
-  if (format_version != DurableState::current_format_version) {
+  if (format_version == 0 || format_version > fmt::underlying(latest_cluster_version)) {
     return absl::FailedPreconditionError(
-        fmt::format("the log's metadata has format version {}; this release reads version {}",
-                    format_version, DurableState::current_format_version));
+        fmt::format("the log's metadata has format version {}; this release reads versions 1 to {}",
+                    format_version, fmt::underlying(latest_cluster_version)));
   }
   return decode<DurableState>(metadata);
 }

@@ -247,6 +247,11 @@ void Replica::Implementation::perform_group_effects() {
     log_writer_.start_write(*std::move(effects.log_write));
   }
   for (OutboundGroupMessage& outbound : effects.messages) {
+    if (auto* heartbeat = std::get_if<Heartbeat>(&outbound.message)) {
+      heartbeat->has_extension |=
+          context_.environment.network.get_message_version(outbound.destinations.front()) >=
+          heartbeat_extension_message_version;
+    }
     if (const auto* batch = std::get_if<LiveBatch>(&outbound.message)) {
       broadcaster_.send_batch(std::move(outbound.destinations), *batch);
     } else {
@@ -302,6 +307,10 @@ NodeState Replica::get_state() const {
 
 bool Replica::can_serve_stale_reads() const {
   return implementation_->node_state_.can_serve_stale_reads();
+}
+
+ClusterVersion Replica::get_cluster_version() const {
+  return implementation_->applier_.get_cluster_version();
 }
 
 ReplicaStatus Replica::get_status() const {

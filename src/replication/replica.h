@@ -76,6 +76,9 @@ class Replica {
   // True while the node is non_primary and was synced directly before, so that its storage holds a
   // prefix that clients have already been served.
   [[nodiscard]] bool can_serve_stale_reads() const;
+  // One atomic load. The stable version: at least that of every snapshot taken before the call, and
+  // at most that of every entry submitted after it.
+  [[nodiscard]] ClusterVersion get_cluster_version() const;
   // At most a few ticks old.
   [[nodiscard]] ReplicaStatus get_status() const;
 

@@ -27,7 +27,7 @@ Channel select_channel(const PeerMessage& message) {
 }  // namespace
 
 bool ReplicaContext::has_latest_message_version(NodeId peer) const {
-  return environment.network.get_message_version(peer) >= latest_message_version;
+  return environment.network.get_message_version(peer) >= compressed_message_version;
 }
 
 std::string_view ReplicaContext::find_site(NodeId node) const {

@@ -98,6 +98,7 @@ std::string format_status_json(const NodeReport& report) {
       {"cluster_name", report.cluster_name},
       {"cluster_id", fmt::to_string(status.view.cluster_id.value)},
       {"version", QUORATE_VERSION},
+      {"cluster_version", fmt::underlying(status.view.cluster_version)},
       {"state", get_state_name(status.state)},
       {"is_sequencer", status.is_sequencer},
       {"epoch", status.last_position.epoch.value},

@@ -14,6 +14,9 @@ class CommitChannel {
 
   [[nodiscard]] virtual NodeState get_state() const = 0;
   [[nodiscard]] virtual bool can_serve_stale_reads() const = 0;
+  [[nodiscard]] virtual ClusterVersion get_cluster_version() const {
+    return latest_cluster_version;
+  }
   virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
   virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
   virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;

@@ -15,6 +15,9 @@ class ReplicaChannel final : public CommitChannel {
   [[nodiscard]] bool can_serve_stale_reads() const override {
     return replica_.can_serve_stale_reads();
   }
+  [[nodiscard]] ClusterVersion get_cluster_version() const override {
+    return replica_.get_cluster_version();
+  }
   void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
     replica_.submit_write_set(std::move(write_set), std::move(callback));
   }

@@ -394,6 +394,10 @@ SequenceNumber Transaction::get_snapshot_sequence_number() const {
   return state_->snapshot->get_sequence_number();
 }
 
+ClusterVersion Transaction::get_cluster_version() const {
+  return state_->manager.channel->get_cluster_version();
+}
+
 WallTime Transaction::get_snapshot_timestamp() const {
   return state_->snapshot->get_timestamp();
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/cluster_version.h"
 #include "common/identifiers.h"
 #include "common/mutation.h"
 #include "common/time.h"
@@ -151,6 +152,8 @@ class Transaction {
   // such a key, means that the rows must be read and must not enter a shared cache. Costs no read.
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const;
   [[nodiscard]] SequenceNumber get_snapshot_sequence_number() const;
+  // At least the version at the snapshot, and at most the version at the commit.
+  [[nodiscard]] ClusterVersion get_cluster_version() const;
   // The log's clock at the snapshot, which decides expiry.
   [[nodiscard]] WallTime get_snapshot_timestamp() const;
   [[nodiscard]] bool has_writes() const;

@@ -37,7 +37,7 @@ inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} <<
 // Every release understands the messages of version 1. Nodes announce their latest version to each
 // other, so that the releases in a rolling upgrade can be mixed.
 inline constexpr std::uint32_t base_message_version = 1;
-inline constexpr std::uint32_t latest_message_version = 2;
+inline constexpr std::uint32_t latest_message_version = 3;
 
 struct PeerAddress {
   NodeId id;

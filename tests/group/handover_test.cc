@@ -9,15 +9,6 @@ using namespace std::chrono_literals;
 using testing::AnyOf;
 using testing::ElementsAre;
 
-// Nodes 0 and 1 are in east, 2 and 3 in central, and 4 in west.
-TestCluster make_three_site_cluster() {
-  return TestCluster({{0ms, 0ms, 12ms, 12ms, 30ms},
-                      {0ms, 0ms, 12ms, 12ms, 30ms},
-                      {12ms, 12ms, 0ms, 0ms, 20ms},
-                      {12ms, 12ms, 0ms, 0ms, 20ms},
-                      {30ms, 30ms, 20ms, 20ms, 0ms}});
-}
-
 TEST(HandoverTest, RoleMovesOnceToTheClosestSite) {
   TestCluster cluster = make_three_site_cluster();
   cluster.initialize_cluster(4);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/assert.h"
+#include "common/codec.h"
 #include "group/group_member.h"
 
 namespace quorate {
@@ -46,6 +47,9 @@ class TestCluster {
   }
 
   GroupMember& get_member(std::size_t index) { return *nodes_[index].member; }
+  [[nodiscard]] const DurableState& get_durable_state(std::size_t index) const {
+    return nodes_[index].durable_state;
+  }
   // The one-way delay of the messages that `source` sends to `destination`.
   Duration& get_link_delay(std::size_t source, std::size_t destination) {
     return nodes_[source].link_delays[get_id(destination)];
@@ -55,6 +59,10 @@ class TestCluster {
   // No log write of the node is confirmed for `duration`.
   void stall_disk(std::size_t index, Duration duration) {
     nodes_[index].stall_end_time = now_ + duration;
+  }
+  // Release 0.1 exchanges heartbeats without the extension.
+  void set_earlier_release(std::size_t index, bool is_earlier) {
+    is_earlier_release_[get_id(index)] = is_earlier;
   }
   [[nodiscard]] std::vector<std::size_t> list_sequencers() const {
     std::vector<std::size_t> indexes;
@@ -86,6 +94,7 @@ class TestCluster {
     std::unique_ptr<GroupMember> member;
     std::map<NodeId, Duration> link_delays;
     bool has_outstanding_write = false;
+    DurableState durable_state;
     MonotonicTime stall_end_time;
   };
 
@@ -129,6 +138,7 @@ class TestCluster {
     const GroupEffects effects = member.take_effects();
     if (effects.log_write) {
       node.has_outstanding_write = true;
+      node.durable_state = effects.log_write->state.value_or(node.durable_state);
       for (const Batch& batch : effects.log_write->batches) {
         logs_[member.get_identity().node][batch.get_header().first_sequence_number] = batch;
       }
@@ -137,8 +147,14 @@ class TestCluster {
         member.get_role() == Role::sequencer ? sequencer_queue_delay_ : Duration::zero();
     for (const OutboundGroupMessage& outbound : effects.messages) {
       for (const NodeId destination : outbound.destinations) {
-        arrivals_[destination].emplace(now_ + queue_delay + node.link_delays.at(destination),
-                                       Arrival{member.get_identity(), outbound.message});
+        GroupMessage message = outbound.message;
+        if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+          heartbeat->has_extension =
+              !is_earlier_release_[member.get_identity().node] && !is_earlier_release_[destination];
+        }
+        arrivals_[destination].emplace(
+            now_ + queue_delay + node.link_delays.at(destination),
+            Arrival{member.get_identity(), decode<GroupMessage>(encode(message))});
       }
     }
   }
@@ -148,7 +164,18 @@ class TestCluster {
   std::vector<Node> nodes_;
   std::map<NodeId, std::multimap<MonotonicTime, Arrival>> arrivals_;
   std::map<NodeId, std::map<SequenceNumber, Batch>> logs_;
+  std::map<NodeId, bool> is_earlier_release_;
   Duration sequencer_queue_delay_{};
 };
+
+// Nodes 0 and 1 are in east, 2 and 3 in central, and 4 in west.
+inline TestCluster make_three_site_cluster() {
+  using namespace std::chrono_literals;
+  return TestCluster({{0ms, 0ms, 12ms, 12ms, 30ms},
+                      {0ms, 0ms, 12ms, 12ms, 30ms},
+                      {12ms, 12ms, 0ms, 0ms, 20ms},
+                      {12ms, 12ms, 0ms, 0ms, 20ms},
+                      {30ms, 30ms, 20ms, 20ms, 0ms}});
+}
 
 }  // namespace quorate

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+namespace quorate {
+
+// Decides which formats and rules the entries of the log use. A view entry raises it once every
+// configured node supports a later one, and it never falls. Whatever an earlier release cannot
+// decode, or would apply differently, must not be ordered before that entry.
+enum class ClusterVersion : std::uint32_t {
+  v1 = 1,  // Release 0.1.
+  v2 = 2,
+};
+
+inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v2;
+
+}  // namespace quorate

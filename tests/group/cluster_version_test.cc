@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include "test_cluster.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+void expect_version_on_all_nodes(TestCluster& cluster, ClusterVersion expected) {
+  for (std::size_t index = 0; index < 5; ++index) {
+    EXPECT_EQ(cluster.get_member(index).get_log().get_stable_view().cluster_version, expected);
+    EXPECT_EQ(cluster.get_durable_state(index).format_version, expected);
+  }
+}
+
+TEST(ClusterVersionTest, NewClusterStartsAtTheLatestVersion) {
+  TestCluster cluster = make_three_site_cluster();
+  cluster.initialize_cluster(2);
+  expect_version_on_all_nodes(cluster, latest_cluster_version);
+}
+
+TEST(ClusterVersionTest, RisesOnlyOnceEveryConfiguredNodeSupportsIt) {
+  TestCluster cluster = make_three_site_cluster();
+  cluster.set_earlier_release(4, true);
+  cluster.initialize_cluster(2);
+  expect_version_on_all_nodes(cluster, ClusterVersion::v1);
+
+  const Duration delay = std::exchange(cluster.get_link_delay(4, 2), 1h);
+  cluster.advance_time(2s);
+  expect_version_on_all_nodes(cluster, ClusterVersion::v1);
+
+  cluster.set_earlier_release(4, false);
+  cluster.get_link_delay(4, 2) = delay;
+  cluster.advance_time(2s);
+  expect_version_on_all_nodes(cluster, latest_cluster_version);
+}
+
+TEST(ClusterVersionTest, EarlierReleaseIsExcludedAfterTheRise) {
+  TestCluster cluster = make_three_site_cluster();
+  cluster.initialize_cluster(2);
+  cluster.set_earlier_release(4, true);
+  cluster.advance_time(2s);
+  const GroupIdentity& identity = cluster.get_member(4).get_identity();
+  EXPECT_FALSE(
+      cluster.get_member(0).get_log().get_stable_view().has_member(identity.node, identity.boot));
+  expect_version_on_all_nodes(cluster, latest_cluster_version);
+}
+
+TEST(ClusterVersionTest, ViewOfALaterVersionIsRejected) {
+  std::string bytes = encode(View{.cluster_version = latest_cluster_version});
+  EXPECT_EQ(decode<View>(bytes).cluster_version, latest_cluster_version);
+  ++bytes.back();
+  EXPECT_THROW(std::ignore = decode<View>(bytes), DecodeError);
+  bytes.pop_back();
+  EXPECT_EQ(bytes, encode(View{}));
+}
+
+}  // namespace
+}  // namespace quorate
