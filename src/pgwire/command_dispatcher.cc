@@ -74,7 +74,7 @@ bool CommandDispatcher::handle_message(const Message& message) {
   return true;
 }
 
-void CommandDispatcher::dispatch_message(const Message& message) {
+void CommandDispatcher::dispatch_message(const Message& message) try {
   FieldReader fields(message.body);
   switch (message.type) {
     case 'B':
@@ -108,6 +108,7 @@ void CommandDispatcher::dispatch_message(const Message& message) {
       break;
     case 'H':
       fields.require_end();
+      session_.confirm_answers();
       channel_.flush_output();
       break;
     case 'F':
@@ -118,6 +119,9 @@ void CommandDispatcher::dispatch_message(const Message& message) {
           fmt::format("invalid frontend message type {}",
                       static_cast<unsigned>(static_cast<unsigned char>(message.type))));
   }
+} catch (const sql::SqlError& error) {
+  session_.confirm_error(error);
+  throw;
 }
 
 void CommandDispatcher::handle_parse(FieldReader& fields) {

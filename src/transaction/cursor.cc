@@ -15,7 +15,7 @@ Cursor::State::~State() {
 }
 
 void Cursor::State::record_passed_range() const {
-  if (!is_certified || !is_started) {
+  if (read_set == nullptr || !is_started) {
     return;
   }
   CertifiedRead read{ReadKind::range, begin, end};
@@ -25,7 +25,7 @@ void Cursor::State::record_passed_range() const {
   } else if (current_row != nullptr) {
     read.key = current_row->key;
   }
-  transaction->reads.add(read);
+  read_set->add(read);
 }
 
 Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -50,8 +50,8 @@ bool Cursor::next() {
   key_ = state.current_row->key;
   value_ = state.current_row->value;
   expiry_ = state.current_row->version.expiry;
-  if (state.is_certified) {
-    state.transaction->reads.add_expiry(expiry_);
+  if (state.read_set != nullptr) {
+    state.read_set->add_expiry(expiry_);
   }
   return true;
 }

@@ -136,6 +136,11 @@ void ReadSet::add(const CertifiedRead& read) {
   }
 }
 
+void ReadSet::add_all(const ReadSet& other) {
+  other.visit_recorded_reads([this](const CertifiedRead& read) { add(read); });
+  add_expiry(other.earliest_expiry_);
+}
+
 bool ReadSet::has_early_read_at(std::string_view key) const {
   constexpr std::size_t max_searched_size = 4096;
   for (Decoder decoder{std::string_view(reads_)};

@@ -20,6 +20,7 @@ class ReadSet {
   explicit ReadSet(const WriteBuffer& writes) : writes_(writes) {}
 
   void add(const CertifiedRead& read);
+  void add_all(const ReadSet& other);
   // Call when `key` has been written and is not merged, which covers its reads. Cheap, and keeps
   // the checks of a bulk insert from filling the set.
   void drop_last_read(std::string_view key);

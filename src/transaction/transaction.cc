@@ -47,10 +47,10 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     return KeyRange{range.first, range.second}.contains(key);
   });
   const RowVersion version = is_absent ? RowVersion{} : read_row(*state.snapshot, key, value);
-  if (state.is_certified(mode.intent)) {
+  if (ReadSet* read_set = state.select_read_set(mode.intent)) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
-    state.reads.add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
-    state.reads.add_expiry(version.expiry);
+    read_set->add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
+    read_set->add_expiry(version.expiry);
   }
   return version;
 }
@@ -216,8 +216,8 @@ bool Transaction::contains(std::string_view key, ReadMode mode) {
 Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
   auto cursor = std::make_unique<Cursor::State>();
   cursor->direction = direction;
-  cursor->is_certified = state_->is_certified(mode.intent);
-  if (cursor->is_certified) {
+  cursor->read_set = state_->select_read_set(mode.intent);
+  if (cursor->read_set != nullptr) {
     cursor->begin = range.begin;
     cursor->end = range.end;
   }
@@ -320,11 +320,26 @@ void Transaction::roll_back_to(WritePosition savepoint) {
   state_->writes.roll_back_to(savepoint);
 }
 
+void Transaction::begin_command() {
+  state_->is_command_writing = state_->has_command_queried = false;
+}
+
 void Transaction::require_certification() {
   if (!state_->is_forwarded && state_->manager.channel->get_state() == NodeState::non_primary) {
     throw NotPrimaryError();
   }
-  state_->requires_certification = true;
+  state_->requires_certification = state_->is_command_writing = true;
+  // A query has called a function that writes. Its reads are not kept apart from earlier ones.
+  if (std::exchange(state_->has_command_queried, false)) [[unlikely]] {
+    state_->reads.add_all(state_->query_reads);
+    for (Cursor::State* cursor : state_->cursors) {
+      cursor->read_set = cursor->read_set != nullptr ? &state_->reads : nullptr;
+    }
+  }
+}
+
+void Transaction::certify_later_queries() {
+  state_->certifies_queries = true;
 }
 
 void Transaction::waive_certification() {
@@ -404,6 +419,10 @@ WallTime Transaction::get_snapshot_timestamp() const {
 
 bool Transaction::has_writes() const {
   return !state_->writes.is_empty();
+}
+
+bool Transaction::requires_certification() const {
+  return state_->requires_certification;
 }
 
 std::size_t Transaction::get_written_byte_count() const {

@@ -20,9 +20,13 @@ enum class IsolationLevel : std::uint8_t { serializable, snapshot };
 
 // Decides which concurrent commits make this transaction abort.
 enum class ReadIntent : std::uint8_t {
-  // Certified only when serializable.
+  // Certified, except in a command that only reads, of a transaction that is not serializable.
   plain,
-  // Certified at every level: unique checks, FOR UPDATE, the search for referencing rows.
+  // Certified only when serializable: the search for the rows to change, on a snapshot that
+  // includes every commit acknowledged before the command began.
+  search,
+  // Certified at every level, outside a command too: unique checks, the search for referencing
+  // rows.
   certified,
   // For foreign-key references, at every level: if the row is found, only its removal conflicts.
   // Same as `certified` for an absent row and for scans.
@@ -135,14 +139,20 @@ class Transaction {
   // Undoes the later writes; WritePosition{} undoes all. Reads stay certified.
   void roll_back_to(WritePosition savepoint);
 
-  // Call when a write statement or FOR UPDATE starts: commit() then certifies the reads even if
-  // nothing was written. Throws NotPrimaryError outside the primary component.
+  // Call before each command of the client, which may consist of several statements. It counts as
+  // one that only reads until require_certification().
+  void begin_command();
+  // Call when the command turns out to write or lock. At every level, commit() then certifies all
+  // that it has read and will read, even if nothing is written. Throws NotPrimaryError outside the
+  // primary component.
   void require_certification();
+  // Certifies the reads of all later commands, which rely on a lock.
+  void certify_later_queries();
   // Reverses require_certification(), for a linearizable transaction whose client has seen nothing
   // of it yet: without writes, it is then as good as a read-only one.
   void waive_certification();
-  // Waits. Call before reporting a constraint violation. Throws ConflictError if a certified read
-  // is stale, which makes the violation doubtful.
+  // Waits. Call before reporting an error or a missing row to a write. Throws ConflictError if a
+  // certified read is stale, which makes that answer doubtful.
   void confirm_reads();
   // Waits until the commit is stable and visible on this node, and returns its sequence number.
   // Returns zero at once if there is nothing to certify. The transaction is finished either way.
@@ -157,6 +167,7 @@ class Transaction {
   // The log's clock at the snapshot, which decides expiry.
   [[nodiscard]] WallTime get_snapshot_timestamp() const;
   [[nodiscard]] bool has_writes() const;
+  [[nodiscard]] bool requires_certification() const;
   [[nodiscard]] std::size_t get_written_byte_count() const;
   // True if commit() is likely to lose because a written key is contended. An implicit transaction
   // should then use TransactionManager::forward_to_sequencer() instead.

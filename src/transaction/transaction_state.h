@@ -55,9 +55,19 @@ struct Transaction::State {
       : manager(owner), snapshot(std::move(initial_snapshot)), isolation_level(level) {}
   ~State();
 
-  [[nodiscard]] bool is_certified(ReadIntent intent) const {
-    return intent == ReadIntent::plain ? isolation_level == IsolationLevel::serializable
-                                       : intent != ReadIntent::uncertified;
+  // Returns the set that records a read with `intent` now, or null.
+  [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
+    if (intent == ReadIntent::uncertified) {
+      return nullptr;
+    }
+    const bool may_skip =
+        intent == ReadIntent::search ||
+        (intent == ReadIntent::plain && !is_command_writing && !certifies_queries);
+    if (may_skip && isolation_level != IsolationLevel::serializable) {
+      has_command_queried = true;
+      return &query_reads;
+    }
+    return &reads;
   }
   [[nodiscard]] WritePosition get_visible_position(Visibility visibility) const {
     return visibility == Visibility::latest ? writes.get_position() : statement_start;
@@ -87,6 +97,9 @@ struct Transaction::State {
   MonotonicTime start_time;
   WriteBuffer writes;
   WriteMemoryCharge write_memory{manager.write_memory};
+  // The reads that the isolation level does not certify. The snapshot can move only while they
+  // hold.
+  ReadSet query_reads{writes};
   ReadSet reads{writes};
   // The bounds of ranges in which `snapshot` has no row.
   std::vector<std::pair<std::string, std::string>> empty_ranges;
@@ -94,6 +107,10 @@ struct Transaction::State {
   absl::InlinedVector<Cursor::State*, 4> cursors;
   bool allows_revalidation = true;
   bool requires_certification = false;
+  bool is_command_writing = false;
+  // The current command has added to query_reads.
+  bool has_command_queried = false;
+  bool certifies_queries = false;
   bool is_finished = false;
   bool is_forwarded = false;
   // A forwarded transaction that exceeded its operation limit.
@@ -109,8 +126,9 @@ struct Cursor::State {
   Transaction::State* transaction = nullptr;
   std::unique_ptr<RowIterator> rows;
   ScanDirection direction = ScanDirection::forward;
-  bool is_certified = false;
-  // Empty unless is_certified.
+  // The transaction's set that records the passed range, or null.
+  ReadSet* read_set = nullptr;
+  // Empty without a read_set.
   std::string begin;
   std::string end;
   bool is_started = false;

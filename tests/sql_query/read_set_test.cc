@@ -60,7 +60,7 @@ INSTANTIATE_TEST_SUITE_P(
         ConflictCase{"SELECT * FROM t WHERE id = 10 AND k IN (SELECT k FROM t)",
                      "DELETE FROM t WHERE id = 20", "INSERT INTO t VALUES (1, 1)"},
         ConflictCase{"SELECT * FROM t WHERE k % 2 = 0 ORDER BY id LIMIT 1 FOR UPDATE",
-                     "DELETE FROM t WHERE id = 10", "DELETE FROM t WHERE id = 20",
+                     "DELETE FROM t WHERE id = 30", "UPDATE t SET k = 2 WHERE id = 10",
                      "REPEATABLE READ"}));
 
 }  // namespace

@@ -31,6 +31,7 @@ class CertificationTest : public testing::TestWithParam<bool> {
  protected:
   Transaction begin(IsolationLevel level = IsolationLevel::serializable) {
     Transaction transaction = manager.begin({.isolation_level = level});
+    transaction.begin_command();
     transaction.require_certification();
     return transaction;
   }

@@ -82,6 +82,8 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
       require_relation_kind(table, RelationKind::table);
       const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
       context.transaction->certify_range({prefix, get_prefix_end(prefix)});
+      context.transaction->require_certification();
+      context.transaction->certify_later_queries();
     }
   }
 }
@@ -222,13 +224,7 @@ class StatementRunner {
     }
     context_.transaction->begin_statement();
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
-    try {
-      execute(ddl, syntax);
-    } catch (const SqlError&) {
-      // A lagging node must not report an object as missing or present on an old catalog.
-      context_.transaction->confirm_reads();
-      throw;
-    }
+    execute(ddl, syntax);
     ddl.editor.finish();
     return tag;
   }

@@ -24,7 +24,11 @@ class ModifyOperator final : public Operator {
         has_writing_common_table_(
             std::ranges::any_of(plan_instance.get_body().common_tables, &CommonTable::is_writing)),
         may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])),
-        increment_writer_(IncrementWriter::create(plan_instance.get_body(), node)) {}
+        increment_writer_(IncrementWriter::create(plan_instance.get_body(), node)) {
+    if (modify_.command == CommandKind::update || modify_.command == CommandKind::remove) {
+      instance.target_slots.push_back(modify_.old_row_slot);
+    }
+  }
 
   void open() override {
     instance.add_row_writer(writer_.emplace(*modify_.write_plan, instance.get_context()));
@@ -32,6 +36,7 @@ class ModifyOperator final : public Operator {
       instance.scan_intent =
           instance.get_context().merges_increments ? ReadIntent::existence : ReadIntent::plain;
     }
+    has_changed_row_ = false;
     input_.open();
   }
 
@@ -41,9 +46,12 @@ class ModifyOperator final : public Operator {
           modify_.actions, [&](const ModifyAction& candidate) { return is_applicable(candidate); });
       if (action != modify_.actions.end() && apply_action(*action)) {
         instance.modified_row_count += is_top_level_ ? 1 : 0;
+        has_changed_row_ = true;
         return true;
       }
+      instance.get_context().has_unconfirmed_answer = true;
     }
+    instance.get_context().has_unconfirmed_answer |= !has_changed_row_;
     return false;
   }
 
@@ -166,6 +174,7 @@ class ModifyOperator final : public Operator {
   bool has_writing_common_table_;
   // The statement may reach a row that it has already changed.
   bool may_repeat_rows_;
+  bool has_changed_row_ = false;
   std::optional<IncrementWriter> increment_writer_;
   std::optional<RowWriter> writer_;
   std::vector<Value> updated_values_;

@@ -164,6 +164,9 @@ void PlanInstance::run_to_completion() {
   for (RowWriter* writer : row_writers_) {
     writer->finish_statement();
   }
+  if (context_->is_in_block && std::exchange(context_->has_unconfirmed_answer, false)) {
+    context_->transaction->confirm_reads();
+  }
 }
 
 void PlanInstance::buffer_explanation() {

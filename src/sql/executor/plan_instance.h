@@ -70,6 +70,8 @@ class PlanInstance {
   Frame frame;
   MemoryAccount memory;
   ReadIntent scan_intent = ReadIntent::plain;
+  // The first slots of the tables whose rows the plan updates, deletes or locks.
+  std::vector<Slot> target_slots;
   // Rows read from storage, with seeks weighted by their cost.
   std::uint64_t storage_work = 0;
   // Rows that the top-level statement has changed.

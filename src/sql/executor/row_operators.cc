@@ -361,18 +361,35 @@ class SetFunctionOperator final : public UnaryOperator<SetFunctionNode> {
 
 class LockOperator final : public UnaryOperator<LockNode> {
  public:
-  using UnaryOperator::UnaryOperator;
+  LockOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : UnaryOperator(node, plan_instance) {
+    for (const auto& table : details.tables) {
+      instance.target_slots.push_back(table->first_slot);
+    }
+  }
+
+  void open() override {
+    has_locked_row_ = false;
+    input.open();
+  }
 
   bool next() override {
+    StatementContext& context = instance.get_context();
     if (!input.next()) {
+      context.has_unconfirmed_answer |= !has_locked_row_;
       return false;
     }
     for (const auto& table : details.tables) {
-      lock_row(*instance.get_context().transaction, *table->relation,
+      lock_row(*context.transaction, *table->relation,
                {frame.slots + table->first_slot, table->relation->columns.size()});
     }
+    context.transaction->certify_later_queries();
+    has_locked_row_ = true;
     return true;
   }
+
+ private:
+  bool has_locked_row_ = false;
 };
 
 }  // namespace

@@ -23,7 +23,7 @@ class IndexScanOperator final : public Operator {
         key_sorter_(plan_instance) {}
 
   void open() override {
-    has_range_ = false;
+    has_range_ = is_key_unmatched_ = false;
     has_more_keys_ = false;
     if (!evaluate_range()) {
       return;
@@ -39,10 +39,14 @@ class IndexScanOperator final : public Operator {
   bool next() override {
     instance.get_context().check_interrupts(row_work_ > 1 ? seek_step_count : 1);
     while (!has_range_ || !cursor_.next(row_)) {
+      if (std::exchange(is_key_unmatched_, false) && is_target()) {
+        instance.get_context().has_unconfirmed_answer = true;
+      }
       if (!seek_next_key()) {
         return false;
       }
     }
+    is_key_unmatched_ = false;
     instance.storage_work += row_work_;
     return true;
   }
@@ -81,6 +85,17 @@ class IndexScanOperator final : public Operator {
   }
 
  private:
+  [[nodiscard]] bool is_target() const {
+    return std::ranges::count(instance.target_slots, scan_.table->first_slot) != 0;
+  }
+
+  [[nodiscard]] ReadIntent get_read_intent() const {
+    return instance.scan_intent == ReadIntent::plain &&
+                   instance.get_context().is_snapshot_current && is_target()
+               ? ReadIntent::search
+               : instance.scan_intent;
+  }
+
   // Returns false if a NULL makes the range empty.
   bool evaluate_range() {
     for (std::size_t position = 0; position < key_values_.size(); ++position) {
@@ -155,7 +170,8 @@ class IndexScanOperator final : public Operator {
                   .upper = make_bound(scan_.upper_bound, upper_bound_),
                   .excludes_nulls = scan_.excludes_nulls},
                  scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward,
-                 {.intent = instance.scan_intent});
+                 {.intent = get_read_intent()});
+    is_key_unmatched_ = !key_values_.empty();
     instance.storage_work += seek_work;
     has_range_ = true;
   }
@@ -171,6 +187,8 @@ class IndexScanOperator final : public Operator {
   Value lower_bound_;
   Value upper_bound_;
   bool has_range_ = false;
+  // The last seek was by key, and has yielded no row yet.
+  bool is_key_unmatched_ = false;
   bool has_more_keys_ = false;
   Sorter key_sorter_;
   // While the set is read, the last key that was sought.

@@ -45,6 +45,12 @@ struct StatementContext {
   std::span<const std::string> search_path;
   // A writing plan then fails with 25006.
   bool is_read_only = false;
+  // The client sees the results before the commit.
+  bool is_in_block = false;
+  // The snapshot includes every commit that was acknowledged before the statement began.
+  bool is_snapshot_current = false;
+  // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.
+  bool has_unconfirmed_answer = false;
   // quorate.merge_increments.
   bool merges_increments = false;
   // Bytes that one statement may materialize.

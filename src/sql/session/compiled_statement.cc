@@ -1,5 +1,7 @@
 #include "sql/session/compiled_statement.h"
 
+#include <algorithm>
+
 #include "sql/parser/nodes.h"
 #include "sql/types/text.h"
 
@@ -37,13 +39,25 @@ StatementKind get_statement_kind(const Node& node) {
   }
 }
 
-// Only decides whether a node outside the primary component answers 25006 or 57P03.
+// Serves until the plan knows. Decides whether an error of planning is confirmed, and whether a
+// node outside the primary component answers 25006 or 57P03.
 bool is_writing_statement(const Node& node, StatementKind kind) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_INSERT_STMT:
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
     case PG_QUERY__NODE__NODE_DELETE_STMT:
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
       return true;
+    case PG_QUERY__NODE__NODE_SELECT_STMT: {
+      const PgQuery__WithClause* with = node.select_stmt->with_clause;
+      return node.select_stmt->n_locking_clause > 0 || kind == StatementKind::utility ||
+             (with != nullptr &&
+              std::ranges::any_of(QUORATE_NODES(*with, ctes), [kind](const Node* table) {
+                return is_writing_statement(*table->common_table_expr->ctequery, kind);
+              }));
+    }
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      return is_writing_statement(*node.declare_cursor_stmt->query, kind);
     case PG_QUERY__NODE__NODE_COPY_STMT:
       return node.copy_stmt->is_from != 0;
     case PG_QUERY__NODE__NODE_LOCK_STMT:

@@ -1,5 +1,7 @@
 #include "sql/session/error_mapping.h"
 
+#include <algorithm>
+#include <array>
 #include <new>
 
 #include <spdlog/spdlog.h>
@@ -80,6 +82,12 @@ bool is_current_exception_transaction_error() {
 
 std::string get_error_class(const SqlError& error) {
   return format_sqlstate(error.sqlstate).substr(0, 2);
+}
+
+bool may_depend_on_snapshot(const SqlError& error) {
+  // Connection, transaction state, savepoint, rollback, resources, cancellation.
+  constexpr std::array independent_classes = {"08", "25", "3B", "40", "53", "57"};
+  return std::ranges::count(independent_classes, get_error_class(error)) == 0;
 }
 
 KeyOwner find_key_owner(const Catalog& catalog, std::string_view& key) {

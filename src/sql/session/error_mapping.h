@@ -17,6 +17,9 @@ namespace quorate::sql {
 // The first two characters of the SQLSTATE.
 [[nodiscard]] std::string get_error_class(const SqlError& error);
 
+// False only for the errors that neither rows nor the catalog can have caused.
+[[nodiscard]] bool may_depend_on_snapshot(const SqlError& error);
+
 struct KeyOwner {
   const Relation* table = nullptr;
   const Index* index = nullptr;

@@ -253,6 +253,14 @@ void Session::commit_implicit_transaction() {
   }
 }
 
+void Session::confirm_error(const SqlError& error) {
+  state_->transaction.confirm_error(error);
+}
+
+void Session::confirm_answers() {
+  state_->transaction.confirm_answers();
+}
+
 void Session::report_current_exception() {
   SessionState& session = *state_;
   const SqlError error = convert_current_exception(session.environment.get_catalog());

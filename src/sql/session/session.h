@@ -90,6 +90,10 @@ class Session {
   // Sync: commits the implicit transaction.
   void commit_implicit_transaction();
 
+  // See SessionTransaction. Call the first for every SqlError of the methods above, and the second
+  // before a Flush.
+  void confirm_error(const SqlError& error);
+  void confirm_answers();
   // Fails the transaction and sends the error.
   void report_current_exception();
   // Sends the reported settings that changed, and returns the status for ReadyForQuery.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "sql/session/error_mapping.h"
+
 namespace quorate::sql {
 
 void SessionTransaction::fail_block() {
@@ -61,10 +63,32 @@ void SessionTransaction::open_snapshot(SnapshotRequest request) {
                                  !environment_.get_settings().retries_implicit_transactions;
     snapshot_.emplace(take_snapshot(request, retries_locally));
     is_snapshot_fresh_ = request.is_fresh;
+    has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
   }
+  has_write_statement_ |= request.is_for_write;
+  is_error_confirmed_ = false;
+  snapshot_->begin_command();
+  environment_.get_context().is_in_block = is_in_block();
+  environment_.get_context().is_snapshot_current = is_snapshot_fresh_ && !is_in_block();
   environment_.get_context().is_read_only = is_read_only();
   environment_.get_context().merges_increments = environment_.get_settings().merges_increments;
   environment_.attach_transaction(*snapshot_);
+}
+
+void SessionTransaction::confirm_error(const SqlError& error) {
+  if (snapshot_ && (has_write_statement_ || snapshot_->requires_certification()) &&
+      may_depend_on_snapshot(error) && !std::exchange(is_error_confirmed_, true)) {
+    environment_.get_context().has_unconfirmed_answer = true;
+    confirm_answers();
+  }
+}
+
+void SessionTransaction::confirm_answers() {
+  StatementContext& context = environment_.get_context();
+  if (snapshot_ && std::exchange(context.has_unconfirmed_answer, false) &&
+      !context.is_snapshot_current) {
+    snapshot_->confirm_reads();
+  }
 }
 
 void SessionTransaction::commit_snapshot() {
@@ -76,8 +100,8 @@ void SessionTransaction::commit_snapshot() {
   }
   try {
     environment_.get_schema().run_deferred_checks();
-  } catch (const SqlError&) {
-    snapshot_->confirm_reads();
+  } catch (const SqlError& error) {
+    confirm_error(error);
     throw;
   }
   snapshot_->commit();

@@ -50,6 +50,11 @@ class SessionTransaction {
   // Returns a snapshot that is not the transaction's, for catalog look-ups.
   [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
                                           bool is_retried_by_client = false) const;
+  // Both wait, and throw ConflictError if the answer to a write may come from a lagging snapshot.
+  // Call the first before the client receives `error`, and the second before it receives results of
+  // an implicit transaction ahead of its commit.
+  void confirm_error(const SqlError& error);
+  void confirm_answers();
   // Certifies and commits the writes. The snapshot is gone afterwards, also after an exception.
   void commit_snapshot();
   // Drops the snapshot and the writes.
@@ -99,6 +104,10 @@ class SessionTransaction {
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_active_ = false;
   bool is_snapshot_fresh_ = false;
+  // A write statement has been planned or run on snapshot_.
+  bool has_write_statement_ = false;
+  // No statement has used snapshot_ since the last confirm_error().
+  bool is_error_confirmed_ = false;
   std::optional<Transaction> snapshot_;
   std::exception_ptr snapshot_error_;
   // Both are null until the transaction changes a setting. The second applies after a commit.

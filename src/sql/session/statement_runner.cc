@@ -94,16 +94,13 @@ void log_and_run_statement(SessionState& session, Portal& portal, std::uint32_t 
   log.entries.back().output_end = session.channel.get_output_position();
 }
 
-// A lagging snapshot can show a violation that no longer exists, so a barrier confirms it.
+// A lagging snapshot can cause an error that a current one does not, so a barrier confirms it.
 void run_and_confirm_violation(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   try {
     run_with_snapshot(session, portal.statement->is_writing,
                       [&] { log_and_run_statement(session, portal, max_row_count); });
   } catch (const SqlError& error) {
-    Transaction* snapshot = session.transaction.find_snapshot();
-    if (get_error_class(error) == "23" && snapshot != nullptr) {
-      snapshot->confirm_reads();
-    }
+    session.transaction.confirm_error(error);
     throw;
   }
 }
@@ -177,12 +174,16 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
     environment.attach_transaction(snapshot);
     action();
   } catch (const SqlError& error) {
-    if (request.is_fresh || !is_schema_error(error)) {
+    if (request.is_fresh || !may_depend_on_snapshot(error)) {
       throw;
     }
     try {
-      snapshot = session.transaction.take_snapshot({.is_fresh = true});
+      snapshot = session.transaction.take_snapshot(
+          {.is_for_write = request.is_for_write, .is_fresh = true});
     } catch (const TransactionError&) {
+      if (request.is_for_write) {
+        throw;
+      }
       throw error;
     }
     environment.attach_transaction(snapshot);
@@ -206,6 +207,9 @@ void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionR
     try {
       transaction.open_snapshot({.is_for_write = is_for_write, .is_fresh = true});
     } catch (const TransactionError&) {
+      if (is_for_write) {
+        throw;
+      }
       throw error;
     }
     session.channel.retract_output(output_position);

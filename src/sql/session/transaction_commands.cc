@@ -17,6 +17,7 @@ std::string run_begin_command(SessionState& session, const PgQuery__TransactionS
     session.send_notice(
         {SqlState::active_sql_transaction, "there is already a transaction in progress"});
   }
+  session.transaction.confirm_answers();
   apply_transaction_modes(session, QUORATE_NODES(command, options), "");
   session.transaction.begin_block();
   return command.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START ? "START TRANSACTION"
@@ -36,6 +37,9 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
   if (commits) {
     commit_transaction(session);
   } else {
+    if (!transaction.is_in_block()) {
+      transaction.confirm_answers();
+    }
     roll_back_transaction(session);
   }
   if (is_chained) {

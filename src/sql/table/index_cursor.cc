@@ -1,6 +1,7 @@
 #include "sql/table/index_cursor.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "sql/catalog/catalog_store.h"
 
@@ -141,7 +142,8 @@ void IndexCursor::decode_entry(std::string_view key, std::string_view value, std
 void lock_row(Transaction& transaction, const Relation& table, std::span<const Value> row) {
   std::string key;
   encode_row_key(key, table, row);
-  transaction.certify_key(key);
+  // A read, unlike certify_key(), also records the row's expiry.
+  std::ignore = transaction.contains(key, {ReadIntent::certified, Visibility::latest});
 }
 
 }  // namespace quorate::sql

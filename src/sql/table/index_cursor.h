@@ -62,8 +62,7 @@ class IndexCursor {
   explicit IndexCursor(const ScanLayout& layout) : layout_(&layout) {}
 
   // Copies `range`. A complete unique key without NULL becomes a point read. `direction` is
-  // relative to the index's order. Use ReadIntent::certified for FOR UPDATE only if rows that the
-  // filter rejects should be certified too; otherwise use lock_row().
+  // relative to the index's order.
   void seek(Transaction& transaction, const IndexRange& range = {},
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
   // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
