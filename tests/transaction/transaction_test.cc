@@ -31,8 +31,8 @@ class CertificationTest : public testing::TestWithParam<bool> {
  protected:
   Transaction begin(IsolationLevel level = IsolationLevel::serializable) {
     Transaction transaction = manager.begin({.isolation_level = level});
-    transaction.begin_command();
     transaction.require_certification();
+    transaction.begin_command();
     return transaction;
   }
   void commit_put(std::string_view key, WallTime expiry = no_expiry) {
