@@ -71,7 +71,7 @@ absl::StatusOr<std::unique_ptr<AdminClient>> AdminClient::connect(const TlsCrede
                                                                   std::string_view node_name,
                                                                   std::string_view address,
                                                                   Duration timeout) {
-  if (credentials.get_identity().role != Role::admin) {
+  if (credentials.get_identity().role != CertificateRole::admin) {
     return absl::PermissionDeniedError(fmt::format(
         "administrative calls require the administrator's certificate, not that of node \"{}\"",
         credentials.get_identity().name));

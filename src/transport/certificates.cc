@@ -120,7 +120,7 @@ KeyPair generate_leaf(const Identity& identity, const std::vector<std::string>& 
   add_extension(certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(certificate, issuer, NID_key_usage, "critical,digitalSignature");
   add_extension(certificate, issuer, NID_ext_key_usage,
-                identity.role == Role::node ? "serverAuth,clientAuth" : "clientAuth");
+                identity.role == CertificateRole::node ? "serverAuth,clientAuth" : "clientAuth");
   add_host_names(certificate, host_names);
   sign_certificate(certificate, authority);
   return pair;
@@ -233,15 +233,16 @@ absl::StatusOr<std::vector<fs::path>> create_certificates(
     const fs::path& credentials_directory, std::string_view cluster_name,
     const std::vector<NodeCertificateRequest>& nodes) {
   absl::Status status = validate_name("cluster_name", cluster_name);
-  std::vector<LeafRequest> leaves{{.identity = {std::string(cluster_name), Role::admin, "admin"},
-                                   .files = get_admin_credential_files(credentials_directory)}};
+  std::vector<LeafRequest> leaves{
+      {.identity = {std::string(cluster_name), CertificateRole::admin, "admin"},
+       .files = get_admin_credential_files(credentials_directory)}};
   for (const NodeCertificateRequest& node : nodes) {
     status.Update(validate_name("node name", node.name));
     if (node.name.find('/') != std::string::npos) {
       status.Update(
           absl::InvalidArgumentError(fmt::format(R"(node name "{}" contains "/")", node.name)));
     }
-    leaves.push_back({.identity = {std::string(cluster_name), Role::node, node.name},
+    leaves.push_back({.identity = {std::string(cluster_name), CertificateRole::node, node.name},
                       .host_names = node.host_names,
                       .files = get_node_credential_files(credentials_directory, node.name)});
   }

@@ -194,7 +194,8 @@ class AsioConnectionService final : public ConnectionService {
       const Identity identity = co_await authenticate_client(connection);
       const std::string hello = co_await connection->read_frame(max_hello_byte_count);
       const absl::StatusOr<std::string> reply = admit_client(*connection, identity, hello);
-      const std::size_t added_admin_count = reply.ok() && identity.role == Role::admin ? 1 : 0;
+      const std::size_t added_admin_count =
+          reply.ok() && identity.role == CertificateRole::admin ? 1 : 0;
       admin_connection_count_ += added_admin_count;
       const absl::Cleanup release_slot = [&] { admin_connection_count_ -= added_admin_count; };
       const std::string reply_frame = encode_result(reply);
@@ -207,7 +208,7 @@ class AsioConnectionService final : public ConnectionService {
         throw ConnectionError(reply.status());
       }
       is_established = true;
-      while (identity.role == Role::admin) {
+      while (identity.role == CertificateRole::admin) {
         co_await serve_admin_call(*connection);
       }
     } catch (const ConnectionError& error) {
@@ -239,11 +240,12 @@ class AsioConnectionService final : public ConnectionService {
     if (!hello.ok()) {
       return hello.status();
     }
-    if (identity.role == Role::admin && admin_connection_count_ == max_admin_connection_count) {
+    if (identity.role == CertificateRole::admin &&
+        admin_connection_count_ == max_admin_connection_count) {
       return absl::ResourceExhaustedError(
           fmt::format("more than {} administrative connections", max_admin_connection_count));
     }
-    const PeerAdmission admission = identity.role == Role::node
+    const PeerAdmission admission = identity.role == CertificateRole::node
                                         ? listener_.accept_key(make_node_id(identity.name),
                                                                export_agreement(connection, *hello))
                                         : PeerAdmission::accepted;

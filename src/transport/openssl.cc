@@ -63,7 +63,7 @@ std::string get_subject_attribute(const X509& certificate, int nid) {
 
 absl::StatusOr<Identity> get_certificate_identity(const X509& certificate) {
   const std::string role_name = get_subject_attribute(certificate, NID_organizationalUnitName);
-  for (const Role role : {Role::node, Role::admin}) {
+  for (const CertificateRole role : {CertificateRole::node, CertificateRole::admin}) {
     if (role_name == get_role_name(role)) {
       return Identity{.cluster_name = get_subject_attribute(certificate, NID_organizationName),
                       .role = role,
@@ -75,8 +75,8 @@ absl::StatusOr<Identity> get_certificate_identity(const X509& certificate) {
                   absl::CEscape(role_name)));
 }
 
-const char* get_role_name(Role role) {
-  return role == Role::node ? "node" : "admin";
+const char* get_role_name(CertificateRole role) {
+  return role == CertificateRole::node ? "node" : "admin";
 }
 
 }  // namespace quorate

@@ -35,6 +35,6 @@ std::string get_subject_attribute(const X509& certificate, int nid);
 // Does not verify the certificate.
 absl::StatusOr<Identity> get_certificate_identity(const X509& certificate);
 
-const char* get_role_name(Role role);
+const char* get_role_name(CertificateRole role);
 
 }  // namespace quorate

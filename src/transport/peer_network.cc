@@ -458,7 +458,7 @@ class UdpPeerNetwork final : public PeerNetwork,
 
 absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::start(PeerNetworkOptions options,
                                                                 Executor& protocol_executor) {
-  const Identity expected{options.cluster_name, Role::node, options.local_node.name};
+  const Identity expected{options.cluster_name, CertificateRole::node, options.local_node.name};
   const Identity& identity = options.credentials->get_identity();
   if (identity != expected) {
     return absl::FailedPreconditionError(fmt::format("the certificate identifies {}, expected {}",

@@ -65,7 +65,7 @@ asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string
                                               BootId local_boot_id) {
   co_await connect_socket(std::move(address));
   const Identity identity = co_await run_handshake(asio::ssl::stream_base::client);
-  if (identity.role != Role::node || identity.name != node_name) {
+  if (identity.role != CertificateRole::node || identity.name != node_name) {
     throw ConnectionError(absl::PermissionDeniedError(
         fmt::format(R"(the certificate identifies {} "{}", expected node "{}")",
                     get_role_name(identity.role), absl::CEscape(identity.name), node_name)));

@@ -13,12 +13,12 @@ struct ssl_ctx_st;  // OpenSSL's SSL_CTX
 
 namespace quorate {
 
-enum class Role : std::uint8_t { node, admin };
+enum class CertificateRole : std::uint8_t { node, admin };
 
 // What a certificate says about its holder.
 struct Identity {
   std::string cluster_name;
-  Role role = Role::node;
+  CertificateRole role = CertificateRole::node;
   std::string name;
 
   friend bool operator==(const Identity&, const Identity&) = default;

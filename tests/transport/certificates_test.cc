@@ -42,10 +42,10 @@ TEST_F(CertificatesTest, PrivateKeysAreReadableByTheOwnerOnly) {
 
 TEST_F(CertificatesTest, CertificatesCarryIdentityAndHostNames) {
   EXPECT_EQ(TlsCredentials::load(files_).value()->get_identity(),
-            (Identity{"tevrano", Role::node, "a"}));
+            (Identity{"tevrano", CertificateRole::node, "a"}));
   EXPECT_EQ(
       TlsCredentials::load(get_admin_credential_files(directory_)).value()->get_identity().role,
-      Role::admin);
+      CertificateRole::admin);
   const CertificatePointer certificate = read_certificate(files_.certificate).value();
   EXPECT_EQ(X509_check_host(certificate.get(), "db.example", 0, 0, nullptr), 1);
   EXPECT_EQ(X509_check_ip_asc(certificate.get(), "10.0.0.1", 0), 1);
