@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "log/log.h"
 #include "replication/batch_replay.h"
+#include "replication/recovery.h"
 
 namespace quorate {
 
@@ -13,12 +14,15 @@ absl::Status replay_batches(std::span<const Batch> batches, Storage& storage) {
 }
 
 absl::Status replay_log(const Log& log, Storage& storage) {
-  const LogPosition last_position = log.get_state().last_position;
-  // A snapshot installed just before a crash supersedes a longer tail from an older epoch.
-  if (last_position <= storage.get_applied_state().position) {
+  const LogState state = log.get_state();
+  // A snapshot installed just before a crash supersedes the log. A storage that ends before the
+  // log's base fails below.
+  if (const LogPosition applied = storage.get_applied_state().position;
+      applied.sequence_number >= state.base_position.sequence_number &&
+      !contains_position(state, applied)) {
     return absl::OkStatus();
   }
-  const SequenceNumber last_sequence_number = last_position.sequence_number;
+  const SequenceNumber last_sequence_number = state.last_position.sequence_number;
   for (SequenceNumber applied;
        (applied = storage.get_applied_state().position.sequence_number) < last_sequence_number;) {
     absl::StatusOr<SharedBytes> bytes =

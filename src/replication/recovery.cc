@@ -41,6 +41,11 @@ absl::StatusOr<DurableState> decode_durable_state(const std::string& metadata) {
 
 }  // namespace
 
+bool contains_position(const LogState& state, LogPosition position) {
+  return LogIndex(state.base_position, state.epoch_starts, state.last_position, {View{}}, {})
+      .contains(position);
+}
+
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
                                            Incarnation new_incarnation) {
   const LogRecovery& recovery = log.get_recovery();

@@ -9,11 +9,17 @@ namespace quorate {
 
 class Log;
 class Storage;
+struct LogState;
 
 struct RecoveredNode {
   DurableState state;
   LogIndex log;
 };
+
+// True if `position` is the log's base or one of its entries. Comparing it with the last position
+// is not enough: until the reset that follows a snapshot, the log can hold the tail of a deposed
+// epoch, which may be earlier or later than the snapshot's.
+[[nodiscard]] bool contains_position(const LogState& state, LogPosition position);
 
 // Makes the log continue the storage's applied position, and reads the part that the storage lacks.
 // If the disk may have forgotten a promise or an acknowledgement, first stores `new_incarnation`.

@@ -1,5 +1,7 @@
 #include "server/backup_source.h"
 
+#include "replication/recovery.h"
+
 namespace quorate {
 namespace {
 
@@ -10,11 +12,12 @@ constexpr Duration log_pin_timeout = std::chrono::hours(1);
 
 }  // namespace
 
-// Applied entries are stable, so no later epoch can replace them. A log that ends before them
+// Applied entries are stable, so no later epoch can replace them. A log that lacks the last one
 // awaits its reset after a snapshot, and may hold a deposed sequencer's entries.
 absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition applied,
                                                    SequenceNumber first_sequence_number) {
-  if (first_sequence_number > applied.sequence_number || log.get_state().last_position < applied) {
+  if (first_sequence_number > applied.sequence_number ||
+      !contains_position(log.get_state(), applied)) {
     return SharedBytes();
   }
   const absl::StatusOr<SharedBytes> bytes = log.read(first_sequence_number, chunk_size);

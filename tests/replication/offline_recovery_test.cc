@@ -34,5 +34,9 @@ TEST(ReplayLogTest, IgnoresALongerTailFromAnEpochBeforeTheSnapshot) {
   EXPECT_EQ(replay_log_onto({{3}, {4}}), (LogPosition{{3}, {4}}));
 }
 
+TEST(ReplayLogTest, IgnoresTheTailOfADeposedEpochLaterThanTheSnapshot) {
+  EXPECT_EQ(replay_log_onto({{1}, {4}}), (LogPosition{{1}, {4}}));
+}
+
 }  // namespace
 }  // namespace quorate::simulation

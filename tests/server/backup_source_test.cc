@@ -50,5 +50,12 @@ TEST_F(CommittedBatchesTest, LogOfADeposedSequencerIsWithheldBehindAnInstalledSn
   EXPECT_THAT(read_sequence_numbers({{2}, {10}}, 10), ElementsAre(10));
 }
 
+// Epoch 3 opened after entry 4 and never became stable. A later epoch kept epoch 2's entries.
+TEST_F(CommittedBatchesTest, TailOfADeposedEpochLaterThanTheSnapshotIsWithheld) {
+  ASSERT_TRUE(log->append({{simulation::make_batch(3, 5, 1, "entry")}}).ok());
+  EXPECT_THAT(read_sequence_numbers({{2}, {4}}, 3), IsEmpty());
+  EXPECT_THAT(read_sequence_numbers({{2}, {9}}, 3), IsEmpty());
+}
+
 }  // namespace
 }  // namespace quorate
