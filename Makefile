@@ -9,6 +9,7 @@ PYTEST_ARGUMENTS ?=
 
 # Lets checkouts in different directories share the compiler cache.
 export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 
 .PHONY: build demo configure test lint package clean build-packages test-packages
 

@@ -39,6 +39,10 @@ RATES = {
     "galera": [500, 1000, 2000, 4000, 6000],
     "postgres": [1000, 2000, 4000, 8000, 12_000],
 }
+FULL_SIZE_EVENTS_PER_PARCEL = 12
+# The uncompressed bytes of a parcel, its index entry and its events.
+FULL_SIZE_BYTES_PER_PARCEL = 750
+EVENTS_PER_WRITE = 0.9207
 # The peers use a thread or process per connection, and are fastest with fewer than 10,200.
 PEER_CONNECTION_COUNTS = [1000, 2500]
 # Quorate's clients get a quarter of the processors to themselves. The peers may use all of them.
@@ -66,18 +70,47 @@ def make_cheap_verifier():
     return "SCRAM-SHA-256$1:{}${}:{}".format(*fields)
 
 
+def compute_memory_limit(options):
+    """A tenth of the uncompressed rows."""
+    return options.parcels * FULL_SIZE_BYTES_PER_PARCEL // 10
+
+
+@contextlib.contextmanager
+def create_memory_group(name, limit):
+    """Yields a command prefix that runs a process within `limit` bytes, page cache included."""
+    root, limit_name = Path("/sys/fs/cgroup/memory"), "memory.limit_in_bytes"
+    if not root.exists():
+        root, limit_name = root.parent, "memory.max"
+    group = root / f"quorate-measure-{os.getpid()}-{name}"
+    group.mkdir()
+    try:
+        (group / limit_name).write_text(str(limit))
+        yield ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(group / "cgroup.procs")]
+    finally:
+        group.rmdir()
+
+
 @contextlib.contextmanager
 def create_cluster(options, long_retention_nodes=None):
     """Default settings, for five nodes that share this machine."""
     memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    node_memory_size = compute_memory_limit(options) if options.full_size else memory_size // 5
     settings = {
-        "memory_budget": options.memory_budget or f"{memory_size // 10 >> 20}MiB",
+        "memory_budget": options.memory_budget or f"{node_memory_size // 2 >> 20}MiB",
         "sql_thread_count": options.sql_threads,
         # Five logs of the default size do not fit one disk.
         "log_retention_size": "1GiB",
     }
     os.sched_setaffinity(0, SERVER_PROCESSORS)
-    with create_directory() as directory, Cluster(directory, 5, settings, True) as cluster:
+    with (
+        contextlib.ExitStack() as memory_groups,
+        create_directory() as directory,
+        Cluster(directory, options.node_count, settings, True) as cluster,
+    ):
+        cluster.binary_directory = options.server_directory
+        for node in cluster.nodes if options.full_size else []:
+            group = create_memory_group(node.name, node_memory_size)
+            node.command_prefix = memory_groups.enter_context(group)
         for name in long_retention_nodes or []:
             cluster.get_node(name).settings["log_retention_size"] = "64GiB"
         cluster.write_configuration()
@@ -95,6 +128,11 @@ def start_load(options, directory, *flags, workload="evening-sort", **values):
         "duration": options.duration,
         "rate": options.rate,
     } | values
+    if options.full_size:
+        # Runs at other rates share the tables, whose ttl belongs to --rate.
+        event_count = FULL_SIZE_EVENTS_PER_PARCEL * options.parcels
+        values["events_per_parcel"] = FULL_SIZE_EVENTS_PER_PARCEL
+        values["retention"] = round(event_count / (EVENTS_PER_WRITE * options.rate))
     command = [BINARY_DIRECTORY / "quorate-bench", workload, "--json", "--directory", directory]
     for name, value in values.items():
         command += [f"--{name.replace('_', '-')}", value]
@@ -114,7 +152,7 @@ def start_quorate_load(options, cluster, *flags, **values):
             or load.log_path.read_text().count("writes/s") >= values["warmup"]
         ),
         "the warm-up ends",
-        timeout=900,
+        timeout=3600,
     )
     return load
 
@@ -453,6 +491,18 @@ def main():
     parser.add_argument("--rates", type=int, nargs="+")
     parser.add_argument("--duration", type=int, default=300, help="seconds per run")
     parser.add_argument("--parcels", type=int, default=10_000_000)
+    parser.add_argument(
+        "--full-size",
+        action="store_true",
+        help="load 12 events per parcel, and cap each node's memory at a tenth of the rows",
+    )
+    parser.add_argument("--node-count", type=int, default=5)
+    parser.add_argument(
+        "--server-directory",
+        type=lambda text: Path(text).resolve(),
+        default=BINARY_DIRECTORY,
+        help="measure the quorate program of another build",
+    )
     parser.add_argument("--loss-percent", type=float, default=0.1)
     parser.add_argument("--node-processor-count", type=int, default=4, help="for overload")
     parser.add_argument("--queue-timeout", type=int, default=100, help="for overload; milliseconds")

@@ -107,6 +107,8 @@ class Node:
     settings: dict[str, object] = field(default_factory=dict)
     # Added to the environment of every start, such as LD_PRELOAD.
     environment: dict[str, str] = field(default_factory=dict)
+    # Runs before the command of every start, and must execute it in the same process.
+    command_prefix: Sequence[str] = ()
     process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -132,7 +134,7 @@ class Node:
         is_main_thread = _LIBC.gettid() == os.getpid()
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
-                command,
+                [*self.command_prefix, *command],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

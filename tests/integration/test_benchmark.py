@@ -54,10 +54,26 @@ def test_retention_removes_old_events(cluster, retention_mode):
     assert event_count < 0.7 * report["types"]["scan"]["count"]
 
 
+def test_initial_events_expire_as_fast_as_new_ones_arrive(cluster):
+    cluster.start_benchmark(duration=2, rate=100, events_per_parcel=12).collect_report()
+    # 60,000 events arrive in 652 s at 92.07 scans a second.
+    query = (
+        "SELECT count(*) FROM scan_events, loads WHERE device_sequence < 16 * load_time "
+        "AND retention = 652000000 GROUP BY (load_time - device_sequence / 16 - 1) * 4 / retention "
+        "ORDER BY min(scanned_at) DESC"
+    )
+    node = cluster.nodes[0]
+    wait_until(lambda: node.execute_sql(query)[3] < (15_000,), "the oldest quarter expires")
+    assert node.execute_sql(query)[:3] == [(15_000,)] * 3
+    options = {"duration": 1, "retention": 652, "events_per_parcel": 12}
+    cluster.start_benchmark("--skip-load", **options).collect_report()
+
+
 @pytest.mark.parametrize(
     ("fault", "expected_violation"),
     [
         ("DELETE FROM scan_events", "scan_events lacks the acknowledged row"),
+        ("UPDATE scan_events SET status = 0 WHERE parcel_id = 7", "loaded rows with sum"),
         ("DELETE FROM reroutes", "reroutes lacks the acknowledged row"),
         ("INSERT INTO reroutes VALUES (9000000000000000000, 1, 1, 1, now())", "never committed"),
         ("UPDATE parcels SET scan_count = scan_count + 1 WHERE id = 1", "parcels.scan_count is"),
@@ -65,9 +81,9 @@ def test_retention_removes_old_events(cluster, retention_mode):
     ],
 )
 def test_check_finds_planted_faults(shared_cluster, fault, expected_violation):
-    benchmark = shared_cluster.start_benchmark(duration=4)
+    benchmark = shared_cluster.start_benchmark(duration=4, events_per_parcel=2, retention=86_400)
     node = shared_cluster.nodes[0]
-    query = "SELECT EXISTS (SELECT FROM reroutes) AND EXISTS (SELECT FROM scan_events)"
+    query = "SELECT max(reroute_count) > 0 AND max(scan_count) > 0 FROM parcels"
     wait_until(lambda: node.execute_sql(query)[0][0], "both tables have rows")
     benchmark.process.send_signal(signal.SIGSTOP)
     node.execute_sql(fault)

@@ -119,6 +119,9 @@ class Backend {
       const Endpoint&) const = 0;
 };
 
+// Parses a column of a row. Throws std::runtime_error.
+std::int64_t parse_integer(std::string_view text);
+
 // Statements that drop and create the tables, in the SQL that all backends share.
 std::vector<std::string> get_table_statements(std::string_view timestamp_type,
                                               std::string_view event_table_options);

@@ -5,11 +5,11 @@
 #include <mutex>
 #include <thread>
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <xxhash.h>
 
 #include "bench/bulk.h"
+#include "bench/initial_events.h"
 
 namespace quorate::bench {
 namespace {
@@ -17,14 +17,6 @@ namespace {
 using Columns = std::span<const std::string_view>;
 
 constexpr std::int64_t rows_per_job = 20'000;
-
-std::int64_t parse_integer(std::string_view text) {
-  std::int64_t value = 0;
-  if (!absl::SimpleAtoi(absl::string_view(text.data(), text.size()), &value)) {
-    throw std::runtime_error(fmt::format("expected an integer column, found \"{}\"", text));
-  }
-  return value;
-}
 
 // Keys in [first, end).
 struct KeyRange {
@@ -65,6 +57,14 @@ struct Findings {
   }
 };
 
+InitialEvents read_initial_events(const Options& options, const Backend& backend) {
+  InitialEvents events(options, {});
+  run_bulk_jobs(backend, options.endpoints, 1, 1, [&](BlockingConnection& connection, auto) {
+    events = InitialEvents::read_parameters(options, connection);
+  });
+  return events;
+}
+
 class Checker {
  public:
   Checker(const Options& options, const Backend& backend, const Schedule& schedule, Ledger& ledger)
@@ -72,13 +72,21 @@ class Checker {
         backend_(backend),
         schedule_(schedule),
         ledger_(ledger),
+        initial_events_(options, {}),
         events_(ledger.take_events()),
-        reroutes_(ledger.take_reroutes()) {}
+        reroutes_(ledger.take_reroutes()) {
+    if (options.events_per_parcel > 0) {
+      initial_events_ = read_initial_events(options, backend);
+    }
+  }
 
   NodeCheck check_node(const Endpoint& endpoint) {
     NodeCheck totals;
     // Events come first, because they keep expiring.
     check_table(endpoint, split_rows(events_, 0), &Checker::check_events, totals);
+    if (options_.events_per_parcel > 0) {
+      check_table(endpoint, split_parcel_ids(options_), &Checker::check_initial_events, totals);
+    }
     check_table(endpoint, split_rows(reroutes_, schedule_.get_first_serial_number()),
                 &Checker::check_reroutes, totals);
     check_table(endpoint, {{1, options_.depot_count + 1}}, &Checker::check_depots, totals);
@@ -91,7 +99,7 @@ class Checker {
                    Findings (Checker::*check_range)(BlockingConnection&, KeyRange),
                    NodeCheck& totals) {
     const std::size_t connection_count = std::clamp<std::size_t>(
-        std::thread::hardware_concurrency() / 2 / options_.endpoints.size(), 1, 8);
+        std::thread::hardware_concurrency() / 2 / options_.endpoints.size(), 4, 8);
     std::mutex mutex;
     run_bulk_jobs(backend_, {&endpoint, 1}, connection_count, ranges.size(),
                   [&](BlockingConnection& connection, std::size_t index) {
@@ -188,14 +196,27 @@ class Checker {
     }
   }
 
+  Findings check_initial_events(BlockingConnection& connection, KeyRange range) {
+    // Events that may expire while the query runs are left out.
+    for (Duration margin = std::chrono::seconds(1);; margin *= 2) {
+      const WallTime cutoff = compute_expiry_cutoff() + margin;
+      const auto difference =
+          initial_events_.find_difference(connection, range.first, range.end, cutoff);
+      if (compute_expiry_cutoff() <= cutoff) {
+        return difference ? Findings{.violations = {*difference}} : Findings{};
+      }
+    }
+  }
+
   Findings check_events(BlockingConnection& connection, KeyRange range) {
     Findings findings;
     std::vector<Identity> stored_rows;
     const std::int64_t last_discarded = ledger_.get_last_discarded_serial_number();
     connection.run_query(
         fmt::format("SELECT parcel_id, device_sequence, device_id, depot_id, status, scanned_at "
-                    "FROM scan_events WHERE parcel_id >= {} AND parcel_id < {}",
-                    range.first, range.end),
+                    "FROM scan_events WHERE parcel_id >= {} AND parcel_id < {} "
+                    "AND device_sequence >= {}",
+                    range.first, range.end, initial_events_.get_end_serial_number()),
         [&](Columns columns) {
           findings.add_row(columns);
           const Identity row{parse_integer(columns[0]), parse_integer(columns[1])};
@@ -236,6 +257,7 @@ class Checker {
   const Backend& backend_;
   const Schedule& schedule_;
   Ledger& ledger_;
+  InitialEvents initial_events_;
   std::vector<InsertedRow> events_;
   std::vector<InsertedRow> reroutes_;
 };
@@ -244,6 +266,10 @@ class Checker {
 
 void read_initial_counters(const Options& options, const Backend& backend, Ledger& ledger) {
   wait_for_replication(options, backend);
+  if (options.events_per_parcel > 0) {
+    // Reports options that disagree with the load before the run starts.
+    read_initial_events(options, backend);
+  }
   const std::vector<KeyRange> ranges = split_parcel_ids(options);
   run_bulk_jobs(
       backend, options.endpoints, std::min(std::thread::hardware_concurrency(), 16U), ranges.size(),

@@ -5,8 +5,6 @@ namespace {
 
 constexpr double parcel_exponent = 0.6;
 constexpr double depot_exponent = 1.1;
-constexpr std::int32_t device_count = 9'000;
-constexpr std::int32_t status_count = 8;
 constexpr double reads_per_write = 0.1;
 constexpr double events_per_retention_batch = 100;
 
@@ -71,8 +69,8 @@ TransactionType Generator::draw_type() {
                                                : TransactionType::depot_counter;
   }
   const double share = std::uniform_real_distribution<double>(0, 1 + reads_per_write)(random_);
-  if (share < 0.93) {
-    return share < 0.93 * 0.01 ? TransactionType::resend : TransactionType::scan;
+  if (share < scan_share + resend_share) {
+    return share < resend_share ? TransactionType::resend : TransactionType::scan;
   }
   if (share < 1) {
     return share < 0.98 ? TransactionType::reroute : TransactionType::depot_counter;
@@ -128,7 +126,8 @@ std::optional<Transaction> Generator::take_retention_batch(MonotonicTime current
   }
   using Seconds = std::chrono::duration<double>;
   const double period_count =
-      Seconds(current_time - schedule_.start) / Seconds(options_.retention) - 1;
+      Seconds(current_time - schedule_.start) / Seconds(options_.retention) -
+      (options_.events_per_parcel == 0 ? 1 : 0);
   const double events_per_parcel = std::max(scans_per_second, 1.0) *
                                    Seconds(options_.retention).count() /
                                    static_cast<double>(options_.parcel_count);

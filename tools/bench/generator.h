@@ -10,6 +10,15 @@
 namespace quorate::bench {
 
 inline constexpr std::int32_t route_count = 100'000;
+inline constexpr std::int32_t device_count = 9'000;
+inline constexpr std::int32_t status_count = 8;
+// Shares of the writes of evening-sort.
+inline constexpr double scan_share = 0.93 * 0.99;
+inline constexpr double resend_share = 0.93 * 0.01;
+
+constexpr std::int64_t to_serial_number(WallTime time) {
+  return time.time_since_epoch().count() * 16;
+}
 
 // The instants of a run. Transactions scheduled in [measurement_start, end) are reported.
 struct Schedule {
@@ -23,7 +32,7 @@ struct Schedule {
   }
   // Every serial number of this run is at least this, and those of earlier runs are less.
   [[nodiscard]] std::int64_t get_first_serial_number() const {
-    return start_wall_time.time_since_epoch().count() * 16;
+    return to_serial_number(start_wall_time);
   }
 };
 

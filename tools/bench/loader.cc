@@ -8,6 +8,7 @@
 
 #include "bench/bulk.h"
 #include "bench/generator.h"
+#include "bench/initial_events.h"
 
 namespace quorate::bench {
 namespace {
@@ -51,10 +52,38 @@ void load_rows_once(BlockingConnection& connection, std::string_view table_name,
   }
 }
 
+// `generate_rows` returns the rows that belong to parcels [first_id, end_id).
+void load_table(
+    const Options& options, const Backend& backend, std::string_view table_name,
+    std::int64_t parcels_per_job,
+    absl::FunctionRef<std::string(std::int64_t first_id, std::int64_t end_id)> generate_rows) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const auto endpoints = std::span(options.endpoints).first(options.count_active_nodes());
+  const std::size_t job_count = (options.parcel_count + parcels_per_job - 1) / parcels_per_job;
+  const std::size_t connection_count = std::clamp(std::thread::hardware_concurrency(), 2U, 20U);
+  std::atomic<std::size_t> finished_count = 0;
+  std::atomic<std::size_t> byte_count = 0;
+  run_bulk_jobs(backend, endpoints, connection_count, job_count,
+                [&](BlockingConnection& connection, std::size_t job_index) {
+                  const auto first_id = static_cast<std::int64_t>(job_index) * parcels_per_job + 1;
+                  const std::string rows = generate_rows(
+                      first_id, std::min(first_id + parcels_per_job, options.parcel_count + 1));
+                  load_rows_once(connection, table_name, rows);
+                  byte_count += rows.size();
+                  if (const std::size_t count = ++finished_count; count % 200 == 0) {
+                    fmt::print(stderr, "Loading {}: {}%\n", table_name, 100 * count / job_count);
+                  }
+                });
+  wait_for_replication(options, backend);
+  const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
+  fmt::print(stderr, "Loaded {} MB of text into {} in {:.1f} s\n", byte_count / 1'000'000,
+             table_name, duration.count());
+}
+
 }  // namespace
 
 void load_tables(const Options& options, const Backend& backend) {
-  const auto start_time = std::chrono::steady_clock::now();
+  const InitialEvents events(options, SystemClock().get_wall_time());
   const auto endpoints = std::span(options.endpoints).first(options.count_active_nodes());
   run_bulk_jobs(backend, endpoints, 1, 1, [&](BlockingConnection& connection, auto) {
     for (const std::string& statement : backend.get_schema_statements()) {
@@ -65,25 +94,20 @@ void load_tables(const Options& options, const Backend& backend) {
       depots += fmt::format("{}\t0\n", id);
     }
     connection.load_rows("depots", depots);
+    events.write_parameters(connection);
   });
   wait_for_replication(options, backend);
 
-  const std::size_t job_count = (options.parcel_count + rows_per_job - 1) / rows_per_job;
-  const std::size_t connection_count = std::clamp(std::thread::hardware_concurrency(), 2U, 20U);
-  std::atomic<std::size_t> finished_count = 0;
-  run_bulk_jobs(backend, endpoints, connection_count, job_count,
-                [&](BlockingConnection& connection, std::size_t job_index) {
-                  const auto first_id = static_cast<std::int64_t>(job_index) * rows_per_job + 1;
-                  const auto end_id = std::min(first_id + rows_per_job, options.parcel_count + 1);
-                  load_rows_once(connection, "parcels",
-                                 generate_parcels(options, first_id, end_id));
-                  if (const std::size_t count = ++finished_count; count % 200 == 0) {
-                    fmt::print(stderr, "Loading parcels: {}%\n", 100 * count / job_count);
-                  }
-                });
-  wait_for_replication(options, backend);
-  fmt::print(stderr, "Loaded {} parcels in {:.1f} s\n", options.parcel_count,
-             std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  load_table(options, backend, "parcels", rows_per_job, [&](auto first_id, auto end_id) {
+    return generate_parcels(options, first_id, end_id);
+  });
+  if (options.events_per_parcel > 0) {
+    // An event takes about a third of a parcel's bytes.
+    load_table(options, backend, "scan_events", 3 * rows_per_job / options.events_per_parcel,
+               [&](auto first_id, auto end_id) {
+                 return events.format_rows(first_id, end_id, SystemClock().get_wall_time());
+               });
+  }
 }
 
 }  // namespace quorate::bench

@@ -31,7 +31,7 @@ void add_seconds_option(CLI::App& app, const std::string& name, Duration& target
                         const std::string& description) {
   app.add_option_function<int>(
          name, [&target](int seconds) { target = std::chrono::seconds(seconds); }, description)
-      ->check(CLI::Range(minimum, 86'400))
+      ->check(CLI::Range(minimum, 30 * 86'400))
       ->default_str(std::to_string(target / std::chrono::seconds(1)));
 }
 
@@ -71,7 +71,7 @@ void define_client_group_arguments(CLI::App& app, Arguments& arguments) {
 void define_arguments(CLI::App& app, Arguments& arguments) {
   Options& options = arguments.options;
   app.footer(
-      "The load drops the tables parcels, scan_events, reroutes, depots and markers.\n"
+      "The load drops the tables parcels, scan_events, reroutes, depots, markers and loads.\n"
       "The password comes from PGPASSWORD or the endpoints file.\n\n"
       "Examples:\n"
       "  quorate-bench evening-sort --directory cluster --rate 60000 --duration 300\n"
@@ -128,6 +128,10 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
       "--no-failover", [&options] { options.has_failover = false; },
       "Clients wait for their own node instead of using another");
   app.add_option("--parcels", options.parcel_count)->check(CLI::Range(1, 2'000'000'000));
+  app.add_option("--events-per-parcel", options.events_per_parcel,
+                 "Events to load first; --retention then defaults to the time in which as many "
+                 "arrive at --rate")
+      ->check(CLI::Range(0, 1000));
   add_seconds_option(app, "--retention", options.retention, 2, "Seconds for which events are kept");
   add_choice_option(app, "--retention-mode", options.retention_mode,
                     {{"delete", RetentionMode::batched_delete},
@@ -157,8 +161,13 @@ void select_home_nodes(const std::vector<std::string>& names, Options& options) 
   }
 }
 
-void complete_options(Arguments& arguments) {
+void complete_options(const CLI::App& app, Arguments& arguments) {
   Options& options = arguments.options;
+  if (options.events_per_parcel > 0 && app.count("--retention") == 0) {
+    const auto event_count = static_cast<double>(options.events_per_parcel * options.parcel_count);
+    options.retention = std::chrono::seconds(
+        std::max(std::llround(event_count / scan_share / options.writes_per_second), 2LL));
+  }
   if (arguments.nodes.empty()) {
     read_endpoints_file(arguments.directory.empty() ? arguments.endpoints_file
                                                     : arguments.directory + "/endpoints.json",
@@ -240,7 +249,7 @@ int main(int argument_count, char** argument_values) {
   CLI11_PARSE(app, argument_count, argument_values);
   std::signal(SIGPIPE, SIG_IGN);
   try {
-    quorate::bench::complete_options(arguments);
+    quorate::bench::complete_options(app, arguments);
     return quorate::bench::run_benchmark(arguments);
   } catch (const std::exception& error) {
     fmt::print(stderr, "quorate-bench: {}\n", error.what());

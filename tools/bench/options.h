@@ -54,6 +54,8 @@ struct Options {
 
   std::int64_t parcel_count = 10'000'000;
   std::int64_t depot_count = 300;
+  // Loaded before the run; see InitialEvents.
+  std::int64_t events_per_parcel = 0;
   RetentionMode retention_mode = RetentionMode::batched_delete;
   Duration retention = std::chrono::seconds(30);
   std::uint64_t seed = 0;

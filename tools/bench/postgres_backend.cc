@@ -285,37 +285,33 @@ class PostgresBackend final : public Backend {
 
   [[nodiscard]] std::unique_ptr<BlockingConnection> connect_blocking(
       const Endpoint& endpoint) const override {
-    return std::make_unique<PostgresBlockingConnection>(open_connection(endpoint));
+    auto connection = std::make_unique<PostgresBlockingConnection>(open_connection(endpoint));
+    connection->execute_statement("SET TIME ZONE 'UTC'");
+    return connection;
   }
 
  private:
   [[nodiscard]] ConnectionHandle open_connection(const Endpoint& endpoint) const {
     enter_network_namespace(endpoint.network_namespace);
     const std::string port = std::to_string(endpoint.port);
-    // An empty value leaves the choice to libpq's environment variables.
-    const bool is_loopback = endpoint.host.starts_with("127.") || endpoint.host == "::1" ||
-                             !endpoint.network_namespace.empty();
-    const char* ssl_mode = is_loopback && std::getenv("PGSSLMODE") == nullptr ? "disable" : "";
-    const std::array<const char*, 10> keywords = {"host",
-                                                  "port",
-                                                  "user",
-                                                  "password",
-                                                  "dbname",
-                                                  "sslmode",
-                                                  "gssencmode",
-                                                  "connect_timeout",
-                                                  "application_name",
-                                                  nullptr};
-    const std::array<const char*, 10> values = {endpoint.host.c_str(),
-                                                port.c_str(),
-                                                options_.user.c_str(),
-                                                options_.password.c_str(),
-                                                options_.database.c_str(),
-                                                ssl_mode,
-                                                "disable",
-                                                "5",
-                                                "quorate-bench",
-                                                nullptr};
+    const std::array<const char*, 9> keywords = {"host",
+                                                 "port",
+                                                 "user",
+                                                 "password",
+                                                 "dbname",
+                                                 "gssencmode",
+                                                 "connect_timeout",
+                                                 "application_name",
+                                                 nullptr};
+    const std::array<const char*, 9> values = {endpoint.host.c_str(),
+                                               port.c_str(),
+                                               options_.user.c_str(),
+                                               options_.password.c_str(),
+                                               options_.database.c_str(),
+                                               "disable",
+                                               "5",
+                                               "quorate-bench",
+                                               nullptr};
     ConnectionHandle connection(PQconnectdbParams(keywords.data(), values.data(), 0));
     if (PQstatus(connection.get()) != CONNECTION_OK) {
       throw make_connection_error(connection.get());
