@@ -113,6 +113,10 @@ none of which the generator's small pattern grammar could produce.
 | The type modifier of `CASE` and `COALESCE` over constants | PostgreSQL describes the result after folding it to one branch |
 | `width_bucket` with 2^31 - 1 buckets | PostgreSQL wraps to a negative number |
 | `right(text, -2147483648)`, on servers before 15.20 | 15.18 overflows and returns the whole text |
-| Dates after the year 99999 as operands; unpaired surrogates in `json`; a percentile above 1 | Documented differences of Quorate |
+| Dates after the year 99999 as operands; unpaired surrogates in `json` | Documented differences of Quorate |
 | A year in the millions with a day number; a damaged version of binary `jsonb` | PostgreSQL wraps around, and reports an internal error |
 | `HEADER match` in `COPY TO` | With a second mistake in the options, the servers report different ones |
+
+This list also held a percentile above 1, the only case with a wrong value: over no rows it returned NULL
+instead of 22003. It is fixed, and generated now. In the other cases Quorate raises an error, is right where
+PostgreSQL overflows, or describes a column without its modifier.

@@ -186,3 +186,9 @@ SELECT count(*) OVER (ORDER BY x RANGE -1 PRECEDING) FROM (VALUES (NULL::int)) v
 SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY x) FROM (VALUES ('1 mon'::interval), ('2 hours')) v(x)
 SELECT '9131278616/at'::timestamptz
 SELECT to_char('-12 hours'::interval, 'HH'), to_char('-13 hours'::interval, 'HH12')
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY x) FROM (VALUES (NULL::float8)) v(x)
+SELECT percentile_disc(-1) WITHIN GROUP (ORDER BY x) FROM generate_series(1, 0) x
+SELECT percentile_disc(ARRAY[2.0]) WITHIN GROUP (ORDER BY x) FROM generate_series(1, 0) x
+SELECT width_bucket(0.999::float8, 0, 1, 2147483647), width_bucket(0.999, 0, 1, 2147483647)
+SELECT count(*) FROM (SELECT DISTINCT k FROM (SELECT floor(random() * 30) k FROM generate_series(1, 3000) GROUP BY floor(random() * 30)) g) d
+SELECT bool_and(r >= p) FROM (SELECT r, lag(r) OVER () p FROM (SELECT random() r FROM generate_series(1, 50) ORDER BY random()) s) w

@@ -31,7 +31,7 @@ def make_rows(random: Random, type_name: str) -> str:
 
 def generate_aggregate(random: Random) -> str:
     type_name = random.choice([*NUMBER_TYPES, *NUMBER_TYPES, "interval", "time", "text"])
-    fraction = random.choice(["0", "1", "0.5", "0.33", "NULL", "ARRAY[0.7, NULL, 0.1]"])
+    fraction = random.choice(["0", "1", "0.5", "0.33", "1.5", "NULL", "ARRAY[0.7, NULL, 0.1]"])
     call = random.choice(
         [f"{random.choice(UNARY_AGGREGATES)}(x)", f"{random.choice(BINARY_AGGREGATES)}(x, y)"] * 2
         + [f"percentile_{random.choice(['cont', 'disc'])}({fraction}) WITHIN GROUP (ORDER BY x)"]

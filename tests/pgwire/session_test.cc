@@ -89,7 +89,7 @@ TEST_F(SessionTest, ConsistencyCannotRiseAfterTheFirstQuery) {
 
 TEST_F(SessionTest, SettingsThatWouldBeIgnoredAreRefused) {
   for (const std::string assignment :
-       {"DateStyle = 'SQL, DMY'", "IntervalStyle = iso_8601", "bytea_output = escape",
+       {"DateStyle = 'SQL, DMY'", "IntervalStyle = sql_standard", "bytea_output = escape",
         "standard_conforming_strings = off", "client_encoding = LATIN1",
         "session_replication_role = replica"}) {
     EXPECT_EQ(client.run_query("SET " + assignment), "E(0A000) Z(I)") << assignment;

@@ -27,7 +27,7 @@ class ManualSession final : private UtilityClient {
   explicit ManualSession(SchemaService& service)
       : transaction_(service.get_transaction_manager().begin()), standalone_(service, {}) {
     standalone_.context.transaction = &transaction_;
-    standalone_.evaluation.time_zone = *TimeZone::find_by_setting("Asia/Tokyo");
+    standalone_.evaluation.settings.time_zone = *TimeZone::find_by_setting("Asia/Tokyo");
   }
 
   void run_statement(const std::string& text) {

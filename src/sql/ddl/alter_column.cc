@@ -96,7 +96,7 @@ bool rebind_expressions(DdlContext& ddl, Relation& table, ColumnIndex index) {
   bool is_indexed = false;
   const auto bind_index_text = [&](const std::string& text) {
     const StandaloneExpression bound = bind_text(text, std::nullopt);
-    if (bound.volatility != Volatility::immutable) {
+    if (bound.volatility > Volatility::setting_dependent) {
       throw_sql_error(SqlState::invalid_object_definition,
                       "functions in index expression must be marked IMMUTABLE");
     }

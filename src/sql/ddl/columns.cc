@@ -38,7 +38,7 @@ std::string make_generation_text(DdlContext& ddl, const Relation& table, ColumnI
                       table.columns[source].name);
     }
   }
-  if (bound.volatility != Volatility::immutable) {
+  if (bound.volatility > Volatility::setting_dependent) {
     throw_sql_error(SqlState::invalid_object_definition, "generation expression is not immutable");
   }
   return make_stored_text(expression, ddl.context);

@@ -130,8 +130,8 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
       }
     });
   }
-  const StandaloneExpression check = bind_standalone_expression(
-      constraint.check_expression, context, {.table = &table, .target_type = types::boolean});
+  const StandaloneExpression check =
+      bind_table_expression(constraint.check_expression, context, table, types::boolean);
   return scan_rows(context, table, check.column_positions, step, [&](Row& row, const Cursor&) {
     require_existing_check(context, table, constraint, check.evaluate(row, *context.evaluation));
   });

@@ -17,7 +17,7 @@ StandaloneExpression bind_immutable(DdlContext& ddl, const Relation& table, cons
                                                            .target_type = target_type,
                                                            .clause_name = clause_name,
                                                            .source_text = ddl.source_text});
-  if (bound.volatility != Volatility::immutable) {
+  if (bound.volatility > Volatility::setting_dependent) {
     throw_sql_error(SqlState::invalid_object_definition, "functions in {} must be marked IMMUTABLE",
                     clause_name.substr(0, clause_name.size() - 1));
   }

@@ -11,6 +11,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/scan_partitions.h"
+#include "sql/planner/expression.h"
 #include "sql/planner/standalone_expression.h"
 #include "transaction/transaction_manager.h"
 
@@ -219,18 +220,17 @@ class OnlineChange {
 
   bool try_run_workers(std::span<const std::size_t> indexes) {
     SchemaService& service = session_.get_service();
-    const EvaluationContext settings = *context_.evaluation;
+    const EvaluationContext evaluation = *context_.evaluation;
     const auto run_worker = [&](std::size_t index, std::function<void()> check_interrupts) {
       StandaloneContext worker(service, std::move(check_interrupts));
       worker.context.role_oid = context_.role_oid;
-      worker.evaluation.time_zone = settings.time_zone;
-      worker.evaluation.transaction_time = settings.transaction_time;
-      worker.evaluation.statement_time = settings.statement_time;
-      worker.evaluation.extra_float_digits = settings.extra_float_digits;
+      worker.evaluation.settings = evaluation.settings;
+      worker.evaluation.transaction_time = evaluation.transaction_time;
+      worker.evaluation.statement_time = evaluation.statement_time;
       OnlineChange(worker.context, table_oid_, pending_oid_).scan_partition(index);
     };
     return service.get_change_workers().try_run_tasks(indexes, run_worker,
-                                                      settings.check_interrupts);
+                                                      evaluation.check_interrupts);
   }
 
   // Returns once the partition is finished or outdated, or the change is no longer pending.
@@ -314,6 +314,18 @@ void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
   });
 }
 
+// A ColumnRewrite does not record IntervalStyle.
+bool may_print_iso_interval(const std::string& text, const Relation& table,
+                            StatementContext& context) {
+  bool has_interval = false;
+  visit_expression(*bind_standalone_expression(text, context, {.table = &table}).root,
+                   [&](const Expression& part) {
+                     has_interval |= part.type.is(types::interval) ||
+                                     part.type.is(get_array_type(types::interval));
+                   });
+  return has_interval && context.evaluation->settings.prints_iso_intervals;
+}
+
 // Whether the mirror can maintain and check everything that involves the column.
 bool can_mirror_column(StatementContext& context, const Relation& table, ColumnIndex position) {
   const auto prevents_by_index = [&](const Index& index) {
@@ -335,7 +347,8 @@ bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnInd
                                const Column& column, const std::string& expression) {
   if (!can_change_online(ddl, table) || !table.list_pending_oids().empty() ||
       !can_mirror_column(ddl.context, table, position) ||
-      !is_self_contained(expression, table, ddl.context)) {
+      !is_self_contained(expression, table, ddl.context) ||
+      may_print_iso_interval(expression, table, ddl.context)) {
     return false;
   }
   const EvaluationContext& evaluation = *ddl.context.evaluation;
@@ -345,9 +358,9 @@ bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnInd
                               .position = position,
                               .column = column,
                               .expression = expression,
-                              .time_zone_name = evaluation.time_zone.get_name(),
+                              .time_zone_name = evaluation.settings.time_zone.get_name(),
                               .statement_time = evaluation.statement_time,
-                              .extra_float_digits = evaluation.extra_float_digits};
+                              .extra_float_digits = evaluation.settings.extra_float_digits};
   allocate_next_storage(ddl.editor, new_table);
   ddl.editor.put_descriptor(std::move(new_table));
   schedule_online_change(ddl, table.oid, oid);

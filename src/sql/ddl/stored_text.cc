@@ -81,7 +81,11 @@ class NameQualifier {
     if (names.size() != 1 || find_builtin_type(names[0])) {
       return;
     }
-    if (const auto* enumeration = catalog_.find_enum({{}, names[0]}, context_.search_path)) {
+    const auto* enumeration = catalog_.find_enum({{}, names[0]}, context_.search_path);
+    if (enumeration == nullptr && names[0].starts_with('_')) {
+      enumeration = catalog_.find_enum({{}, names[0].substr(1)}, context_.search_path);
+    }
+    if (enumeration != nullptr) {
       tree_.assign_strings(type.names, type.n_names,
                            {catalog_.get_schema(enumeration->schema_oid).name, names[0]});
     }

@@ -82,6 +82,9 @@ Value AggregateState::finish(const AggregateCall& call, PlanInstance& instance,
     }
     ordered_input_.reset();
   }
+  if (call.function.definition->options.has_direct_argument) {
+    accumulator_->set_direct_argument(evaluate_expression(*call.arguments[0], instance.frame));
+  }
   return std::exchange(accumulator_, nullptr)->get_result();
 }
 

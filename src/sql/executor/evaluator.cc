@@ -7,6 +7,7 @@
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/types/comparison.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -264,6 +265,10 @@ Value compute_operation(const Expression& expression, Frame& frame) {
           .evaluate(expression.arguments);
     case ExpressionKind::let:
       return evaluate_let(expression, frame);
+    case ExpressionKind::with_default_settings: {
+      const ScopedAssignment defaults(frame.evaluation->uses_default_settings, true);
+      return evaluate_expression(*expression.arguments[0], frame);
+    }
     case ExpressionKind::let_value:
       return *frame.let_value;
     default:

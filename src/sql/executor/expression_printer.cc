@@ -102,6 +102,8 @@ std::string ExpressionPrinter::print(const Expression& expression) const {
     }
     case ExpressionKind::let:
       return fmt::format("({} WITH VALUE = {})", print_argument(1), print_argument(0));
+    case ExpressionKind::with_default_settings:
+      return print_argument(0);
     case ExpressionKind::let_value:
       break;
   }

@@ -14,13 +14,16 @@ class PercentileAccumulator final : public Accumulator {
   explicit PercentileAccumulator(bool interpolates) : interpolates_(interpolates) {}
 
   void add_row(const FunctionCall& call) override {
-    fractions_ = call[0];
     values_.push_back(call[1]);
     heap_size_ += sizeof(Value) + call[1].get_heap_size();
   }
+  void set_direct_argument(const Value& fractions) override { fractions_ = fractions; }
   [[nodiscard]] Value get_result() const override {
     if (fractions_.get_kind() != ValueKind::array) {
       return find_percentile(fractions_);
+    }
+    if (values_.empty()) {
+      return {};
     }
     std::vector<Value> results;
     for (const Value& fraction : fractions_.get_elements()) {
@@ -39,6 +42,9 @@ class PercentileAccumulator final : public Accumulator {
     if (std::isnan(fraction) || fraction < 0 || fraction > 1) {
       throw_sql_error(SqlState::numeric_value_out_of_range,
                       "percentile value {:g} is not between 0 and 1", fraction);
+    }
+    if (values_.empty()) {
+      return {};
     }
     const auto size = static_cast<double>(values_.size());
     if (!interpolates_) {
@@ -62,7 +68,6 @@ class PercentileAccumulator final : public Accumulator {
   }
 
   bool interpolates_;
-  // NULL until the first row.
   Value fractions_;
   std::vector<Value> values_;
   std::size_t heap_size_ = 0;
@@ -97,16 +102,17 @@ std::unique_ptr<Accumulator> make_percentile(const ResolvedFunction& /*function*
 }  // namespace
 
 void register_ordered_set_aggregates(FunctionRegistry& registry) {
+  constexpr FunctionOptions options{.has_direct_argument = true};
   for (const Type fractions : {types::float8, types::float8_array}) {
     registry.add_aggregate("percentile_cont", {fractions, types::float8}, fractions,
-                           make_percentile<true>);
+                           make_percentile<true>, options);
     registry.add_aggregate(
         "percentile_cont", {fractions, types::interval},
         fractions.is(types::float8) ? types::interval : get_array_type(types::interval),
-        make_percentile<true>);
+        make_percentile<true>, options);
     registry.add_aggregate("percentile_disc", {fractions, types::anyelement},
                            fractions.is(types::float8) ? types::anyelement : types::anyarray,
-                           make_percentile<false>);
+                           make_percentile<false>, options);
   }
   registry.add_aggregate("mode", {types::anyelement}, types::anyelement,
                          [](const ResolvedFunction&) -> std::unique_ptr<Accumulator> {

@@ -84,7 +84,7 @@ Value cast_argument_to_text(const FunctionCall& call, std::size_t index) {
 
 const TimeZone& get_zone_for_type(const FunctionCall& call, Type type) {
   static const TimeZone utc;
-  return type.is(types::timestamptz) ? call.context.time_zone : utc;
+  return type.is(types::timestamptz) ? call.context.get_settings().time_zone : utc;
 }
 
 TimeZone get_zone_argument(const FunctionCall& call, std::size_t index) {

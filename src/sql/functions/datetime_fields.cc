@@ -212,8 +212,9 @@ Value extract_field(const FunctionCall& call) {
                      : extract_from_timestamp(
                            name, unit, convert_date_to_timestamp(call.get_integer(1)), nullptr);
   } else {
-    field = extract_from_timestamp(name, unit, call.get_integer(1),
-                                   type.is(types::timestamptz) ? &call.context.time_zone : nullptr);
+    field = extract_from_timestamp(
+        name, unit, call.get_integer(1),
+        type.is(types::timestamptz) ? &call.context.get_settings().time_zone : nullptr);
   }
   if (!field) {
     throw_invalid_unit(name, true, type);

@@ -205,8 +205,8 @@ Value format_datetime(const FunctionCall& call) {
   } else {
     std::int64_t timestamp = call.get_integer(0);
     if (call.function.argument_types[0].is(types::timestamptz)) {
-      fields.offset_seconds = call.context.time_zone.get_offset_at_utc(timestamp);
-      fields.zone_abbreviation = call.context.time_zone.get_abbreviation(timestamp);
+      fields.offset_seconds = call.context.get_settings().time_zone.get_offset_at_utc(timestamp);
+      fields.zone_abbreviation = call.context.get_settings().time_zone.get_abbreviation(timestamp);
       timestamp += fields.offset_seconds * microseconds_per_second;
     }
     fields.date = get_date_part(timestamp);

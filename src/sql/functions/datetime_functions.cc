@@ -110,8 +110,9 @@ Value compute_age(const FunctionCall& call) {
   std::int64_t later = call.get_integer(0);
   std::int64_t earlier = call.arguments.back().get_integer();
   if (call.get_argument_count() == 1) {
-    const std::int64_t today = get_date_part(convert_utc_to_local(
-        convert_to_timestamp(call.context.transaction_time), call.context.time_zone));
+    const std::int64_t today =
+        get_date_part(convert_utc_to_local(convert_to_timestamp(call.context.transaction_time),
+                                           call.context.get_settings().time_zone));
     later = convert_local_to_utc(make_timestamp(today, 0), zone);
   }
   if (!is_finite_timestamp(later) || !is_finite_timestamp(earlier)) {
@@ -355,7 +356,9 @@ void register_datetime_functions(FunctionRegistry& registry) {
   register_clocks_and_constructors(registry);
   for (const Type type : {timestamp, timestamptz}) {
     const Type other_type = type.is(timestamp) ? timestamptz : timestamp;
-    registry.add_function("age", {type, type}, interval, compute_age);
+    registry.add_function("age", {type, type}, interval, compute_age,
+                          {.volatility = type.is(timestamptz) ? Volatility::setting_dependent
+                                                              : Volatility::immutable});
     registry.add_function("age", {type}, interval, compute_age, stable_options);
     registry.add_function("timezone", {text, type}, other_type, convert_at_time_zone);
     registry.add_function("timezone", {interval, type}, other_type, convert_at_time_zone);

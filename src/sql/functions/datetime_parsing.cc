@@ -225,8 +225,8 @@ class FormattedInputParser {
     const auto offset_seconds =
         static_cast<std::int32_t>(offset_sign_ * (offset_hours_ * 60 + offset_minutes_) * 60);
     return Value::from_integer(convert_local_to_utc(
-        local_timestamp,
-        offset_sign_ == 0 ? call_.context.time_zone : TimeZone::from_offset(offset_seconds)));
+        local_timestamp, offset_sign_ == 0 ? call_.context.get_settings().time_zone
+                                           : TimeZone::from_offset(offset_seconds)));
   }
 
   const FunctionCall& call_;

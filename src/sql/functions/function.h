@@ -45,6 +45,8 @@ class Accumulator {
   virtual void add_row(const FunctionCall& call) = 0;
   // Undoes add_row() for a sliding window frame. Returns false, changing nothing, if it cannot.
   virtual bool remove_row(const FunctionCall& /*call*/) { return false; }
+  // Called once before get_result(), even without rows, if FunctionOptions::has_direct_argument.
+  virtual void set_direct_argument(const Value& /*argument*/) {}
   // May be called between rows, as window frames need.
   [[nodiscard]] virtual Value get_result() const = 0;
   // Bytes that grow with the input, for memory accounting.
@@ -83,6 +85,8 @@ struct FunctionOptions {
   bool is_variadic = false;
   // This many trailing parameters may be omitted; the implementation checks the argument count.
   std::uint8_t optional_parameter_count = 0;
+  // An ordered-set aggregate whose first argument is the same for a whole group.
+  bool has_direct_argument = false;
 };
 
 struct FunctionDefinition {

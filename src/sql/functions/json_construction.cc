@@ -24,7 +24,7 @@ std::string format_scalar(const Value& value, Type type, const EvaluationContext
     return format_value(value, type, context);
   }
   std::string text;
-  append_datetime(text, value.get_integer(), type, context.time_zone, true);
+  append_datetime(text, value.get_integer(), type, context.get_settings().time_zone, true);
   return text;
 }
 

@@ -71,7 +71,8 @@ std::unique_ptr<RowGenerator> generate_timestamps(const FunctionCall& call) {
   const bool has_zone = call.function.result_type.is(types::timestamptz);
   return make_series(
       call, get_interval_span(step),
-      [step, zone = has_zone ? call.context.time_zone : TimeZone()](const Value& value) {
+      [step,
+       zone = has_zone ? call.context.get_settings().time_zone : TimeZone()](const Value& value) {
         return Value::from_integer(add_interval_to_timestamp(value.get_integer(), step, zone));
       });
 }

@@ -22,6 +22,15 @@ constexpr double max_array_size_for_cost = 50;
 constexpr double range_selectivity = 0.01;
 constexpr std::size_t max_index_union_size = 16;
 
+// The entries of such an index follow the default settings, and a query those of its session.
+bool depends_on_settings(const BoundIndex& index) {
+  const auto is_dependent = [](const ExpressionPtr& expression) {
+    return expression->volatility != Volatility::immutable;
+  };
+  return std::ranges::any_of(index.keys, is_dependent) ||
+         std::ranges::any_of(index.predicate_conjuncts, is_dependent);
+}
+
 // The literal text that every match of a LIKE pattern starts with.
 std::string find_like_prefix(const Expression& condition, const Expression& key) {
   if (condition.kind != ExpressionKind::function || condition.function.definition->name != "~~" ||
@@ -68,7 +77,8 @@ class AccessPathPlanner {
     std::vector<Path> paths;
     double result_row_count = table_row_count_;
     for (const BoundIndex& index : table_->indexes) {
-      if (index.index->is_ready && is_implied(index.predicate_conjuncts, conditions_)) {
+      if (index.index->is_ready && !depends_on_settings(index) &&
+          is_implied(index.predicate_conjuncts, conditions_)) {
         const Path& path = paths.emplace_back(make_path(index));
         result_row_count = std::min(
             result_row_count, scale_row_count(path.estimate.row_count,

@@ -33,6 +33,12 @@ std::optional<Value> try_fold(const Expression& expression, EvaluationContext& c
   }
 }
 
+// True if a literal of `type` is resolved through the search path.
+bool is_object_name_type(Type type) {
+  const Type scalar_type = is_array_type(type) ? get_element_type(type) : type;
+  return scalar_type.is(types::regclass) || scalar_type.is(types::regtype);
+}
+
 // True if the literal would have another value in another time zone or at another time.
 bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
                         const EvaluationContext& context) {
@@ -41,7 +47,7 @@ bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
   }
   EvaluationContext other_context;
   other_context.catalog = context.catalog;
-  other_context.time_zone = TimeZone::from_offset(12'345);
+  other_context.settings.time_zone = TimeZone::from_offset(12'345);
   other_context.transaction_time = context.transaction_time - std::chrono::hours(4'001);
   other_context.statement_time = other_context.transaction_time;
   try {
@@ -126,15 +132,18 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   if (type.is(types::regclass)) {
     record_dependency(static_cast<Oid>(value.get_integer()));
   }
-  if (!depends_on_session(literal->value, cast, value, *context_.evaluation)) {
+  // Stored definitions are bound without a source text.
+  const bool is_new_definition = context_.resolved_literals != nullptr && !source_text_.empty();
+  if (!(is_new_definition && is_object_name_type(type)) &&
+      !depends_on_session(literal->value, cast, value, *context_.evaluation)) {
     return make_constant(std::move(value), type);
   }
-  // Stored definitions are bound without a source text.
-  if (context_.resolved_literals != nullptr && !source_text_.empty()) {
+  if (is_new_definition) {
+    const ScopedAssignment qualified_names(context_.search_path, {});
     const std::string text = format_value(value, type, *context_.evaluation);
     const auto key = std::pair(literal->location, std::string(literal->value.get_string()));
     if (context_.resolved_literals->try_emplace(key, text).first->second != text) {
-      throw_unsupported("reading one date or time literal as two types in a definition");
+      throw_unsupported("reading one literal as two types in a definition");
     }
     return make_constant(std::move(value), type);
   }

@@ -187,8 +187,8 @@ Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
     if (column.is_visible() && column.generation == ColumnGeneration::stored) {
       target.node.generated_columns.push_back(
           {target.node.new_row_slot + index,
-           coerce_to_column(bind_stored_expression(column.default_expression, &target.new_row),
-                            column)});
+           apply_default_settings(coerce_to_column(
+               bind_stored_expression(column.default_expression, &target.new_row), column))});
     }
   }
   return target;

@@ -130,6 +130,10 @@ ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type) {
   return copy;
 }
 
+ExpressionPtr apply_default_settings(const ExpressionPtr& expression) {
+  return make_expression(ExpressionKind::with_default_settings, expression->type, {expression});
+}
+
 bool are_expressions_equal(const Expression& left, const Expression& right) {
   if (&left == &right) {
     return true;

@@ -79,6 +79,8 @@ enum class ExpressionKind : std::uint8_t {
   // Evaluates the first argument once, then the second, in which let_value stands for the first.
   let,
   let_value,
+  // Evaluates its argument under the default ValueSettings, whatever those of the session are.
+  with_default_settings,
 };
 
 struct Expression {
@@ -123,6 +125,10 @@ struct Expression {
 [[nodiscard]] ExpressionPtr make_slot_reference(Slot slot, Type type);
 // Changes the type only. Precondition: both types have the same representation.
 [[nodiscard]] ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type);
+
+// For whatever is stored or enforced on behalf of all sessions: index keys and predicates, CHECK
+// constraints and generated columns.
+[[nodiscard]] ExpressionPtr apply_default_settings(const ExpressionPtr& expression);
 
 // Structural equality that disregards relabeling.
 [[nodiscard]] bool are_expressions_equal(const Expression& left, const Expression& right);

@@ -16,7 +16,7 @@ Value compute_local_time_bound(const FunctionCall& call) {
   }
   if (call.function.argument_types[0].is(types::timestamptz)) {
     // Near a change of offset, local times convert with the offset of either side.
-    const TimeZone& zone = call.context.time_zone;
+    const TimeZone& zone = call.context.get_settings().time_zone;
     const auto [least_offset, greatest_offset] = std::minmax(
         {zone.get_offset_at_utc(time - 2 * microseconds_per_day), zone.get_offset_at_utc(time),
          zone.get_offset_at_utc(time + 2 * microseconds_per_day)});

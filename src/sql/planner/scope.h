@@ -11,6 +11,7 @@
 
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_node.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 
@@ -120,20 +121,5 @@ struct Scope {
 // Throws 42702 for an ambiguous name.
 [[nodiscard]] const ScopeColumn* find_named_column(const std::vector<ScopeColumn>& columns,
                                                    std::string_view name);
-
-// Assigns a variable until the end of the enclosing block.
-template <typename T>
-class ScopedAssignment {
- public:
-  ScopedAssignment(T& variable, std::type_identity_t<T> value)
-      : variable_(variable), saved_value_(std::exchange(variable, std::move(value))) {}
-  ScopedAssignment(const ScopedAssignment&) = delete;
-  ScopedAssignment& operator=(const ScopedAssignment&) = delete;
-  ~ScopedAssignment() { variable_ = std::move(saved_value_); }
-
- private:
-  T& variable_;
-  T saved_value_;
-};
 
 }  // namespace quorate::sql

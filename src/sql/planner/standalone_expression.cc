@@ -145,6 +145,24 @@ StandaloneExpression bind_standalone_expression(std::string_view expression_text
                                     options_without_text);
 }
 
+StandaloneExpression bind_table_expression(std::string_view expression_text,
+                                           StatementContext& context, const Relation& table,
+                                           std::optional<Type> target_type) {
+  StandaloneExpression expression = bind_standalone_expression(
+      expression_text, context, {.table = &table, .target_type = target_type});
+  expression.root = apply_default_settings(expression.root);
+  return expression;
+}
+
+StandaloneExpression bind_column_expression(std::string_view expression_text,
+                                            StatementContext& context, const Relation& table,
+                                            const Column& column) {
+  return column.generation == ColumnGeneration::stored
+             ? bind_table_expression(expression_text, context, table, column.type)
+             : bind_standalone_expression(expression_text, context,
+                                          {.table = &table, .target_type = column.type});
+}
+
 Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContext& context) {
   if (type_name.setof != 0 || type_name.pct_type != 0) {
     throw_unsupported("SETOF or %TYPE in a type name");

@@ -20,6 +20,7 @@ struct PgQuery__TypeName;
 
 namespace quorate::sql {
 
+struct Column;
 struct Expression;
 struct Relation;
 
@@ -56,6 +57,19 @@ struct StandaloneExpression {
 [[nodiscard]] StandaloneExpression bind_standalone_expression(std::string_view expression_text,
                                                               StatementContext& context,
                                                               const ExpressionOptions& options);
+
+// Binds the stored text of an index key, an index predicate or a CHECK constraint. Its value
+// depends on no setting of the session that evaluates it.
+[[nodiscard]] StandaloneExpression bind_table_expression(std::string_view expression_text,
+                                                         StatementContext& context,
+                                                         const Relation& table,
+                                                         std::optional<Type> target_type);
+// Binds text that computes `column` of a row of `table`. A generated column is bound as by
+// bind_table_expression(); a default or a type conversion follows the session's settings.
+[[nodiscard]] StandaloneExpression bind_column_expression(std::string_view expression_text,
+                                                          StatementContext& context,
+                                                          const Relation& table,
+                                                          const Column& column);
 
 // Resolves a built-in or enum type with its modifiers and array bounds. Throws 42704 or 0A000.
 // The caller handles serial types.

@@ -82,6 +82,15 @@ std::optional<std::string> normalize_date_style(std::string_view value) {
   return std::string(is_default ? "ISO, MDY" : value);
 }
 
+std::optional<std::string> normalize_interval_style(std::string_view value) {
+  const std::string name = convert_to_lower_case(value);
+  if (name == "postgres_verbose" || name == "sql_standard") {
+    throw make_unsupported_error(fmt::format("IntervalStyle = \"{}\"", name))
+        .with_hint("The supported values are postgres and iso_8601.");
+  }
+  return name == "postgres" || name == "iso_8601" ? std::optional(name) : std::nullopt;
+}
+
 std::optional<std::string> normalize_time_zone(std::string_view value) {
   const std::optional<TimeZone> zone = TimeZone::find_by_setting(value);
   return zone ? std::optional(zone->get_name()) : std::nullopt;
@@ -162,9 +171,16 @@ std::vector<SettingDefinition> list_effective_settings() {
                 {"extra_float_digits", "1", integer, user,
                  "Digits printed for floating-point values; above 0, the shortest exact form.",
                  [](Settings& settings, std::string_view value) {
-                   settings.extra_float_digits =
+                   settings.value_settings.extra_float_digits =
                        static_cast<int>(parse_setting_number(integer, value));
                  }}),
+      set_normalizer(normalize_interval_style,
+                     mark_reported({"IntervalStyle", "postgres", text, user,
+                                    "The format for printing intervals.",
+                                    [](Settings& settings, std::string_view value) {
+                                      settings.value_settings.prints_iso_intervals =
+                                          value == "iso_8601";
+                                    }})),
       {"statement_timeout", "0", duration, user, "Cancels a statement that runs longer.",
        apply_duration<&Settings::statement_timeout>},
       {"idle_in_transaction_session_timeout", "0", duration, user,
@@ -189,7 +205,7 @@ std::vector<SettingDefinition> list_effective_settings() {
                      mark_reported({"TimeZone", "UTC", text, user,
                                     "The time zone for reading and printing timestamps.",
                                     [](Settings& settings, std::string_view value) {
-                                      settings.time_zone =
+                                      settings.value_settings.time_zone =
                                           TimeZone::find_by_setting(value).value_or(TimeZone());
                                     }})),
   };
@@ -201,9 +217,6 @@ std::vector<SettingDefinition> list_constant_settings() {
   return {
       set_normalizer(normalize_date_style,
                      mark_reported({"DateStyle", "ISO, MDY", text, default_only, single_value})),
-      set_choices(
-          "postgres|postgres_verbose|sql_standard|iso_8601",
-          mark_reported({"IntervalStyle", "postgres", enumeration, default_only, single_value})),
       mark_reported({"standard_conforming_strings", "on", boolean, default_only, single_value}),
       set_choices("hex|escape", {"bytea_output", "hex", enumeration, default_only, single_value}),
       set_choices("origin|replica|local",

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "common/time.h"
+#include "sql/types/evaluation_context.h"
 #include "sql/types/text.h"
-#include "sql/types/time_zone.h"
 #include "sql/types/type.h"
 
 namespace quorate::sql {
@@ -28,8 +28,7 @@ struct Settings {
   // Zero means the session role.
   Oid role_oid = 0;
   std::vector<std::string> search_path{"$user", "public"};
-  TimeZone time_zone;
-  int extra_float_digits = 1;
+  ValueSettings value_settings;
   std::size_t statement_memory_limit = std::size_t{256} << 20U;
   // Zero disables a timeout.
   Duration statement_timeout{};

@@ -37,8 +37,7 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
 
 void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings) {
   const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
-  evaluation_.time_zone = settings_->time_zone;
-  evaluation_.extra_float_digits = settings_->extra_float_digits;
+  evaluation_.settings = settings_->value_settings;
   context_.role_oid = settings_->get_current_role_oid();
   context_.memory_limit = settings_->statement_memory_limit;
   if (!previous || previous->search_path != settings_->search_path ||
@@ -111,7 +110,7 @@ void StatementEnvironment::plan_named_statement(StatementPointer& statement) {
   plan_statement(statement);
   if (statement->plan->has_session_literals) {
     auto context = std::make_shared<EvaluationContext>();
-    context->time_zone = evaluation_.time_zone;
+    context->settings = evaluation_.settings;
     context->transaction_time = evaluation_.transaction_time;
     context->statement_time = evaluation_.statement_time;
     CompiledStatement source = *statement;

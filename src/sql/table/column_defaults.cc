@@ -15,8 +15,7 @@ ColumnDefaults::ColumnDefaults(const Relation& table, std::span<const ColumnInde
       assignments_.emplace_back(
           index, column.default_expression.empty()
                      ? StandaloneExpression{}
-                     : bind_standalone_expression(column.default_expression, context,
-                                                  {.table = &table, .target_type = column.type}));
+                     : bind_column_expression(column.default_expression, context, table, column));
     }
   };
   add_assignments(default_columns, false);

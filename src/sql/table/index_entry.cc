@@ -15,8 +15,7 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
                                      StatementContext& context)
     : table_(&table), index_(&index) {
   const auto bind_expression = [&](const std::string& text, std::optional<Type> target_type) {
-    StandaloneExpression expression =
-        bind_standalone_expression(text, context, {.table = &table, .target_type = target_type});
+    StandaloneExpression expression = bind_table_expression(text, context, table, target_type);
     columns_.insert(columns_.end(), expression.column_positions.begin(),
                     expression.column_positions.end());
     return expression;

@@ -64,24 +64,23 @@ RowMirror::RowMirror(const Relation& table, StatementContext& context)
   }
   Conversion& conversion = conversion_.emplace(Conversion{});
   conversion.column = rewrite->position;
-  conversion.expression = bind_standalone_expression(
-      rewrite->expression, context, {.table = &table, .target_type = rewrite->column.type});
+  conversion.expression =
+      bind_column_expression(rewrite->expression, context, table, rewrite->column);
   const std::optional<TimeZone> time_zone = TimeZone::find_by_setting(rewrite->time_zone_name);
   if (!time_zone) {
     throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
                     rewrite->time_zone_name);
   }
-  conversion.evaluation.time_zone = *time_zone;
+  conversion.evaluation.settings.time_zone = *time_zone;
   conversion.evaluation.transaction_time = rewrite->statement_time;
   conversion.evaluation.statement_time = rewrite->statement_time;
-  conversion.evaluation.extra_float_digits = rewrite->extra_float_digits;
+  conversion.evaluation.settings.extra_float_digits = rewrite->extra_float_digits;
   for (const Constraint& constraint : table_.constraints) {
     if (constraint.kind == ConstraintKind::check && constraint.is_validated &&
         std::ranges::count(constraint.columns, rewrite->position) != 0) {
       conversion.checks.emplace_back(
           &constraint,
-          bind_standalone_expression(constraint.check_expression, context,
-                                     {.table = &table_, .target_type = types::boolean}));
+          bind_table_expression(constraint.check_expression, context, table_, types::boolean));
     }
   }
 }

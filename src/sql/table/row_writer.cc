@@ -92,9 +92,8 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
   }
   for (const Constraint& constraint : table.constraints) {
     if (constraint.kind == ConstraintKind::check) {
-      plan.checks.push_back({&constraint, bind_standalone_expression(
-                                              constraint.check_expression, context,
-                                              {.table = &table, .target_type = types::boolean})});
+      plan.checks.push_back({&constraint, bind_table_expression(constraint.check_expression,
+                                                                context, table, types::boolean)});
     }
   }
   // PostgreSQL tests them in name order.

@@ -137,7 +137,7 @@ Value cast_datetime(const Value& value, const Cast& cast, const Context& context
   if (cast.source_type.is(types::date)) {
     local_timestamp = convert_date_to_timestamp(local_timestamp);
   } else if (cast.source_type.is(types::timestamptz)) {
-    local_timestamp = convert_utc_to_local(local_timestamp, context.time_zone);
+    local_timestamp = convert_utc_to_local(local_timestamp, context.get_settings().time_zone);
   }
   switch (cast.target_type.oid) {
     case types::date.oid:
@@ -147,7 +147,8 @@ Value cast_datetime(const Value& value, const Cast& cast, const Context& context
                  ? Value::from_integer(get_time_part(local_timestamp))
                  : Value();
     case types::timestamptz.oid:
-      return Value::from_integer(convert_local_to_utc(local_timestamp, context.time_zone));
+      return Value::from_integer(
+          convert_local_to_utc(local_timestamp, context.get_settings().time_zone));
     default:
       return Value::from_integer(local_timestamp);
   }
@@ -251,9 +252,11 @@ std::optional<Conversion> find_string_conversion(Type source, Type target) {
   if (is_string_type(target)) {
     const bool is_implicit = target.is(types::text) &&
                              (source.is(types::internal_char) || source.is(types::pg_node_tree));
-    return Conversion{
-        is_implicit ? implicit : assignment, cast_to_string,
-        is_text_form_context_dependent(source) ? Volatility::stable : Volatility::immutable};
+    const bool is_float = source.is(types::float4) || source.is(types::float8);
+    return Conversion{is_implicit ? implicit : assignment, cast_to_string,
+                      is_text_form_context_dependent(source) ? Volatility::stable
+                      : is_float                             ? Volatility::setting_dependent
+                                                             : Volatility::immutable};
   }
   if (!is_string_type(source) && !source.is(types::unknown)) {
     return std::nullopt;

@@ -14,7 +14,9 @@ namespace quorate::sql {
 enum class CastContext : std::uint8_t { implicit, assignment, explicit_cast };
 
 enum class Volatility : std::uint8_t {
-  immutable,      // May be folded into a cached plan or used in an index.
+  immutable,  // May be folded into a cached plan.
+  // Immutable for given ValueSettings. As in PostgreSQL, an index or generated column may use it.
+  setting_dependent,
   stable,         // Constant within a statement.
   volatile_call,  // Must be evaluated every time.
 };

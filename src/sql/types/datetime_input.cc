@@ -374,21 +374,22 @@ class DatetimeParser {
   }
 
   void set_current_date(int day_offset) {
-    date_ = split_date(get_date_part(convert_utc_to_local(get_utc_now(), context_.time_zone)) +
-                       day_offset);
+    date_ = split_date(
+        get_date_part(convert_utc_to_local(get_utc_now(), context_.get_settings().time_zone)) +
+        day_offset);
     special_timestamp_.reset();
     add_fields(date_fields);
   }
 
   void set_current_time() {
     const std::int64_t time =
-        get_time_part(convert_utc_to_local(get_utc_now(), context_.time_zone));
+        get_time_part(convert_utc_to_local(get_utc_now(), context_.get_settings().time_zone));
     time_ = {time / microseconds_per_hour, static_cast<int>(time / microseconds_per_minute % 60),
              static_cast<int>(time / microseconds_per_second % 60), time % microseconds_per_second};
     add_fields(time_field);
     if (!is_time_only_) {
       set_current_date(0);
-      offset_seconds_ = context_.time_zone.get_offset_at_utc(get_utc_now());
+      offset_seconds_ = context_.get_settings().time_zone.get_offset_at_utc(get_utc_now());
       add_fields(zone_field);
     }
   }
@@ -450,7 +451,7 @@ class DatetimeParser {
       return make_timestamp(date, get_time() - *offset_seconds_ * microseconds_per_second);
     }
     return convert_local_to_utc(make_timestamp(date, get_time()),
-                                zone_ ? *zone_ : context_.time_zone);
+                                zone_ ? *zone_ : context_.get_settings().time_zone);
   }
 
   std::string_view text_;

@@ -49,20 +49,34 @@ class TypeCatalog {
   return WallTime(Duration(timestamp + 946'684'800'000'000));
 }
 
+// The session settings on which a value can depend. Every such setting belongs here, so that
+// ExpressionKind::with_default_settings covers it.
+struct ValueSettings {
+  TimeZone time_zone;  // UTC by default.
+  int extra_float_digits = 1;
+  bool prints_iso_intervals = false;
+};
+
 // Everything outside its arguments that a function, cast or input routine may use. A session keeps
 // one and updates it per statement; a default-constructed one serves immutable expressions.
 // Not thread-safe.
 class EvaluationContext {
  public:
-  TimeZone time_zone;  // UTC by default.
+  // Read them through get_settings().
+  ValueSettings settings;
+  bool uses_default_settings = false;
   WallTime transaction_time;
   WallTime statement_time;
-  int extra_float_digits = 1;
   const TypeCatalog* catalog = nullptr;
   // State of random(); 0 until it is first used or setseed() is called.
   std::array<std::uint64_t, 2> random_state{};
   // Optional. Long-running functions call it periodically; it may suspend the fiber or throw.
   std::function<void()> check_interrupts;
+
+  [[nodiscard]] const ValueSettings& get_settings() const {
+    static const ValueSettings default_settings;
+    return uses_default_settings ? default_settings : settings;
+  }
 
   // Makes `service`, which must outlive its use, available to the functions that another module
   // registers. Null removes it.

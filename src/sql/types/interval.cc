@@ -200,6 +200,34 @@ void append_interval(std::string& output, const Interval& interval) {
   }
 }
 
+void append_iso_interval(std::string& output, const Interval& interval) {
+  const auto append_field = [&](std::int64_t value, char designator) {
+    if (value != 0) {
+      fmt::format_to(std::back_inserter(output), "{}{}", value, designator);
+    }
+  };
+  output += 'P';
+  append_field(interval.months / 12, 'Y');
+  append_field(interval.months % 12, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    output += output.back() == 'P' ? "T0S" : "";
+    return;
+  }
+  output += 'T';
+  const std::int64_t minutes = interval.microseconds / (60 * microseconds_per_second);
+  append_field(minutes / 60, 'H');
+  append_field(minutes % 60, 'M');
+  if (const std::int64_t microseconds = interval.microseconds % (60 * microseconds_per_second)) {
+    output += fmt::format("{:.6f}", static_cast<double>(microseconds) / microseconds_per_second);
+    output.erase(output.find_last_not_of('0') + 1);
+    if (output.back() == '.') {
+      output.pop_back();
+    }
+    output += 'S';
+  }
+}
+
 Int128 get_interval_span(const Interval& interval) {
   return (Int128{interval.months} * days_per_month + interval.days) * microseconds_per_day +
          interval.microseconds;

@@ -48,6 +48,8 @@ enum class TimeUnit : std::uint8_t {
 // `typmod` decides the unit of a bare number; it is not applied to the result.
 [[nodiscard]] Interval parse_interval(std::string_view text, std::int32_t typmod);
 void append_interval(std::string& output, const Interval& interval);
+// The ISO 8601 format with designators, such as "P1Y2DT3.5S".
+void append_iso_interval(std::string& output, const Interval& interval);
 
 // Microseconds, counting 30 days per month. This defines the ordering.
 [[nodiscard]] Int128 get_interval_span(const Interval& interval);

@@ -109,7 +109,7 @@ void append_integer_kind(std::string& output, std::int64_t value, Type type,
     case types::time.oid:
     case types::timestamp.oid:
     case types::timestamptz.oid:
-      return append_datetime(output, value, type, context.time_zone);
+      return append_datetime(output, value, type, context.get_settings().time_zone);
     default:
       if (is_enum_type(type)) {
         output += get_enum_label(value, type, context);
@@ -133,11 +133,14 @@ void append_text_value(std::string& output, const Value& value, Type type,
     case ValueKind::integer:
       return append_integer_kind(output, value.get_integer(), type, context);
     case ValueKind::floating:
-      return append_float(output, value.get_double(), type, context.extra_float_digits);
+      return append_float(output, value.get_double(), type,
+                          context.get_settings().extra_float_digits);
     case ValueKind::numeric:
       return append_numeric(output, value);
     case ValueKind::interval:
-      return append_interval(output, value.get_interval());
+      return context.get_settings().prints_iso_intervals
+                 ? append_iso_interval(output, value.get_interval())
+                 : append_interval(output, value.get_interval());
     case ValueKind::array:
       return append_array_text(output, value, type, context);
     case ValueKind::record:
