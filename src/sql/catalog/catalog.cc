@@ -6,57 +6,149 @@
 namespace quorate::sql {
 namespace {
 
-template <typename Descriptor>
-const Descriptor* find_by_oid(const DescriptorMap<Descriptor>& descriptors, Oid oid) {
-  const auto found = descriptors.find(oid);
-  return found != descriptors.end() ? found->second.get() : nullptr;
+// Each calls `visit` with every name of the descriptor, and the OID that it resolves to.
+void visit_names(const Schema& schema, const auto& visit) {
+  visit({NameKind::schema, 0, schema.name}, schema.oid);
 }
 
-template <typename Descriptor>
-const Descriptor* find_matching(const DescriptorMap<Descriptor>& descriptors, auto predicate) {
-  for (const auto& [oid, descriptor] : descriptors) {
-    if (predicate(*descriptor)) {
-      return descriptor.get();
+void visit_names(const Relation& relation, const auto& visit) {
+  visit({NameKind::relation, relation.schema_oid, relation.name}, relation.oid);
+  for (const Index& index : relation.indexes) {
+    if (index.oid != 0) {
+      visit({NameKind::relation, relation.schema_oid, index.name}, index.oid);
     }
   }
-  return nullptr;
 }
 
-// Returns the first non-null result of `find_in_schema` over the schemas that `name` may be in.
-template <typename Finder>
-auto search_schemas(const Catalog& catalog, QualifiedName name, SearchPath search_path,
-                    Finder find_in_schema) {
-  using Result = decltype(find_in_schema(Oid{}));
-  const auto find_in_named_schema = [&](std::string_view schema_name) {
-    const Schema* schema = catalog.find_schema(schema_name);
-    return schema != nullptr ? find_in_schema(schema->oid) : Result{};
-  };
-  if (!name.schema.empty()) {
-    return find_in_named_schema(name.schema);
-  }
-  if (const Result result = find_in_schema(pg_catalog_schema_oid)) {
-    return result;
-  }
-  for (const std::string& schema_name : search_path) {
-    if (const Result result = find_in_named_schema(schema_name)) {
-      return result;
-    }
-  }
-  return Result{};
+void visit_names(const EnumDescriptor& enumeration, const auto& visit) {
+  visit({NameKind::enumeration, enumeration.schema_oid, enumeration.name}, enumeration.oid);
+}
+
+void visit_names(const Role& role, const auto& visit) {
+  visit({NameKind::role, 0, role.name}, role.oid);
 }
 
 }  // namespace
+
+struct Catalog::Contents {
+  void visit_names_of(Oid oid, const auto& visit) const {
+    const auto visit_in = [&](const auto& descriptors) {
+      if (const auto* descriptor = descriptors.find_value(oid)) {
+        visit_names(**descriptor, visit);
+      }
+    };
+    visit_in(schemas);
+    visit_in(relations);
+    visit_in(enums);
+    visit_in(roles);
+  }
+
+  CatalogHeader header;
+  DescriptorMap<Schema> schemas;
+  DescriptorMap<Relation> relations;
+  DescriptorMap<EnumDescriptor> enums;
+  DescriptorMap<Role> roles;
+  // The names point into the descriptors.
+  PersistentMap<CatalogName, Oid> oids_by_name;
+  PersistentMap<Oid, Oid> table_oids_by_index;
+};
 
 std::string QualifiedName::to_string() const {
   return schema.empty() ? std::string(name) : fmt::format("{}.{}", schema, name);
 }
 
+Catalog::Catalog() : contents_(std::make_shared<Contents>()) {}
+
+void Catalog::repeat_reads(std::span<const std::string> keys) const {
+  if (observer_ != nullptr) {
+    for (const std::string& key : keys) {
+      observer_->record_read(key);
+    }
+  }
+}
+
+void Catalog::report_descriptor_read(Oid oid) const {
+  if (observer_ != nullptr) {
+    // An OID that is not yet allocated may become that of an index, which has no key.
+    observer_->record_read(
+        make_descriptor_key(oid < contents_->header.next_oid ? oid : catalog_header_oid));
+  }
+}
+
+const Catalog::Contents& Catalog::read_all_contents() const {
+  report_descriptor_read(catalog_header_oid);
+  return *contents_;
+}
+
+template <typename Descriptor>
+const Descriptor* Catalog::find_by_oid(const DescriptorMap<Descriptor>& descriptors,
+                                       Oid oid) const {
+  if (oid == 0) {
+    return nullptr;
+  }
+  report_descriptor_read(oid);
+  const auto* descriptor = descriptors.find_value(oid);
+  return descriptor != nullptr ? descriptor->get() : nullptr;
+}
+
+Oid Catalog::find_oid(const CatalogName& name) const {
+  if (const Oid* oid = contents_->oids_by_name.find_value(name)) {
+    const Oid* table_oid = contents_->table_oids_by_index.find_value(*oid);
+    report_descriptor_read(table_oid != nullptr ? *table_oid : *oid);
+    return *oid;
+  }
+  // Nothing can be created in pg_catalog.
+  if (observer_ != nullptr && name.schema_oid != pg_catalog_schema_oid) {
+    observer_->record_read(make_name_key(name));
+  }
+  return 0;
+}
+
+Oid Catalog::search_schemas(NameKind kind, QualifiedName name, SearchPath search_path) const {
+  const auto find_in_schema = [&](std::string_view schema_name) {
+    const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
+    return schema_oid != 0 ? find_oid({kind, schema_oid, name.name}) : 0;
+  };
+  if (!name.schema.empty()) {
+    return find_in_schema(name.schema);
+  }
+  Oid oid = find_oid({kind, pg_catalog_schema_oid, name.name});
+  for (std::size_t index = 0; oid == 0 && index < search_path.size(); ++index) {
+    oid = find_in_schema(search_path[index]);
+  }
+  return oid;
+}
+
+const CatalogHeader& Catalog::get_header() const {
+  return contents_->header;
+}
+
+const DescriptorMap<Schema>& Catalog::get_schemas() const {
+  return read_all_contents().schemas;
+}
+
+const DescriptorMap<Relation>& Catalog::get_relations() const {
+  return read_all_contents().relations;
+}
+
+const DescriptorMap<EnumDescriptor>& Catalog::get_enums() const {
+  return read_all_contents().enums;
+}
+
+const DescriptorMap<Role>& Catalog::get_roles() const {
+  return read_all_contents().roles;
+}
+
+std::size_t Catalog::get_descriptor_count() const {
+  return get_schemas().size() + get_relations().size() + get_enums().size() + get_roles().size();
+}
+
 const Schema* Catalog::find_schema(Oid oid) const {
-  return find_by_oid(schemas_, oid);
+  return find_by_oid(contents_->schemas, oid);
 }
 
 const Schema* Catalog::find_schema(std::string_view name) const {
-  return find_matching(schemas_, [&](const Schema& schema) { return schema.name == name; });
+  return find_schema(find_oid({NameKind::schema, 0, name}));
 }
 
 const Schema& Catalog::resolve_schema(std::string_view name) const {
@@ -74,7 +166,7 @@ const Schema& Catalog::get_schema(Oid oid) const {
 }
 
 const Relation* Catalog::find_relation(Oid oid) const {
-  return find_by_oid(relations_, oid);
+  return find_by_oid(contents_->relations, oid);
 }
 
 const Relation* Catalog::find_relation(QualifiedName name, SearchPath search_path) const {
@@ -100,38 +192,36 @@ const Relation& Catalog::get_relation(Oid oid) const {
 }
 
 Oid Catalog::find_class_oid(Oid schema_oid, std::string_view name) const {
-  const auto found = class_oids_.find(std::pair(schema_oid, name));
-  return found != class_oids_.end() ? found->second : 0;
+  return find_oid({NameKind::relation, schema_oid, name});
 }
 
 Oid Catalog::find_class_oid(QualifiedName name, SearchPath search_path) const {
-  return search_schemas(*this, name, search_path,
-                        [&](Oid schema_oid) { return find_class_oid(schema_oid, name.name); });
+  return search_schemas(NameKind::relation, name, search_path);
 }
 
 const Relation* Catalog::find_table_of_index(Oid index_oid) const {
-  const auto found = table_oids_by_index_.find(index_oid);
-  return found != table_oids_by_index_.end() ? find_relation(found->second) : nullptr;
+  const Oid* table_oid = contents_->table_oids_by_index.find_value(index_oid);
+  if (table_oid == nullptr) {
+    report_descriptor_read(index_oid);
+    return nullptr;
+  }
+  return find_relation(*table_oid);
 }
 
 const EnumDescriptor* Catalog::find_enum(Oid oid) const {
-  return find_by_oid(enums_, oid);
+  return find_by_oid(contents_->enums, oid);
 }
 
 const EnumDescriptor* Catalog::find_enum(QualifiedName name, SearchPath search_path) const {
-  return search_schemas(*this, name, search_path, [&](Oid schema_oid) {
-    return find_matching(enums_, [&](const EnumDescriptor& enumeration) {
-      return enumeration.schema_oid == schema_oid && enumeration.name == name.name;
-    });
-  });
+  return find_enum(search_schemas(NameKind::enumeration, name, search_path));
 }
 
 const Role* Catalog::find_role(Oid oid) const {
-  return find_by_oid(roles_, oid);
+  return find_by_oid(contents_->roles, oid);
 }
 
 const Role* Catalog::find_role(std::string_view name) const {
-  return find_matching(roles_, [&](const Role& role) { return role.name == name; });
+  return find_role(find_oid({NameKind::role, 0, name}));
 }
 
 const Role& Catalog::resolve_role(std::string_view name) const {
@@ -142,46 +232,68 @@ const Role& Catalog::resolve_role(std::string_view name) const {
   return *role;
 }
 
+std::vector<CatalogName> Catalog::list_names(Oid oid) const {
+  report_descriptor_read(oid);
+  std::vector<CatalogName> names;
+  contents_->visit_names_of(oid, [&](const CatalogName& name, Oid) { names.push_back(name); });
+  return names;
+}
+
+Catalog::Contents& Catalog::get_mutable_contents() {
+  if (contents_.use_count() > 1) {
+    contents_ = std::make_shared<Contents>(*contents_);
+  }
+  return *contents_;
+}
+
+void Catalog::set_header(const CatalogHeader& header) {
+  get_mutable_contents().header = header;
+}
+
+template <typename Descriptor>
+void Catalog::put_into_map(DescriptorMap<Descriptor>& descriptors,
+                           std::shared_ptr<const Descriptor> descriptor) {
+  const Oid oid = descriptor->oid;
+  remove_descriptor(oid);
+  visit_names(*descriptor, [&](const CatalogName& name, Oid named_oid) {
+    contents_->oids_by_name.put_value(name, named_oid);
+    if (named_oid != oid) {
+      contents_->table_oids_by_index.put_value(named_oid, oid);
+    }
+  });
+  descriptors.put_value(oid, std::move(descriptor));
+}
+
 void Catalog::put_descriptor(std::shared_ptr<const Schema> schema) {
-  const Oid oid = schema->oid;
-  schemas_[oid] = std::move(schema);
+  put_into_map(get_mutable_contents().schemas, std::move(schema));
 }
 
 void Catalog::put_descriptor(std::shared_ptr<const Relation> relation) {
-  const Oid oid = relation->oid;
-  remove_descriptor(oid);
-  class_oids_[{relation->schema_oid, relation->name}] = oid;
-  for (const Index& index : relation->indexes) {
-    if (index.oid != 0) {
-      class_oids_[{relation->schema_oid, index.name}] = index.oid;
-      table_oids_by_index_[index.oid] = oid;
-    }
-  }
-  relations_[oid] = std::move(relation);
+  put_into_map(get_mutable_contents().relations, std::move(relation));
 }
 
 void Catalog::put_descriptor(std::shared_ptr<const EnumDescriptor> enumeration) {
-  const Oid oid = enumeration->oid;
-  enums_[oid] = std::move(enumeration);
+  put_into_map(get_mutable_contents().enums, std::move(enumeration));
 }
 
 void Catalog::put_descriptor(std::shared_ptr<const Role> role) {
-  const Oid oid = role->oid;
-  roles_[oid] = std::move(role);
+  put_into_map(get_mutable_contents().roles, std::move(role));
 }
 
 void Catalog::remove_descriptor(Oid oid) {
-  if (const Relation* relation = find_relation(oid)) {
-    class_oids_.erase(std::pair<Oid, std::string_view>(relation->schema_oid, relation->name));
-    for (const Index& index : relation->indexes) {
-      class_oids_.erase(std::pair<Oid, std::string_view>(relation->schema_oid, index.name));
-      table_oids_by_index_.erase(index.oid);
+  Contents& contents = get_mutable_contents();
+  contents.visit_names_of(oid, [&](const CatalogName& name, Oid named_oid) {
+    // While the loader applies a swap of two names, the other object has already taken this one.
+    if (const Oid* holder = contents.oids_by_name.find_value(name);
+        holder != nullptr && *holder == named_oid) {
+      contents.oids_by_name.remove_key(name);
     }
-  }
-  schemas_.erase(oid);
-  relations_.erase(oid);
-  enums_.erase(oid);
-  roles_.erase(oid);
+    contents.table_oids_by_index.remove_key(named_oid);
+  });
+  contents.schemas.remove_key(oid);
+  contents.relations.remove_key(oid);
+  contents.enums.remove_key(oid);
+  contents.roles.remove_key(oid);
 }
 
 }  // namespace quorate::sql

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -10,9 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
-
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/persistent_map.h"
 
 namespace quorate::sql {
 
@@ -39,25 +38,46 @@ struct CatalogHeader {
 };
 
 template <typename Descriptor>
-using DescriptorMap = std::map<Oid, std::shared_ptr<const Descriptor>>;
+using DescriptorMap = PersistentMap<Oid, std::shared_ptr<const Descriptor>>;
+
+class CatalogObserver {
+ public:
+  virtual ~CatalogObserver() = default;
+  // Every schema change that alters the result of a look-up writes one of the keys that it reports.
+  virtual void record_read(std::string_view key) = 0;
+};
 
 // Every schema object at one version, the system schemas included. A const Catalog is immutable
-// and thread-safe. Pointers to descriptors live as long as the catalog; use shared_from_this() to
-// keep it. Methods named find_ return null, and those named resolve_ throw SqlError.
-class Catalog : public std::enable_shared_from_this<Catalog> {
+// and, without an observer, thread-safe. A copy takes constant time, and versions share what they
+// have in common. Pointers to descriptors live as long as any copy. Methods named find_ return
+// null, and those named resolve_ throw SqlError.
+class Catalog {
  public:
-  // Equal versions mean equal contents, so it can key a plan cache.
-  [[nodiscard]] std::uint64_t get_version() const { return header_.version; }
-  [[nodiscard]] const CatalogHeader& get_header() const { return header_; }
+  Catalog();
+  // A copy whose look-ups are reported to `observer`, unless that is null. Statements only get such
+  // a copy, so their transaction certifies whatever they resolve.
+  Catalog(const Catalog& source, CatalogObserver* observer)
+      : contents_(source.contents_), observer_(observer) {}
+  Catalog(Catalog&&) noexcept = default;
+  Catalog& operator=(Catalog&&) noexcept = default;
 
-  [[nodiscard]] const DescriptorMap<Schema>& get_schemas() const { return schemas_; }
-  [[nodiscard]] const DescriptorMap<Relation>& get_relations() const { return relations_; }
-  [[nodiscard]] const DescriptorMap<EnumDescriptor>& get_enums() const { return enums_; }
-  [[nodiscard]] const DescriptorMap<Role>& get_roles() const { return roles_; }
-
-  [[nodiscard]] std::size_t get_descriptor_count() const {
-    return schemas_.size() + relations_.size() + enums_.size() + roles_.size();
+  // Returns a copy without an observer.
+  [[nodiscard]] std::shared_ptr<Catalog> make_shared_copy() const {
+    return std::make_shared<Catalog>(*this, nullptr);
   }
+  // Reports look-ups that were made earlier, in a catalog of the same version.
+  void repeat_reads(std::span<const std::string> keys) const;
+
+  // Equal versions mean equal contents, so it can key a plan cache.
+  [[nodiscard]] std::uint64_t get_version() const { return get_header().version; }
+  [[nodiscard]] const CatalogHeader& get_header() const;
+
+  // These depend on every schema change.
+  [[nodiscard]] const DescriptorMap<Schema>& get_schemas() const;
+  [[nodiscard]] const DescriptorMap<Relation>& get_relations() const;
+  [[nodiscard]] const DescriptorMap<EnumDescriptor>& get_enums() const;
+  [[nodiscard]] const DescriptorMap<Role>& get_roles() const;
+  [[nodiscard]] std::size_t get_descriptor_count() const;
 
   [[nodiscard]] const Schema* find_schema(Oid oid) const;
   [[nodiscard]] const Schema* find_schema(std::string_view name) const;
@@ -84,7 +104,10 @@ class Catalog : public std::enable_shared_from_this<Catalog> {
   [[nodiscard]] const Role& resolve_role(std::string_view name) const;
 
   // For CatalogEditor and the loader. Putting replaces the descriptor with the same OID.
-  void set_header(const CatalogHeader& header) { header_ = header; }
+
+  // The names of the object and of its indexes. Empty if it does not exist.
+  [[nodiscard]] std::vector<CatalogName> list_names(Oid oid) const;
+  void set_header(const CatalogHeader& header);
   void put_descriptor(std::shared_ptr<const Schema> schema);
   void put_descriptor(std::shared_ptr<const Relation> relation);
   void put_descriptor(std::shared_ptr<const EnumDescriptor> enumeration);
@@ -92,14 +115,24 @@ class Catalog : public std::enable_shared_from_this<Catalog> {
   void remove_descriptor(Oid oid);
 
  private:
-  CatalogHeader header_;
-  DescriptorMap<Schema> schemas_;
-  DescriptorMap<Relation> relations_;
-  DescriptorMap<EnumDescriptor> enums_;
-  DescriptorMap<Role> roles_;
-  // The names point into the descriptors.
-  absl::flat_hash_map<std::pair<Oid, std::string_view>, Oid> class_oids_;
-  absl::flat_hash_map<Oid, Oid> table_oids_by_index_;
+  struct Contents;
+
+  void report_descriptor_read(Oid oid) const;
+  [[nodiscard]] const Contents& read_all_contents() const;
+  template <typename Descriptor>
+  [[nodiscard]] const Descriptor* find_by_oid(const DescriptorMap<Descriptor>& descriptors,
+                                              Oid oid) const;
+  // Both return zero if no object has the name.
+  [[nodiscard]] Oid find_oid(const CatalogName& name) const;
+  [[nodiscard]] Oid search_schemas(NameKind kind, QualifiedName name, SearchPath search_path) const;
+  // Copies the contents first if another catalog shares them.
+  [[nodiscard]] Contents& get_mutable_contents();
+  template <typename Descriptor>
+  void put_into_map(DescriptorMap<Descriptor>& descriptors,
+                    std::shared_ptr<const Descriptor> descriptor);
+
+  std::shared_ptr<Contents> contents_;
+  CatalogObserver* observer_ = nullptr;
 };
 
 }  // namespace quorate::sql

@@ -1,6 +1,9 @@
 #include "sql/catalog/catalog_cache.h"
 
 #include <algorithm>
+#include <set>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
@@ -48,18 +51,57 @@ std::shared_ptr<const Catalog> CatalogCache::find_or_load_catalog(Transaction& t
   if (!header) {
     return system_catalog_;
   }
-  {
-    const std::lock_guard lock(mutex_);
+  while (true) {
+    std::unique_lock lock(mutex_);
     const auto found = std::ranges::find(catalogs_, header->version, &Catalog::get_version);
     if (found != catalogs_.end()) {
       std::rotate(catalogs_.begin(), found, found + 1);
       return catalogs_.front();
     }
+    const auto [waiters, is_first] = waiters_by_version_.try_emplace(header->version);
+    if (is_first) {
+      break;
+    }
+    OneShotEvent has_load_ended;
+    waiters->second.push_back(&has_load_ended);
+    lock.unlock();
+    has_load_ended.wait();
   }
-  auto catalog = std::make_shared<Catalog>(*system_catalog_);
-  catalog->set_header(*header);
-  load_descriptors(transaction, *catalog);
+  const absl::Cleanup wake_waiters = [&] {
+    const std::lock_guard lock(mutex_);
+    const auto waiters = waiters_by_version_.extract(header->version);
+    std::ranges::for_each(waiters.mapped(), &OneShotEvent::signal);
+  };
+  std::shared_ptr<const Catalog> catalog = load_catalog(transaction, *header);
   insert_catalog(catalog);
+  return catalog;
+}
+
+std::shared_ptr<const Catalog> CatalogCache::load_catalog(Transaction& transaction,
+                                                          const CatalogHeader& header) {
+  std::unique_lock lock(mutex_);
+  const auto cached = catalogs_;
+  lock.unlock();
+  const auto derive_catalog = [&](const Catalog& base) {
+    std::shared_ptr<Catalog> catalog = base.make_shared_copy();
+    catalog->set_header(header);
+    return catalog;
+  };
+  std::set<Oid> changed_oids;
+  for (const CatalogChange& change : read_catalog_changes(transaction, header.version)) {
+    changed_oids.insert(change.oids.begin(), change.oids.end());
+    const auto base = std::ranges::find(cached, change.old_version, &Catalog::get_version);
+    if (base != cached.end()) {
+      const std::shared_ptr<Catalog> catalog = derive_catalog(**base);
+      for (const Oid oid : changed_oids) {
+        load_descriptor(transaction, *catalog, oid);
+      }
+      return catalog;
+    }
+  }
+  const std::shared_ptr<Catalog> catalog =
+      derive_catalog(cached.empty() ? *system_catalog_ : *cached.front());
+  load_descriptors(transaction, *catalog);
   return catalog;
 }
 

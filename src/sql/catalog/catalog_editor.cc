@@ -58,11 +58,12 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
 
 CatalogEditor::CatalogEditor(StatementContext& context)
     : context_(context),
-      catalog_(std::make_shared<Catalog>(*context.catalog)),
+      old_catalog_(*context.catalog, nullptr),
+      catalog_(old_catalog_.make_shared_copy()),
       header_(catalog_->get_header()) {
   context.transaction->require_certification();
   // A statement that changes nothing, such as DROP ... IF EXISTS, also depends on the catalog.
-  context.transaction->certify_key(make_descriptor_key(0));
+  context.transaction->certify_key(make_descriptor_key(catalog_header_oid));
   header_.version = generate_random_id();
   SchemaSession::from_context(context).replace_catalog(catalog_);
 }
@@ -124,19 +125,22 @@ void CatalogEditor::finish() {
     return;
   }
   catalog_->set_header(header_);
-  write_catalog_header(*context_.transaction, header_);
+  Transaction& transaction = *context_.transaction;
+  write_catalog_header(transaction, header_);
+  write_catalog_change(
+      transaction,
+      {old_catalog_.get_version(), header_.version, {changed_oids_.begin(), changed_oids_.end()}});
   for (const Oid oid : changed_oids_) {
-    const auto write_if_present = [&](const auto* descriptor) {
-      if (descriptor != nullptr) {
-        write_descriptor(*context_.transaction, *descriptor);
+    if (const std::optional<std::string> value = encode_descriptor(*catalog_, oid)) {
+      transaction.put(make_descriptor_key(oid), *value);
+    } else {
+      transaction.remove(make_descriptor_key(oid));
+    }
+    const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
+    for (const CatalogName& name : catalog_->list_names(oid)) {
+      if (std::ranges::find(old_names, name) == old_names.end()) {
+        transaction.put(make_name_key(name), encode(header_.version));
       }
-      return descriptor != nullptr;
-    };
-    if (!write_if_present(catalog_->find_relation(oid)) &&
-        !write_if_present(catalog_->find_schema(oid)) &&
-        !write_if_present(catalog_->find_enum(oid)) &&
-        !write_if_present(catalog_->find_role(oid))) {
-      context_.transaction->remove(make_descriptor_key(oid));
     }
   }
   SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(catalog_);
@@ -146,8 +150,8 @@ void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
   changed_oids_.insert(oid);
   catalog_->set_header(header_);
   const auto retire_from = [&](const auto& descriptors) {
-    if (const auto found = descriptors.find(oid); found != descriptors.end()) {
-      retired_descriptors_.push_back(found->second);
+    if (const auto* descriptor = descriptors.find_value(oid)) {
+      retired_descriptors_.push_back(*descriptor);
     }
   };
   retire_from(catalog_->get_schemas());

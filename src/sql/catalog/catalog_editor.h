@@ -37,6 +37,7 @@ class CatalogEditor {
   void retire_descriptor(Oid oid, const Relation* replacement);
 
   StatementContext& context_;
+  const Catalog old_catalog_;
   std::shared_ptr<Catalog> catalog_;
   CatalogHeader header_;
   std::vector<std::shared_ptr<const void>> retired_descriptors_;

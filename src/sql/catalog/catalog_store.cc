@@ -1,21 +1,20 @@
 #include "sql/catalog/catalog_store.h"
 
+#include <set>
+
 #include "common/codec.h"
+#include "runtime/fiber.h"
 #include "sql/table/sequences.h"
 
 namespace quorate::sql {
 namespace {
 
-constexpr Oid header_oid = 0;
+constexpr std::string_view recent_changes_key = "\001c";
+// A node that is further behind compares every descriptor instead.
+constexpr std::size_t max_recent_changes_size = 1024;
 constexpr ReadMode catalog_read_mode{ReadIntent::uncertified, Visibility::latest};
 
 }  // namespace
-
-std::string make_descriptor_key(Oid oid) {
-  std::string key(1, catalog_key_prefix);
-  Encoder(key).write_varint(oid);
-  return key;
-}
 
 std::string make_sequence_counter_key(const SequenceOptions& sequence) {
   std::string key = "\x01s";
@@ -33,7 +32,7 @@ std::string make_progress_key(Oid pending_oid) {
 
 std::optional<CatalogHeader> read_catalog_header(Transaction& transaction) {
   std::string value;
-  if (!transaction.get(make_descriptor_key(header_oid), value, catalog_read_mode)) {
+  if (!transaction.get(make_descriptor_key(catalog_header_oid), value, catalog_read_mode)) {
     return std::nullopt;
   }
   const std::uint64_t format_version = Decoder(value).read_varint();
@@ -46,7 +45,7 @@ std::optional<CatalogHeader> read_catalog_header(Transaction& transaction) {
 }
 
 void write_catalog_header(Transaction& transaction, const CatalogHeader& header) {
-  transaction.put(make_descriptor_key(header_oid), encode(header));
+  transaction.put(make_descriptor_key(catalog_header_oid), encode(header));
 }
 
 void write_descriptor(Transaction& transaction, const StoredDescriptor& descriptor) {
@@ -65,14 +64,73 @@ void add_descriptor(Catalog& catalog, StoredDescriptor descriptor) {
       descriptor);
 }
 
+std::vector<CatalogChange> read_catalog_changes(Transaction& transaction, std::uint64_t version) {
+  std::string value;
+  if (!transaction.get(recent_changes_key, value, catalog_read_mode)) {
+    return {};
+  }
+  auto changes = decode<std::vector<CatalogChange>>(value);
+  if (!changes.empty() && changes.front().new_version != version) {
+    changes.clear();
+  }
+  return changes;
+}
+
+void write_catalog_change(Transaction& transaction, CatalogChange change) {
+  std::vector<CatalogChange> changes = read_catalog_changes(transaction, change.old_version);
+  changes.insert(changes.begin(), std::move(change));
+  while (encode(changes).size() > max_recent_changes_size) {
+    changes.pop_back();
+  }
+  transaction.put(recent_changes_key, encode(changes));
+}
+
+std::optional<std::string> encode_descriptor(const Catalog& catalog, Oid oid) {
+  std::optional<std::string> value;
+  const auto encode_if_present = [&](const auto* descriptor) {
+    if (descriptor != nullptr) {
+      value = encode(StoredDescriptor(*descriptor));
+    }
+  };
+  encode_if_present(catalog.find_relation(oid));
+  encode_if_present(catalog.find_schema(oid));
+  encode_if_present(catalog.find_enum(oid));
+  encode_if_present(catalog.find_role(oid));
+  return value;
+}
+
+void load_descriptor(Transaction& transaction, Catalog& catalog, Oid oid) {
+  if (std::string value; transaction.get(make_descriptor_key(oid), value, catalog_read_mode)) {
+    add_descriptor(catalog, decode<StoredDescriptor>(value));
+  } else {
+    catalog.remove_descriptor(oid);
+  }
+}
+
 void load_descriptors(Transaction& transaction, Catalog& catalog) {
-  const std::string header_key = make_descriptor_key(header_oid);
+  std::set<Oid> removed_oids;
+  const auto add_stored_oids = [&](const auto& descriptors) {
+    for (const auto& [oid, descriptor] : descriptors) {
+      if (oid >= first_user_oid || oid == public_schema_oid || oid == administrator_role_oid) {
+        removed_oids.insert(oid);
+      }
+    }
+  };
+  add_stored_oids(catalog.get_schemas());
+  add_stored_oids(catalog.get_relations());
+  add_stored_oids(catalog.get_enums());
+  add_stored_oids(catalog.get_roles());
   Cursor cursor = transaction.scan_prefix(std::string(1, catalog_key_prefix),
                                           ScanDirection::forward, catalog_read_mode);
-  while (cursor.next()) {
-    if (cursor.get_key() != header_key) {
+  for (; cursor.next(); yield_if_time_slice_expired()) {
+    const auto oid = static_cast<Oid>(Decoder(cursor.get_key().substr(1)).read_varint());
+    removed_oids.erase(oid);
+    if (oid != catalog_header_oid && encode_descriptor(catalog, oid) != cursor.get_value()) {
       add_descriptor(catalog, decode<StoredDescriptor>(cursor.get_value()));
     }
+  }
+  for (const Oid oid : removed_oids) {
+    catalog.remove_descriptor(oid);
   }
 }
 

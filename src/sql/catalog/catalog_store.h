@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "sql/catalog/catalog.h"
 #include "transaction/transaction.h"
@@ -15,8 +16,6 @@ namespace quorate::sql {
 
 using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
 
-// The key of a descriptor. A transaction that uses a relation certifies the relation's key.
-[[nodiscard]] std::string make_descriptor_key(Oid oid);
 // These are outside the catalog's prefix, because writing them is not a schema change.
 [[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);
 // Starts with the counter's key, so that both are discarded together.
@@ -28,8 +27,26 @@ using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
 void write_catalog_header(Transaction& transaction, const CatalogHeader& header);
 void write_descriptor(Transaction& transaction, const StoredDescriptor& descriptor);
 
+// One schema change, so that other nodes need to read only the descriptors that it wrote.
+struct CatalogChange {
+  std::uint64_t old_version = 0;
+  std::uint64_t new_version = 0;
+  std::vector<Oid> oids;
+
+  void serialize(auto& archive) { archive(old_version, new_version, oids); }
+};
+
+// The recent changes that led to `version`, latest first and without a gap. May be empty.
+[[nodiscard]] std::vector<CatalogChange> read_catalog_changes(Transaction& transaction,
+                                                              std::uint64_t version);
+void write_catalog_change(Transaction& transaction, CatalogChange change);
+
 void add_descriptor(Catalog& catalog, StoredDescriptor descriptor);
-// Adds every stored descriptor to `catalog`, without certifying the reads.
+// Makes one descriptor of `catalog` equal to the stored one, without certifying the read.
+void load_descriptor(Transaction& transaction, Catalog& catalog, Oid oid);
+// The same for all descriptors. Those that are unchanged stay shared with other catalogs.
 void load_descriptors(Transaction& transaction, Catalog& catalog);
+// Nullopt if `catalog` has no such descriptor.
+[[nodiscard]] std::optional<std::string> encode_descriptor(const Catalog& catalog, Oid oid);
 
 }  // namespace quorate::sql

@@ -1,6 +1,7 @@
 #include "sql/catalog/schema_session.h"
 
 #include "sql/types/text.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 
@@ -13,9 +14,18 @@ SchemaSession::SchemaSession(SchemaService& service, StatementContext& context)
 SchemaSession::~SchemaSession() = default;
 
 void SchemaSession::refresh_catalog() {
-  catalog_ = service_.get_catalog(*context_.transaction);
-  context_.catalog = catalog_.get();
-  replaced_catalogs_.clear();
+  std::shared_ptr<const Catalog> catalog = service_.get_catalog(*context_.transaction);
+  if (catalog != catalog_ || !replaced_catalogs_.empty()) [[unlikely]] {
+    catalog_ = std::move(catalog);
+    context_.catalog = &certified_catalog_.emplace(Catalog(*catalog_, this));
+    replaced_catalogs_.clear();
+  }
+}
+
+void SchemaSession::record_read(std::string_view key) {
+  if (context_.transaction != nullptr) {
+    context_.transaction->certify_key(key);
+  }
 }
 
 void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog) {

@@ -41,7 +41,7 @@ struct DeferredCheck {
 //   run_deferred_checks();  // before Transaction::commit()
 //   finish_commit();        // after it has succeeded and before replying; otherwise:
 //   finish_rollback();
-class SchemaSession final : public TypeCatalog {
+class SchemaSession final : public TypeCatalog, private CatalogObserver {
  public:
   // Both must outlive this object. Registers itself in *context.evaluation, as its TypeCatalog and
   // as a service.
@@ -51,8 +51,12 @@ class SchemaSession final : public TypeCatalog {
   ~SchemaSession() override;
 
   // Points context.catalog to the catalog of context.transaction. It stays valid until the next
-  // call.
+  // call, and context.transaction certifies every look-up in it.
   void refresh_catalog();
+  // The same catalog, for look-ups that no result depends on.
+  [[nodiscard]] const std::shared_ptr<const Catalog>& get_uncertified_catalog() const {
+    return catalog_;
+  }
   // Checks deferred foreign keys. Throws SqlError.
   void run_deferred_checks();
   // The same for those that involve one table, before it is altered.
@@ -96,9 +100,13 @@ class SchemaSession final : public TypeCatalog {
  private:
   using TaskList = std::vector<std::function<void(StatementContext&)>>;
 
+  void record_read(std::string_view key) override;
+
   SchemaService& service_;
   StatementContext& context_;
   std::shared_ptr<const Catalog> catalog_;
+  // A copy of *catalog_ that this object observes, as of the last refresh_catalog().
+  std::optional<Catalog> certified_catalog_;
   std::vector<std::shared_ptr<const Catalog>> replaced_catalogs_;
   std::vector<DeferredCheck> deferred_checks_;
   TaskList post_commit_tasks_;

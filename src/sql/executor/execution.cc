@@ -3,7 +3,6 @@
 #include <array>
 
 #include "common/assert.h"
-#include "sql/catalog/privileges.h"
 #include "sql/executor/plan_instance.h"
 
 namespace quorate::sql {
@@ -31,20 +30,13 @@ Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> pa
                         ? "SELECT FOR UPDATE"
                         : get_command_name(body.command));
   }
-  // The privileges are those of the plan's catalog, so a role that passed once passes again.
-  if (body.authorized_role_oid.load(std::memory_order_relaxed) != context.role_oid) {
-    for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
-      require_privilege(*body.catalog, owner_oid != 0 ? owner_oid : context.role_oid, *relation,
-                        privilege);
-    }
-    body.authorized_role_oid.store(context.role_oid, std::memory_order_relaxed);
-  }
-  if (plan_->is_writing) {
-    context.transaction->require_certification();
-  }
   instance_ = body.instance_pool.take_instance();
   if (instance_ == nullptr) {
     instance_ = std::make_unique<PlanInstance>(*plan_);
+  }
+  instance_->authorization.check_role(body, context);
+  if (plan_->is_writing) {
+    context.transaction->require_certification();
   }
   instance_->start(parameters, context);
 }

@@ -10,6 +10,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "sql/executor/operator.h"
+#include "sql/executor/plan_authorization.h"
 #include "sql/executor/row_store.h"
 #include "sql/planner/plan_body.h"
 #include "sql/types/comparison.h"
@@ -69,6 +70,7 @@ class PlanInstance {
 
   Frame frame;
   MemoryAccount memory;
+  PlanAuthorization authorization;
   ReadIntent scan_intent = ReadIntent::plain;
   // The first slots of the tables whose rows the plan updates, deletes or locks.
   std::vector<Slot> target_slots;

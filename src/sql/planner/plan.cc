@@ -92,7 +92,8 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
                                         const PlanOptions& options) {
   auto plan = std::make_shared<Plan>();
   auto body = std::make_shared<PlanBody>();
-  body->catalog = context.catalog->shared_from_this();
+  body->catalog = context.catalog->make_shared_copy();
+  CatalogReadRecorder recorder(context, body->catalog_reads);
   plan->command = get_command_kind(statement);
   const Node* query_node = &statement;
   if (plan->command == CommandKind::explain) {

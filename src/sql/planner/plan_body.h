@@ -1,11 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "sql/catalog/catalog_reads.h"
 #include "sql/executor/instance_pool.h"
 #include "sql/planner/plan_node.h"
 
@@ -33,6 +33,7 @@ struct ExplainOptions {
 struct PlanBody {
   // Owns every Relation and Index that the nodes point to.
   std::shared_ptr<const Catalog> catalog;
+  CatalogReads catalog_reads;
   PlanNodePtr root;
   // The result columns, over the slots of `root`.
   ExpressionList outputs;
@@ -51,8 +52,6 @@ struct PlanBody {
   std::vector<RelationDependency> dependencies;
   std::optional<ExplainOptions> explain;
 
-  // The last role that had all required_privileges.
-  mutable std::atomic<Oid> authorized_role_oid = UINT32_MAX;
   // Last, so that the instances are destroyed before the nodes that they refer to.
   mutable InstancePool instance_pool;
 };

@@ -49,8 +49,8 @@ void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings
 void StatementEnvironment::attach_transaction(Transaction& transaction) {
   context_.transaction = &transaction;
   schema_.refresh_catalog();
-  if (context_.catalog != catalog_.get()) [[unlikely]] {
-    catalog_ = context_.catalog->shared_from_this();
+  if (schema_.get_uncertified_catalog() != catalog_) [[unlikely]] {
+    catalog_ = schema_.get_uncertified_catalog();
     catalog_version_ = catalog_->get_version();
     update_search_path();
   }

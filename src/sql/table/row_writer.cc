@@ -76,7 +76,7 @@ bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
 
 std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
                                                    StatementContext& context) {
-  WritePlan plan{.catalog = context.catalog->shared_from_this(),
+  WritePlan plan{.catalog = context.catalog->make_shared_copy(),
                  .table = &table,
                  .descriptor_key = make_descriptor_key(table.oid),
                  .encoder = RowEncoder(table),
