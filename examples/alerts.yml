@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses more than its memory_budget."
+      - alert: QuorateRowExpiryPaused
+        expr: quorate_row_expiry_paused == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Rows have not expired on {{ $labels.instance }} since a restore. Run `quorate expiry resume`."
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

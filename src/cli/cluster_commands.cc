@@ -8,6 +8,7 @@
 #include <openssl/rand.h>
 
 #include "cli/cluster_client.h"
+#include "cli/recovery_commands.h"
 #include "common/random.h"
 #include "server/errors.h"
 
@@ -256,6 +257,9 @@ bool print_status(const Configuration& configuration, bool is_json) {
       statuses, [](const auto& status) { return status["state"] == "synced"; });
   if (synced != statuses.end()) {
     warn_about_differences(configuration, *synced);
+    if (synced->value("is_row_expiry_paused", false)) {
+      fmt::print(stderr, "quorate: warning: {}", describe_paused_expiry(configuration));
+    }
   }
   return !std::ranges::all_of(statuses,
                               [](const auto& status) { return status.contains("error"); });

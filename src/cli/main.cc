@@ -105,6 +105,8 @@ class CommandLine {
     add_command(add_group("password", "Manage the password of role admin"), "reset",
                 "Replace a lost password", make_password_command(reset_admin_password))
         ->footer(password_footer);
+    add_command(add_group("expiry", "Manage row expiry"), "resume",
+                "Let rows expire again after a restore", resume_row_expiry);
     CLI::App* certificates = add_group("certs", "Manage certificates");
     add_command(certificates, "create", "Create the certificates that do not exist yet",
                 create_credentials);

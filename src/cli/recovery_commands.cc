@@ -3,6 +3,8 @@
 #include <iostream>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include "cli/backup_commands.h"
@@ -12,6 +14,7 @@
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
+#include "storage/expiry_history.h"
 
 namespace quorate {
 namespace {
@@ -84,12 +87,12 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
 }
 
 void start_new_cluster(const Configuration& configuration, const NodeConfiguration& node,
-                       DataDirectory& data_directory) {
+                       DataDirectory& data_directory, std::string_view mutations = {}) {
   Storage& storage = data_directory.get_storage();
   const StorageState state = storage.get_applied_state();
   const ClusterId cluster_id{generate_random_id()};
-  require_ok(
-      seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(), storage));
+  require_ok(seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(),
+                          storage, mutations));
   require_ok(storage.flush());
   data_directory.clear_flag(DirectoryFlag::diverged);
   data_directory.clear_flag(DirectoryFlag::recovery_incomplete);
@@ -146,7 +149,31 @@ void restore_backup(const Configuration& configuration, const std::string& node_
                  }
                  return end == batches.end();
                });
-  start_new_cluster(configuration, node, data_directory);
+  std::string pause;
+  append_mutation(pause, {.kind = MutationKind::put, .key = expiry_pause_key});
+  start_new_cluster(configuration, node, data_directory, pause);
+  fmt::print("{}", describe_paused_expiry(configuration));
+}
+
+std::string describe_paused_expiry(const Configuration& configuration) {
+  std::string path = configuration.path;
+  if (!std::ranges::all_of(path, [](char character) {
+        return absl::ascii_isalnum(character) || absl::StrContains("/._-", character);
+      })) {
+    path = fmt::format("'{}'", absl::StrReplaceAll(path, {{"'", R"('\'')"}}));
+  }
+  return fmt::format(
+      "Row expiry is paused at the restored time. Change the ttl of tables whose rows must stay, "
+      "then run:\n  quorate expiry resume --config {}\n",
+      path);
+}
+
+void resume_row_expiry(const Configuration& configuration) {
+  ClusterClient client(configuration);
+  const bool was_paused =
+      require_value(client.call_node(client.find_synced_node()["name"], ResumeExpiryRequest{}));
+  fmt::print("Row expiry of cluster {} {}\n", configuration.cluster_name,
+             was_paused ? "has resumed" : "was not paused");
 }
 
 void force_recovery(const Configuration& configuration, const std::string& node_name,

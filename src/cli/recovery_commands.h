@@ -17,8 +17,13 @@ struct RestoreTarget {
   std::optional<std::string> time;
 };
 
+// The new cluster's row expiry is paused at the restored timestamp.
 void restore_backup(const Configuration& configuration, const std::string& node_name,
                     const std::filesystem::path& directory, const RestoreTarget& target);
+
+// Tells the operator that row expiry is paused, and the command that resumes it.
+[[nodiscard]] std::string describe_paused_expiry(const Configuration& configuration);
+void resume_row_expiry(const Configuration& configuration);
 
 // Continues from a surviving node's data after the permanent loss of a majority. Asks on standard
 // input for the cluster's name, unless `confirmation` holds it.

@@ -28,14 +28,14 @@ struct PendingEntries {
   std::optional<StagedMutations> staged_commit;
 };
 
-void collect_entries(const Batch& batch, BootId local_boot, PendingEntries& pending,
-                     ReplayResult& result) {
+void collect_entries(const Batch& batch, WallTime timestamp, BootId local_boot,
+                     PendingEntries& pending, ReplayResult& result) {
   Decoder decoder(batch.get_payload());
   for (std::uint32_t index = 0; index < batch.get_header().entry_count; ++index) {
     const Entry entry = read_entry(decoder);
     const SequenceNumber sequence_number = batch.get_header().first_sequence_number + index;
     if (!entry.mutations.empty()) {
-      pending.commits.push_back({sequence_number, entry.mutations});
+      pending.commits.push_back({sequence_number, entry.mutations, timestamp});
     } else if (entry.kind == EntryKind::staged_commit) {
       if (batch.get_header().entry_count != 1) {
         throw DecodeError("a staged commit is not the only entry of its batch");
@@ -73,7 +73,8 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
         result.views.push_back(decode_view_batch(batch));
         state.metadata = batch.get_payload();
       } else {
-        collect_entries(batch, local_boot, pending, result);
+        collect_entries(batch, std::max(state.timestamp, header.timestamp), local_boot, pending,
+                        result);
       }
     } catch (const DecodeError& error) {
       return absl::DataLossError(fmt::format("batch at sequence_number={} is malformed: {}",

@@ -37,19 +37,23 @@ absl::Status replay_log(const Log& log, Storage& storage) {
 }
 
 absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cluster_id, Log& log,
-                          Storage& storage) {
+                          Storage& storage, std::string_view mutations) {
   View view = make_seed_view(cluster_id, nodes);
   absl::Status status = validate_configuration_change(view, view);
   StorageState state = storage.get_applied_state();
   state.position = {state.position.epoch + 1, state.position.sequence_number + 1};
   view.sequence_number = state.position.sequence_number;
+  if (!mutations.empty()) {
+    // An earlier release might apply them differently.
+    view.cluster_version = latest_cluster_version;
+  }
   state.metadata = encode(view);
   // Without metadata the node takes a new incarnation, and forgets its promises and peers.
   if (status.ok()) {
     status = log.write_metadata({});
   }
   if (status.ok()) {
-    status = storage.apply({}, state);
+    status = storage.apply({{{view.sequence_number, mutations, state.timestamp}}}, state);
   }
   if (status.ok()) {
     status = storage.flush();

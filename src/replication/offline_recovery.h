@@ -24,8 +24,8 @@ absl::Status replay_log(const Log& log, Storage& storage);
 
 // Makes the storage's applied state the first state of a new cluster with the given nodes, and
 // empties the log. The old cluster's nodes cannot join it. It starts by itself once this node and
-// all the others, with empty data directories, are running.
+// all the others, with empty data directories, are running. Its first entry commits `mutations`.
 absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cluster_id, Log& log,
-                          Storage& storage);
+                          Storage& storage, std::string_view mutations = {});
 
 }  // namespace quorate

@@ -112,9 +112,14 @@ struct ReadLogRequest {
   void serialize(auto& archive) { archive(cluster_id, first_sequence_number); }
 };
 
-using AdminRequest =
-    std::variant<StatusRequest, InitializeRequest, StartVerifyRequest, ChecksumRequest,
-                 ChangeNodeRequest, ReloadCertificatesRequest, BeginBackupRequest,
-                 ReadBackupRequest, ReadLogRequest, BarrierRequest, ResetPasswordRequest>;
+// The response is whether row expiry was paused.
+struct ResumeExpiryRequest : EmptyMessage {
+  using Response = bool;
+};
+
+using AdminRequest = std::variant<StatusRequest, InitializeRequest, StartVerifyRequest,
+                                  ChecksumRequest, ChangeNodeRequest, ReloadCertificatesRequest,
+                                  BeginBackupRequest, ReadBackupRequest, ReadLogRequest,
+                                  BarrierRequest, ResetPasswordRequest, ResumeExpiryRequest>;
 
 }  // namespace quorate

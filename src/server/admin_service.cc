@@ -4,6 +4,7 @@
 
 #include "server/errors.h"
 #include "sql/catalog/bootstrap.h"
+#include "storage/expiry_history.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate {
@@ -47,6 +48,17 @@ absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_ma
   const SequenceNumber sequence_number = transaction.commit();
   spdlog::info("reset the administrator's password: sequence_number={}", sequence_number);
   return sequence_number;
+}
+
+absl::StatusOr<bool> resume_expiry(TransactionManager& transaction_manager) {
+  Transaction transaction = transaction_manager.begin({.is_linearizable = true});
+  if (!transaction.contains(expiry_pause_key)) {
+    return false;
+  }
+  transaction.remove(expiry_pause_key);
+  const SequenceNumber sequence_number = transaction.commit();
+  spdlog::info("resumed row expiry: sequence_number={}", sequence_number);
+  return true;
 }
 
 }  // namespace
@@ -123,6 +135,10 @@ void AdminService::serve_request(const ResetPasswordRequest& request, AdminRespo
   run_blocking(std::move(responder), [this, request] {
     return reset_password(node_.transaction_manager, request.admin_password);
   });
+}
+
+void AdminService::serve_request(const ResumeExpiryRequest& /*request*/, AdminResponder responder) {
+  run_blocking(std::move(responder), [this] { return resume_expiry(node_.transaction_manager); });
 }
 
 void AdminService::serve_request(const BarrierRequest& /*request*/,

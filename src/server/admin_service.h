@@ -36,6 +36,7 @@ class AdminService {
   void serve_request(const StatusRequest& request, AdminResponder responder) const;
   void serve_request(const InitializeRequest& request, AdminResponder responder);
   void serve_request(const ResetPasswordRequest& request, AdminResponder responder);
+  void serve_request(const ResumeExpiryRequest& request, AdminResponder responder);
   void serve_request(const BarrierRequest& request, AdminResponder responder) const;
   void serve_request(const StartVerifyRequest& request, AdminResponder responder) const;
   void serve_request(const ChecksumRequest& request, AdminResponder responder) const;

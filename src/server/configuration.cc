@@ -294,7 +294,7 @@ Configuration parse_configuration(std::string_view text, const std::filesystem::
     throw OperationError("{}:{}:{}: {}", path.string(), error.source().begin.line,
                          error.source().begin.column, error.description());
   }
-  Configuration configuration;
+  Configuration configuration{.path = std::filesystem::absolute(path)};
   NodeSettings defaults;
   TableReader reader(document, path);
   reader.read_name("cluster_name", configuration.cluster_name);

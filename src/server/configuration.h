@@ -49,6 +49,8 @@ struct NodeConfiguration {
 
 // Paths are absolute.
 struct Configuration {
+  // The file that it was read from.
+  std::filesystem::path path;
   std::string cluster_name;
   std::filesystem::path credentials_directory;
   std::vector<NodeConfiguration> nodes;

@@ -172,6 +172,8 @@ void add_process_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_value("quorate_build_info", "The running release", 1, {{"version", QUORATE_VERSION}});
   metrics.add_value("quorate_certificate_expiry_timestamp_seconds", "When the certificate expires",
                     report.certificate_expiry_time.time_since_epoch());
+  metrics.add_value("quorate_row_expiry_paused", "1 from a restore until `quorate expiry resume`",
+                    report.is_row_expiry_paused ? 1 : 0);
   metrics.add_value("quorate_memory_budget_bytes", "The memory budget", report.memory_budget);
   std::int64_t virtual_page_count = 0;
   std::int64_t resident_page_count = 0;

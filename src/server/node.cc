@@ -213,6 +213,8 @@ NodeReport Node::collect_report() const {
           .engine = engine_->get_statistics(),
           .sql_server = sql_server_->get_statistics(),
           .verifier = verifier_->get_statistics(),
+          .is_row_expiry_paused =
+              data_directory_.get_storage().get_snapshot()->get_expiry_pause_time() != no_expiry,
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget};
 }

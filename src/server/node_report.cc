@@ -112,6 +112,7 @@ std::string format_status_json(const NodeReport& report) {
       {"stable_sequence_number", status.stable_sequence_number.value},
       {"applied_sequence_number", status.applied_sequence_number.value},
       {"is_disk_stalled", status.is_disk_stalled},
+      {"is_row_expiry_paused", report.is_row_expiry_paused},
       {"last_transfer", describe_transfer(status.last_transfer)},
       {"log_byte_count", status.log_byte_count},
       {"storage_byte_count", report.storage.disk_byte_count},

@@ -23,6 +23,7 @@ struct NodeReport {
   sql::EngineStatistics engine;
   SqlServerStatistics sql_server;
   VerifierStatistics verifier;
+  bool is_row_expiry_paused = false;
   WallTime certificate_expiry_time;
   std::uint64_t memory_budget = 0;
 };

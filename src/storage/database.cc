@@ -47,16 +47,17 @@ rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string&
 
 class Database::DatabaseSnapshot final : public Snapshot {
  public:
-  DatabaseSnapshot(std::shared_ptr<Database> database, const StorageState& state)
+  DatabaseSnapshot(std::shared_ptr<Database> database, const StorageState& state,
+                   ExpiryState expiry)
       : database_(std::move(database)),
         sequence_number_(state.position.sequence_number),
-        timestamp_(state.timestamp) {
-    database_->expiry_horizon_->add_reader(timestamp_);
+        timestamp_(state.timestamp),
+        reader_(database_->expiry_horizon_->add_reader(std::move(expiry))) {
     options_.snapshot = database_->rocksdb_->GetSnapshot();
   }
   ~DatabaseSnapshot() override {
     database_->rocksdb_->ReleaseSnapshot(options_.snapshot);
-    database_->expiry_horizon_->remove_reader(timestamp_);
+    database_->expiry_horizon_->remove_reader(reader_);
   }
 
   [[nodiscard]] SequenceNumber get_sequence_number() const override { return sequence_number_; }
@@ -87,13 +88,12 @@ class Database::DatabaseSnapshot final : public Snapshot {
     if (value != nullptr) {
       value->assign(row.value);
     }
-    return row.version.is_live_at(timestamp_) ? row.version : RowVersion{};
+    return row.version;
   }
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
     return make_database_iterator(*database_->rocksdb_, *options_.snapshot,
-                                  database_->options_.key_prefix_rule, range, direction,
-                                  timestamp_);
+                                  database_->options_.key_prefix_rule, range, direction);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
     const rocksdb::Range bounds(range.begin, std::max(range.begin, range.end));
@@ -105,6 +105,7 @@ class Database::DatabaseSnapshot final : public Snapshot {
   std::shared_ptr<Database> database_;
   SequenceNumber sequence_number_;
   WallTime timestamp_;
+  ExpiryHorizon::Reader reader_;
   rocksdb::ReadOptions options_;
 };
 
@@ -242,8 +243,9 @@ absl::StatusOr<StorageState> Database::read_state() const {
   }
 }
 
-std::shared_ptr<const Snapshot> Database::take_snapshot(const StorageState& state) {
-  return std::make_shared<DatabaseSnapshot>(shared_from_this(), state);
+std::shared_ptr<const Snapshot> Database::take_snapshot(const StorageState& state,
+                                                        ExpiryState expiry) {
+  return std::make_shared<DatabaseSnapshot>(shared_from_this(), state, std::move(expiry));
 }
 
 absl::Status Database::write_checkpoint(const std::filesystem::path& directory) {
@@ -269,7 +271,7 @@ std::vector<std::string> Database::list_files_by_expected_lifetime() const {
 }
 
 void Database::compact_expired_files() {
-  quorate::compact_expired_files(*rocksdb_, expiry_horizon_->get_timestamp(), is_stopping_);
+  quorate::compact_expired_files(*rocksdb_, expiry_horizon_->get_oldest_state(), is_stopping_);
 }
 
 void Database::compact_level_zero_if_due() {

@@ -36,7 +36,10 @@ class Database : public std::enable_shared_from_this<Database> {
                       const StorageState& state);
   [[nodiscard]] absl::StatusOr<StorageState> read_state() const;
   // Precondition: `state` is what the last ingest() wrote. The snapshot keeps the database open.
-  [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot(const StorageState& state);
+  // It returns the stored deadlines, and expired rows until a compaction drops them. While it
+  // exists, compactions keep the rows that are live in `expiry`.
+  [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot(const StorageState& state,
+                                                              ExpiryState expiry);
 
   // Fills `directory`, which must not exist, with hard links. Must not overlap ingest().
   absl::Status write_checkpoint(const std::filesystem::path& directory);

@@ -21,30 +21,21 @@ constexpr std::uint64_t max_read_ahead_size = std::uint64_t{512} << 10U;
 class DatabaseIterator final : public RowIterator {
  public:
   DatabaseIterator(rocksdb::DB& database, const rocksdb::Snapshot& snapshot,
-                   const KeyPrefixRule& prefix_rule, KeyRange range, ScanDirection direction,
-                   WallTime timestamp)
+                   const KeyPrefixRule& prefix_rule, KeyRange range, ScanDirection direction)
       : database_(database),
         snapshot_(snapshot),
         prefix_rule_(prefix_rule),
         begin_(range.begin),
         end_(std::min(range.end, key_space_end)),
-        is_forward_(direction == ScanDirection::forward),
-        timestamp_(timestamp) {}
+        is_forward_(direction == ScanDirection::forward) {}
 
   const StoredRow* read_next() override {
-    const bool is_nonblocking = NonblockingScope::is_active();
     status_ = absl::OkStatus();
-    for (int skipped_count = 0; !is_at_end_ && step(is_nonblocking); ++skipped_count) {
-      row_ = decode_stored_value(last_key_, iterator_->value().ToStringView());
-      if (row_.version.is_live_at(timestamp_)) {
-        return &row_;
-      }
-      if (is_nonblocking && skipped_count == NonblockingScope::max_skipped_row_count) {
-        status_ = NonblockingScope::make_error();
-        break;
-      }
+    if (is_at_end_ || !step(NonblockingScope::is_active())) {
+      return nullptr;
     }
-    return nullptr;
+    row_ = decode_stored_value(last_key_, iterator_->value().ToStringView());
+    return &row_;
   }
   [[nodiscard]] absl::Status get_status() const override { return status_; }
 
@@ -111,7 +102,6 @@ class DatabaseIterator final : public RowIterator {
   rocksdb::Slice lower_bound_;
   rocksdb::Slice upper_bound_;
   bool is_forward_;
-  WallTime timestamp_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
   bool has_skip_limit_ = false;
   bool is_at_end_ = false;
@@ -126,10 +116,8 @@ class DatabaseIterator final : public RowIterator {
 std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
                                                     const rocksdb::Snapshot& snapshot,
                                                     const KeyPrefixRule& prefix_rule,
-                                                    KeyRange range, ScanDirection direction,
-                                                    WallTime timestamp) {
-  return std::make_unique<DatabaseIterator>(database, snapshot, prefix_rule, range, direction,
-                                            timestamp);
+                                                    KeyRange range, ScanDirection direction) {
+  return std::make_unique<DatabaseIterator>(database, snapshot, prefix_rule, range, direction);
 }
 
 }  // namespace quorate

@@ -9,11 +9,10 @@
 
 namespace quorate {
 
-// The rows of `snapshot` in `range` that are live at `timestamp`. Obeys NonblockingScope.
+// The rows of `snapshot` in `range` as they are stored. Obeys NonblockingScope.
 std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
                                                     const rocksdb::Snapshot& snapshot,
                                                     const KeyPrefixRule& prefix_rule,
-                                                    KeyRange range, ScanDirection direction,
-                                                    WallTime timestamp);
+                                                    KeyRange range, ScanDirection direction);
 
 }  // namespace quorate

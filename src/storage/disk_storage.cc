@@ -49,6 +49,7 @@ struct UnflushedTable {
   DiscardedRanges discarded_ranges;
   // After the table's last commit.
   StorageState state;
+  std::shared_ptr<const ExpiryHistory> expiry_history;
   std::size_t used_size = 0;
 };
 
@@ -204,6 +205,11 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
   if (!state.ok()) {
     return state.status();
   }
+  const auto history = ExpiryHistory::load(*(*database)->take_snapshot(*state, {}));
+  if (!history.ok()) {
+    return history.status();
+  }
+  const ExpiryState expiry{*history, state->timestamp};
   database_options_.background_io->flush_pacer.set_rate(WritePacer::unlimited_rate);
   const std::scoped_lock ingestion_lock(ingestion_mutex_);
   // Declared before the lock, because closing a database takes long.
@@ -216,7 +222,7 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
   const std::uint64_t database_size = (*database)->get_statistics().disk_byte_count;
   auto cache = std::make_shared<RowCache>(
       resize_block_cache(database_options_, memory_plan_.cache_size, database_size));
-  cache->begin_flush(*state);
+  cache->begin_flush(state->position.sequence_number, expiry);
   cache_loader_.start(*cache, database_size);
   const std::scoped_lock lock(mutex_);
   cache_ = std::move(cache);
@@ -224,7 +230,8 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
   database_size_ = database_size;
   database_ = *std::move(database);
   flushed_state_ = active_.state = *state;
-  flushed_snapshot_ = database_->take_snapshot(*state);
+  active_.expiry_history = *history;
+  flushed_snapshot_ = database_->take_snapshot(*state, expiry);
   catalog_version_ = state->position.sequence_number;
   sealed_.clear();
   begin_active_table(0);
@@ -234,7 +241,9 @@ absl::Status DiskStorage::switch_database(absl::StatusOr<std::shared_ptr<Databas
 }
 
 void DiskStorage::begin_active_table(std::size_t apply_size) {
-  active_ = {.rows = apply_size == 0 ? retired_.take_spare() : nullptr, .state = active_.state};
+  active_ = {.rows = apply_size == 0 ? retired_.take_spare() : nullptr,
+             .state = active_.state,
+             .expiry_history = active_.expiry_history};
   if (active_.rows == nullptr) {
     active_.rows = std::make_shared<RecentTable>(get_reserved_size(apply_size), table_size_);
   }
@@ -289,8 +298,10 @@ bool DiskStorage::can_seal_staged_table() const {
 }
 
 void DiskStorage::rebuild_layers() {
-  auto layers = std::make_shared<Layers>(Layers{
-      .base = flushed_snapshot_, .discarded_ranges = cached_discarded_ranges_, .cache = cache_});
+  auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_,
+                                                .discarded_ranges = cached_discarded_ranges_,
+                                                .cache = cache_,
+                                                .expiry_history = active_.expiry_history});
   const auto add_table = [&](const UnflushedTable& table) {
     layers->tables.push_back({table.rows, table.staged_rows});
     layers->discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
@@ -329,10 +340,11 @@ absl::Status DiskStorage::apply_staged_mutations(StagedMutations staged,
   auto rows = std::make_shared<StagedRows>(std::move(staged), take_snapshot_without_staged_rows(),
                                            sequence_number);
   if (rows->estimate_size({}) > std::min(usual_apply_size, table_size_ / 8)) {
-    return apply_commits({{{sequence_number, discards}}}, std::move(rows), state);
+    return apply_commits({{{sequence_number, discards, state.timestamp}}}, std::move(rows), state);
   }
   const absl::StatusOr<std::string> mutations = rows->read_all_mutations();
-  return mutations.ok() ? apply({{{sequence_number, *mutations}}}, state) : mutations.status();
+  return mutations.ok() ? apply({{{sequence_number, *mutations, state.timestamp}}}, state)
+                        : mutations.status();
 }
 
 absl::Status DiskStorage::apply_commits(std::span<const CommittedMutations> commits,
@@ -369,16 +381,29 @@ absl::Status DiskStorage::apply_commits(std::span<const CommittedMutations> comm
   }
   is_applying_ = true;
   RecentTable& rows = *active_.rows;
+  absl::StatusOr<std::shared_ptr<const ExpiryHistory>> history = active_.expiry_history;
   lock.unlock();
-  InsertSummary summary = rows.insert(commits);
+  const InsertSummary summary = rows.insert(commits, (*history)->get_pause_time());
   lock.lock();
+  if (summary.last_expiry_change) {
+    auto layers = std::make_shared<Layers>(*layers_);
+    lock.unlock();
+    layers->discarded_ranges.add_ranges(summary.discarded_ranges);
+    history = ExpiryHistory::load(LayeredSnapshot(std::move(layers), state.position.sequence_number,
+                                                  state.timestamp, std::nullopt));
+    lock.lock();
+  }
   is_applying_ = false;
+  if (!history.ok()) {
+    return history.status();
+  }
 
+  active_.expiry_history = *std::move(history);
   has_active_changes_ = true;
   active_.state = state;
   active_.used_size = rows.get_used_size();
   catalog_version_ = std::max(catalog_version_, summary.last_catalog_change);
-  if (!summary.discarded_ranges.empty()) {
+  if (!summary.discarded_ranges.empty() || summary.last_expiry_change) {
     active_.discarded_ranges.add_ranges(summary.discarded_ranges);
     rebuild_layers();
   }
@@ -454,7 +479,8 @@ absl::Status DiskStorage::flush_oldest_table() {
   adjust_flush_rate();
   lock.unlock();
 
-  cache_->begin_flush(table.state);
+  const ExpiryState expiry{table.expiry_history, table.state.timestamp};
+  cache_->begin_flush(table.state.position.sequence_number, expiry);
   std::unique_ptr<RowIterator> rows = table.rows->scan(
       {}, ScanDirection::forward, {.through = table.state.position.sequence_number});
   if (table.staged_rows != nullptr) {
@@ -470,7 +496,7 @@ absl::Status DiskStorage::flush_oldest_table() {
                 status.ToString());
     return status;
   }
-  std::shared_ptr<const Snapshot> snapshot = database->take_snapshot(table.state);
+  std::shared_ptr<const Snapshot> snapshot = database->take_snapshot(table.state, expiry);
   retired_.add(table.rows);
   database_size_ = database->get_statistics().disk_byte_count;
 

@@ -3,32 +3,42 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/nonblocking_scope.h"
 #include "storage/overlay_iterator.h"
 #include "storage/row_cache.h"
 
 namespace quorate {
-namespace {
 
-class DiscardFilter final : public RowIterator {
+class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
  public:
-  DiscardFilter(std::unique_ptr<RowIterator> rows, const DiscardedRanges& ranges)
-      : rows_(std::move(rows)), ranges_(ranges) {}
+  VisibleRowIterator(std::unique_ptr<RowIterator> rows, const LayeredSnapshot& snapshot)
+      : rows_(std::move(rows)), snapshot_(snapshot) {}
 
   const StoredRow* read_next() override {
-    const StoredRow* row = rows_->read_next();
-    while (row != nullptr && ranges_.hides_row(*row)) {
-      row = rows_->read_next();
+    is_paused_ = false;
+    for (int skipped_count = 0; const StoredRow* row = rows_->read_next(); ++skipped_count) {
+      row_ = {row->key, row->value, snapshot_.resolve_version(*row)};
+      if (row_.version.is_present()) {
+        return &row_;
+      }
+      if (skipped_count == NonblockingScope::max_skipped_row_count &&
+          NonblockingScope::is_active()) {
+        is_paused_ = true;
+        break;
+      }
     }
-    return row;
+    return nullptr;
   }
-  [[nodiscard]] absl::Status get_status() const override { return rows_->get_status(); }
+  [[nodiscard]] absl::Status get_status() const override {
+    return is_paused_ ? NonblockingScope::make_error() : rows_->get_status();
+  }
 
  private:
   std::unique_ptr<RowIterator> rows_;
-  const DiscardedRanges& ranges_;
+  const LayeredSnapshot& snapshot_;
+  StoredRow row_;
+  bool is_paused_ = false;
 };
-
-}  // namespace
 
 LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
                                  SequenceNumber sequence_number, WallTime timestamp,
@@ -36,10 +46,18 @@ LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
     : layers_(std::move(layers)),
       interval_{layers_->base->get_sequence_number(), sequence_number},
       timestamp_(timestamp),
+      pause_time_(layers_->expiry_history != nullptr ? layers_->expiry_history->get_pause_time()
+                                                     : layers_->base->get_expiry_pause_time()),
       catalog_version_(catalog_version) {}
 
-bool LayeredSnapshot::is_visible(const StoredRow& row) const {
-  return row.version.is_live_at(timestamp_) && !layers_->discarded_ranges.hides_row(row);
+RowVersion LayeredSnapshot::resolve_version(const StoredRow& row) const {
+  const ExpiryHistory* history = layers_->expiry_history.get();
+  const RowVersion version =
+      history != nullptr ? history->resolve_version(row.key, row.version) : row.version;
+  return version.is_live_at(std::min(timestamp_, pause_time_)) &&
+                 !layers_->discarded_ranges.hides_row(row)
+             ? version
+             : RowVersion{};
 }
 
 absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::string* value) const {
@@ -55,27 +73,25 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::strin
         return staged.status();
       }
       if (const std::optional<RowVersion>& version = *staged) {
-        return is_visible({.key = key, .version = *version}) ? *version : RowVersion{};
+        return resolve_version({.key = key, .version = *version});
       }
     }
     if (const std::optional<StoredRow> row = table->rows->find(key, hash, interval_)) {
-      if (!is_visible(*row)) {
-        return RowVersion{};
-      }
       if (value != nullptr) {
         value->assign(row->value);
       }
-      return row->version;
+      return resolve_version(*row);
     }
   }
   const std::optional<RowVersion> cached =
       cache != nullptr ? cache->find(key, hash, interval_.through, value) : std::nullopt;
-  absl::StatusOr<RowVersion> version = cached ? *cached : layers_->base->get(key, value);
-  if (version.ok() && !is_visible({.key = key, .version = *version})) {
-    return RowVersion{};
+  const absl::StatusOr<RowVersion> stored = cached ? *cached : layers_->base->get(key, value);
+  if (!stored.ok()) {
+    return stored.status();
   }
-  if (version.ok() && cache != nullptr && !cached && value != nullptr) {
-    cache->fill({key, *value, *version}, interval_.through);
+  const RowVersion version = resolve_version({.key = key, .version = *stored});
+  if (version.is_present() && cache != nullptr && !cached && value != nullptr) {
+    cache->fill({key, *value, *stored}, interval_.through);
   }
   return version;
 }
@@ -84,16 +100,13 @@ std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection
   std::unique_ptr<RowIterator> rows = layers_->base->scan(range, direction);
   for (const auto& table : layers_->tables) {
     rows = make_overlay_iterator(table.rows->scan(range, direction, interval_), std::move(rows),
-                                 direction, timestamp_);
+                                 direction, std::nullopt);
     if (table.staged_rows != nullptr) {
       rows = make_overlay_iterator(table.staged_rows->scan(range, direction), std::move(rows),
-                                   direction, timestamp_);
+                                   direction, std::nullopt);
     }
   }
-  if (layers_->discarded_ranges.overlaps_range(range)) {
-    rows = std::make_unique<DiscardFilter>(std::move(rows), layers_->discarded_ranges);
-  }
-  return rows;
+  return std::make_unique<VisibleRowIterator>(std::move(rows), *this);
 }
 
 std::uint64_t LayeredSnapshot::estimate_size(KeyRange range) const {

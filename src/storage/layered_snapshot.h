@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "storage/expiry_history.h"
 #include "storage/recent_table.h"
 #include "storage/snapshot.h"
 #include "storage/staged_rows.h"
@@ -26,6 +27,8 @@ struct Layers {
   DiscardedRanges discarded_ranges;
   // Optional. Holds no row older than the base's.
   std::shared_ptr<RowCache> cache;
+  // After the last table. Null if the base returns current deadlines, and the tables change none.
+  std::shared_ptr<const ExpiryHistory> expiry_history;
 };
 
 // The state that results from the layers' commits through one sequence number.
@@ -37,6 +40,7 @@ class LayeredSnapshot final : public Snapshot {
 
   [[nodiscard]] SequenceNumber get_sequence_number() const override { return interval_.through; }
   [[nodiscard]] WallTime get_timestamp() const override { return timestamp_; }
+  [[nodiscard]] WallTime get_expiry_pause_time() const override { return pause_time_; }
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
     return catalog_version_;
   }
@@ -47,11 +51,15 @@ class LayeredSnapshot final : public Snapshot {
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override;
 
  private:
-  [[nodiscard]] bool is_visible(const StoredRow& row) const;
+  class VisibleRowIterator;
+
+  // The version with its current deadline, or an absent one if it has expired or is discarded.
+  [[nodiscard]] RowVersion resolve_version(const StoredRow& row) const;
 
   std::shared_ptr<const Layers> layers_;
   RecentTable::Interval interval_;
   WallTime timestamp_;
+  WallTime pause_time_;
   std::optional<SequenceNumber> catalog_version_;
 };
 

@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include "common/assert.h"
+#include "storage/expiry_history.h"
 #include "storage/staged_rows.h"
 
 namespace quorate {
@@ -38,14 +39,21 @@ struct MemoryImage {
 
 class MemorySnapshot final : public Snapshot {
  public:
+  // Without `history`, reads it from the table.
   MemorySnapshot(std::shared_ptr<VersionTable> table, StorageState state,
-                 SequenceNumber catalog_version)
-      : table_(std::move(table)), state_(std::move(state)), catalog_version_(catalog_version) {}
+                 SequenceNumber catalog_version, std::shared_ptr<const ExpiryHistory> history)
+      : table_(std::move(table)), state_(std::move(state)), catalog_version_(catalog_version) {
+    expiry_ = {history != nullptr ? std::move(history) : ExpiryHistory::load(*this).value(),
+               state_.timestamp};
+  }
 
   [[nodiscard]] SequenceNumber get_sequence_number() const override {
     return state_.position.sequence_number;
   }
   [[nodiscard]] WallTime get_timestamp() const override { return state_.timestamp; }
+  [[nodiscard]] WallTime get_expiry_pause_time() const override {
+    return expiry_.history->get_pause_time();
+  }
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
     return catalog_version_;
   }
@@ -54,14 +62,14 @@ class MemorySnapshot final : public Snapshot {
     const std::scoped_lock lock(table_->mutex);
     const auto found = table_->versions_by_key.find(key);
     const Version* version =
-        found == table_->versions_by_key.end() ? nullptr : find_visible(found->second);
+        found == table_->versions_by_key.end() ? nullptr : find_visible(key, found->second);
     if (version == nullptr) {
       return RowVersion{};
     }
     if (value != nullptr) {
       *value = *version->value;
     }
-    return RowVersion{version->sequence_number, version->expiry};
+    return resolve_version(key, *version);
   }
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
@@ -78,11 +86,12 @@ class MemorySnapshot final : public Snapshot {
 
   [[nodiscard]] const StorageState& get_state() const { return state_; }
   [[nodiscard]] const std::shared_ptr<VersionTable>& get_table() const { return table_; }
+  [[nodiscard]] const ExpiryState& get_expiry_state() const { return expiry_; }
   [[nodiscard]] MemoryImage make_image() const {
     MemoryImage image{.state = state_};
     const std::scoped_lock lock(table_->mutex);
     for (const auto& [key, versions] : table_->versions_by_key) {
-      if (const Version* version = find_visible(versions)) {
+      if (const Version* version = find_visible(key, versions)) {
         image.versions_by_key.try_emplace(image.versions_by_key.end(), key, 1, *version);
       }
     }
@@ -109,9 +118,9 @@ class MemorySnapshot final : public Snapshot {
           found = std::prev(table.lower_bound(end_));
           end_ = found->first;
         }
-        if (const Version* version = snapshot_.find_visible(found->second)) {
+        if (const Version* version = snapshot_.find_visible(found->first, found->second)) {
           value_ = *version->value;
-          row_ = {found->first, value_, {version->sequence_number, version->expiry}};
+          row_ = {found->first, value_, snapshot_.resolve_version(found->first, *version)};
           return &row_;
         }
       }
@@ -129,26 +138,33 @@ class MemorySnapshot final : public Snapshot {
     StoredRow row_;
   };
 
-  [[nodiscard]] const Version* find_visible(const std::vector<Version>& versions) const {
+  [[nodiscard]] RowVersion resolve_version(std::string_view key, const Version& version) const {
+    return expiry_.history->resolve_version(key, {version.sequence_number, version.expiry});
+  }
+  [[nodiscard]] const Version* find_visible(std::string_view key,
+                                            const std::vector<Version>& versions) const {
     const auto after =
         std::ranges::upper_bound(versions, get_sequence_number(), {}, &Version::sequence_number);
     if (after == versions.begin()) {
       return nullptr;
     }
     const Version& version = *std::prev(after);
-    return version.value && version.expiry > state_.timestamp ? &version : nullptr;
+    return version.value && expiry_.is_live(key, {version.sequence_number, version.expiry})
+               ? &version
+               : nullptr;
   }
 
   std::shared_ptr<VersionTable> table_;
   StorageState state_;
   SequenceNumber catalog_version_;
+  ExpiryState expiry_;
 };
 
 std::shared_ptr<const MemorySnapshot> load_image(MemoryImage image) {
   auto table = std::make_shared<VersionTable>();
   table->versions_by_key = std::move(image.versions_by_key);
   return std::make_shared<MemorySnapshot>(std::move(table), image.state,
-                                          image.state.position.sequence_number);
+                                          image.state.position.sequence_number, nullptr);
 }
 
 std::uint64_t compute_checkpoint_id(std::string_view bytes) {
@@ -208,14 +224,20 @@ class MemoryStorageImplementation final : public MemoryStorage {
                      const StorageState& state) override {
     const std::scoped_lock lock(mutex_);
     const std::shared_ptr<VersionTable> table = applied_->get_table();
-    const std::scoped_lock table_lock(table->mutex);
+    std::unique_lock table_lock(table->mutex);
+    std::shared_ptr<const ExpiryHistory> history = applied_->get_expiry_state().history;
+    ExpiryTimeRecorder recorder(history->get_pause_time());
     SequenceNumber catalog_version = *applied_->get_catalog_version();
     SequenceNumber previous = applied_->get_sequence_number();
     for (const CommittedMutations& commit : commits) {
       QUORATE_ASSERT(commit.sequence_number > previous, "sequence_number={} is not after {}",
                      commit.sequence_number, previous);
       previous = commit.sequence_number;
-      for (const Mutation& mutation : MutationReader(commit.mutations)) {
+      for (Mutation mutation : MutationReader(commit.mutations)) {
+        if (mutation.key.starts_with(expiry_history_prefix)) {
+          recorder.append_expiry_time(mutation, commit.timestamp);
+          history = nullptr;
+        }
         apply_mutation(*table, mutation, commit.sequence_number);
         if (mutation.key.starts_with(catalog_key_prefix)) {
           catalog_version = commit.sequence_number;
@@ -224,7 +246,8 @@ class MemoryStorageImplementation final : public MemoryStorage {
     }
     QUORATE_ASSERT(state.position.sequence_number >= previous, "position={} is before {}",
                    state.position, previous);
-    applied_ = std::make_shared<MemorySnapshot>(table, state, catalog_version);
+    table_lock.unlock();
+    applied_ = std::make_shared<MemorySnapshot>(table, state, catalog_version, std::move(history));
     return absl::OkStatus();
   }
 
@@ -233,7 +256,8 @@ class MemoryStorageImplementation final : public MemoryStorage {
     const SequenceNumber sequence_number = state.position.sequence_number;
     const absl::StatusOr<std::string> mutations =
         StagedRows(std::move(staged), get_snapshot(), sequence_number).read_all_mutations();
-    return mutations.ok() ? apply({{{sequence_number, *mutations}}}, state) : mutations.status();
+    return mutations.ok() ? apply({{{sequence_number, *mutations, state.timestamp}}}, state)
+                          : mutations.status();
   }
 
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {

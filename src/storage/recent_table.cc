@@ -11,6 +11,7 @@
 
 #include "common/assert.h"
 #include "common/prefetch.h"
+#include "storage/expiry_history.h"
 #include "storage/nonblocking_scope.h"
 
 namespace quorate {
@@ -398,14 +399,19 @@ std::uint64_t RecentTable::estimate_size(KeyRange range) const {
                                     static_cast<double>(published_used_size_.load()));
 }
 
-InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits) {
+InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits,
+                                  WallTime pause_time) {
+  ExpiryTimeRecorder recorder(pause_time);
   InsertSummary summary;
   std::array<Offset, insert_group_size> group{};
   std::size_t group_size = 0;
-  for (const auto& [sequence_number, mutations] : commits) {
-    for (const Mutation& mutation : MutationReader(mutations)) {
+  for (const auto& [sequence_number, mutations, timestamp] : commits) {
+    for (Mutation mutation : MutationReader(mutations)) {
       if (mutation.key.starts_with(catalog_key_prefix)) {
         summary.last_catalog_change = sequence_number;
+      } else if (mutation.key.starts_with(expiry_history_prefix)) [[unlikely]] {
+        summary.last_expiry_change = sequence_number;
+        recorder.append_expiry_time(mutation, timestamp);
       }
       if (mutation.kind == MutationKind::discard_range) {
         summary.discarded_ranges.push_back(

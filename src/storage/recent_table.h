@@ -20,6 +20,8 @@ namespace quorate {
 struct InsertSummary {
   // Zero if no key under catalog_key_prefix changed.
   SequenceNumber last_catalog_change;
+  // The same for expiry_history_prefix.
+  SequenceNumber last_expiry_change;
   std::vector<DiscardedRange> discarded_ranges;
 };
 
@@ -40,7 +42,9 @@ class RecentTable {
   void populate(std::size_t size) { region_.populate(size); }
   [[nodiscard]] bool has_room_for(std::size_t mutation_byte_count) const;
   // Precondition: has_room_for() the commits, whose sequence numbers exceed all earlier ones.
-  InsertSummary insert(std::span<const CommittedMutations> commits);
+  // `pause_time` is that of the expiry clock before the first commit.
+  InsertSummary insert(std::span<const CommittedMutations> commits,
+                       WallTime pause_time = no_expiry);
   // For the inserting thread, or once inserts have ended.
   [[nodiscard]] std::size_t get_used_size() const { return used_size_; }
   // See MemoryRegion. Precondition: inserts have ended.

@@ -13,28 +13,47 @@
 namespace quorate {
 namespace {
 
-constexpr const char* rewrite_time_property = "quorate.rewrite_time";
+constexpr const char* samples_property = "quorate.version_samples.1";
 constexpr int compaction_niceness = 8;
 
-WallTime read_expiry(const rocksdb::Slice& key, const rocksdb::Slice& stored_value) {
-  return is_valid_key(key.ToStringView())
-             ? decode_stored_value({}, stored_value.ToStringView()).version.expiry
-             : no_expiry;
+// A ttl may change after a file is written, so the file describes rows instead of naming a time.
+struct VersionSample {
+  std::string key_prefix;
+  RowVersion version;
+
+  void serialize(auto& archive) { archive(key_prefix, version.sequence_number, version.expiry); }
+};
+
+bool is_rewrite_due(const std::vector<VersionSample>& samples, const ExpiryState& horizon) {
+  // Rows that expire soon afterwards would otherwise be copied, only to be dropped next time.
+  constexpr std::chrono::seconds max_rewrite_delay{30};
+  const auto count_expired = [&](Duration offset) {
+    return std::ranges::count_if(samples, [&](const VersionSample& sample) {
+      return !horizon.history->resolve_version(sample.key_prefix, sample.version)
+                  .is_live_at(horizon.get_expiry_time() + offset);
+    });
+  };
+  const auto expired_count = count_expired({});
+  return 3 * expired_count > std::ssize(samples) &&
+         (expired_count == count_expired(max_rewrite_delay) ||
+          3 * count_expired(-max_rewrite_delay) > std::ssize(samples));
 }
 
 // RocksDB turns a filtered row into a tombstone, so an older version does not reappear.
 class ExpiryFilter final : public rocksdb::CompactionFilter {
  public:
-  explicit ExpiryFilter(WallTime horizon) : horizon_(horizon) {}
+  explicit ExpiryFilter(ExpiryState horizon) : horizon_(std::move(horizon)) {}
 
   bool Filter(int, const rocksdb::Slice& key, const rocksdb::Slice& stored_value, std::string*,
               bool*) const override {
-    return read_expiry(key, stored_value) <= horizon_;
+    return is_valid_key(key.ToStringView()) &&
+           !horizon_.is_live(key.ToStringView(),
+                             decode_stored_value({}, stored_value.ToStringView()).version);
   }
   [[nodiscard]] const char* Name() const override { return "QuorateExpiryFilter"; }
 
  private:
-  WallTime horizon_;
+  ExpiryState horizon_;
 };
 
 class ExpiryFilterFactory final : public rocksdb::CompactionFilterFactory {
@@ -47,7 +66,7 @@ class ExpiryFilterFactory final : public rocksdb::CompactionFilterFactory {
     // This is the only hook that runs on every compacting thread. RocksDB's own setting, nice 19,
     // would starve compactions on a saturated machine.
     lower_thread_priority(compaction_niceness);
-    return std::make_unique<ExpiryFilter>(horizon_->get_timestamp());
+    return std::make_unique<ExpiryFilter>(horizon_->get_oldest_state());
   }
   [[nodiscard]] const char* Name() const override { return "QuorateExpiryFilterFactory"; }
 
@@ -55,7 +74,7 @@ class ExpiryFilterFactory final : public rocksdb::CompactionFilterFactory {
   std::shared_ptr<const ExpiryHorizon> horizon_;
 };
 
-// Records when a third of a file's rows will have expired. A file that consists mostly of removals
+// Records the versions of evenly spaced rows of a file. A file that consists mostly of removals
 // is pushed towards the last level, where they and the rows they hide disappear.
 class GarbageCollector final : public rocksdb::TablePropertiesCollector {
  public:
@@ -63,8 +82,8 @@ class GarbageCollector final : public rocksdb::TablePropertiesCollector {
                              rocksdb::EntryType type, rocksdb::SequenceNumber,
                              std::uint64_t) override {
     if (type == rocksdb::kEntryPut) {
-      if (row_count_++ % sampling_interval == 0) {
-        sampled_deadlines_.push_back(read_expiry(key, stored_value));
+      if (is_valid_key(key.ToStringView()) && row_count_++ % sampling_interval_ == 0) {
+        add_sample(decode_stored_value(key.ToStringView(), stored_value.ToStringView()));
       }
     } else {
       ++removal_count_;
@@ -73,18 +92,7 @@ class GarbageCollector final : public rocksdb::TablePropertiesCollector {
     return rocksdb::Status::OK();
   }
   rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
-    if (row_count_ >= min_garbage_count) {
-      const auto tercile = sampled_deadlines_.begin() + std::ssize(sampled_deadlines_) / 3;
-      std::ranges::nth_element(sampled_deadlines_, tercile);
-      // Rows that expire soon afterwards would otherwise be copied, only to be dropped next time.
-      WallTime rewrite_time = *tercile;
-      for (auto deadline = tercile; deadline != sampled_deadlines_.end(); ++deadline) {
-        if (*deadline != no_expiry && *deadline - max_rewrite_delay <= *tercile) {
-          rewrite_time = std::max(rewrite_time, *deadline);
-        }
-      }
-      properties->emplace(rewrite_time_property, encode(rewrite_time));
-    }
+    properties->emplace(samples_property, encode(samples_));
     return rocksdb::Status::OK();
   }
   [[nodiscard]] bool NeedCompact() const override {
@@ -97,14 +105,25 @@ class GarbageCollector final : public rocksdb::TablePropertiesCollector {
   [[nodiscard]] const char* Name() const override { return "QuorateGarbageCollector"; }
 
  private:
-  static constexpr std::uint64_t sampling_interval = 127;
+  static constexpr std::size_t max_sample_count = 64;
   static constexpr std::uint64_t min_garbage_count = 1000;
-  static constexpr std::chrono::seconds max_rewrite_delay{30};
 
+  void add_sample(const StoredRow& row) {
+    samples_.push_back({std::string(row.key.substr(0, max_ttl_prefix_size)), row.version});
+    if (samples_.size() == max_sample_count) {
+      for (std::size_t index = 1; index < max_sample_count / 2; ++index) {
+        samples_[index] = samples_[2 * index];
+      }
+      samples_.resize(max_sample_count / 2);
+      sampling_interval_ *= 2;
+    }
+  }
+
+  std::uint64_t sampling_interval_ = 1;
   std::uint64_t row_count_ = 0;
   std::uint64_t removal_count_ = 0;
   bool has_discarded_range_ = false;
-  std::vector<WallTime> sampled_deadlines_;
+  std::vector<VersionSample> samples_;
 };
 
 class GarbageCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
@@ -117,19 +136,19 @@ class GarbageCollectorFactory final : public rocksdb::TablePropertiesCollectorFa
 
 }  // namespace
 
-void ExpiryHorizon::add_reader(WallTime timestamp) {
+ExpiryHorizon::Reader ExpiryHorizon::add_reader(ExpiryState state) {
   const std::scoped_lock lock(mutex_);
-  timestamps_.insert(timestamp);
+  return states_.insert(states_.end(), std::move(state));
 }
 
-void ExpiryHorizon::remove_reader(WallTime timestamp) {
+void ExpiryHorizon::remove_reader(Reader reader) {
   const std::scoped_lock lock(mutex_);
-  timestamps_.erase(timestamps_.find(timestamp));
+  states_.erase(reader);
 }
 
-WallTime ExpiryHorizon::get_timestamp() const {
+ExpiryState ExpiryHorizon::get_oldest_state() const {
   const std::scoped_lock lock(mutex_);
-  return timestamps_.empty() ? WallTime::min() : *timestamps_.begin();
+  return states_.empty() ? ExpiryState{} : states_.front();
 }
 
 void configure_reclamation(rocksdb::Options& options,
@@ -138,7 +157,7 @@ void configure_reclamation(rocksdb::Options& options,
   options.table_properties_collector_factories = {std::make_shared<GarbageCollectorFactory>()};
 }
 
-void compact_expired_files(rocksdb::DB& database, WallTime horizon,
+void compact_expired_files(rocksdb::DB& database, const ExpiryState& horizon,
                            const std::atomic<bool>& should_stop) {
   rocksdb::TablePropertiesCollection properties_by_path;
   if (!database.GetPropertiesOfAllTables(&properties_by_path).ok()) {
@@ -154,9 +173,10 @@ void compact_expired_files(rocksdb::DB& database, WallTime horizon,
       continue;
     }
     const rocksdb::UserCollectedProperties& properties = table->second->user_collected_properties;
-    if (const auto rewrite_time = properties.find(rewrite_time_property);
-        rewrite_time != properties.end() &&
-        decode<WallTime>(std::string_view(rewrite_time->second)) <= horizon) {
+    if (const auto samples = properties.find(samples_property);
+        samples == properties.end() ||
+        is_rewrite_due(decode<std::vector<VersionSample>>(std::string_view(samples->second)),
+                       horizon)) {
       database.CompactFiles(options, {file.name}, file.level).PermitUncheckedError();
     }
   }

@@ -3,29 +3,32 @@
 // Makes RocksDB's compactions reclaim expired and removed rows.
 
 #include <atomic>
+#include <list>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include <rocksdb/db.h>
 #include <rocksdb/options.h>
 
-#include "common/time.h"
+#include "storage/expiry_history.h"
 
 namespace quorate {
 
-// The least timestamp of an open snapshot. Rows that have expired by then are invisible to every
-// present and future reader. Thread-safe.
+// The expiry states of the open snapshots. Rows that have expired in the oldest are invisible to
+// every present and future reader. Thread-safe.
 class ExpiryHorizon {
  public:
-  void add_reader(WallTime timestamp);
-  void remove_reader(WallTime timestamp);
+  using Reader = std::list<ExpiryState>::const_iterator;
+
+  // Precondition: `state` is not older than that of any reader.
+  [[nodiscard]] Reader add_reader(ExpiryState state);
+  void remove_reader(Reader reader);
   // Without readers, nothing has expired.
-  [[nodiscard]] WallTime get_timestamp() const;
+  [[nodiscard]] ExpiryState get_oldest_state() const;
 
  private:
   mutable std::mutex mutex_;
-  std::multiset<WallTime> timestamps_;
+  std::list<ExpiryState> states_;
 };
 
 // Installs a compaction filter, and a collector that marks the files worth compacting.
@@ -33,7 +36,7 @@ void configure_reclamation(rocksdb::Options& options, std::shared_ptr<const Expi
 
 // Rewrites the files in which a third of the rows have expired, which no write may ever overlap.
 // Checks `should_stop` between files. Errors are left for RocksDB's own compactions to report.
-void compact_expired_files(rocksdb::DB& database, WallTime horizon,
+void compact_expired_files(rocksdb::DB& database, const ExpiryState& horizon,
                            const std::atomic<bool>& should_stop);
 
 }  // namespace quorate

@@ -240,9 +240,9 @@ void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
   bucket.referenced_slots |= 1U << slot;
 }
 
-void RowCache::begin_flush(const StorageState& state) {
-  sequence_number_ = std::max(sequence_number_.load(), state.position.sequence_number);
-  timestamp_ = state.timestamp;
+void RowCache::begin_flush(SequenceNumber sequence_number, ExpiryState expiry) {
+  sequence_number_ = std::max(sequence_number_.load(), sequence_number);
+  expiry_ = std::move(expiry);
 }
 
 void RowCache::remove_discarded_rows(const DiscardedRanges& discarded_ranges) {
@@ -293,7 +293,7 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   Bucket& bucket = *location.bucket;
   const std::scoped_lock lock(bucket);
   // No reader that the cache answers has an earlier timestamp.
-  const bool is_live = row.version.is_live_at(timestamp_);
+  const bool is_live = expiry_.is_live(row);
   std::size_t slot = location.find_key(row.key);
   if (slot != no_slot) {
     if (is_live && get_row_size(bucket.entries[slot]->get_row()) == get_row_size(row)) {
@@ -309,7 +309,7 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   if (row.version.expiry != no_expiry || bucket.find_free_slot() == no_slot) {
     for (slot = 0; slot < slots_per_bucket; ++slot) {
       if ((bucket.tags[slot] & expiry_flag) != 0 &&
-          !bucket.entries[slot]->version.is_live_at(timestamp_)) {
+          !expiry_.is_live(bucket.entries[slot]->get_row())) {
         free_entry(bucket, slot);
       }
     }

@@ -8,9 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "storage/discarded_ranges.h"
+#include "storage/expiry_history.h"
 #include "storage/key_hash.h"
 #include "storage/memory_region.h"
-#include "storage/recent_table.h"
 #include "storage/snapshot.h"
 
 namespace quorate {
@@ -41,9 +42,9 @@ class RowCache {
 
   // The remaining methods belong to one thread at a time.
 
-  // Announces the changes through state.position. Then pass every
+  // Announces the changes through `sequence_number`. Then pass every
   // changed row to write_rows(), before any reader's recent tables lack it.
-  void begin_flush(const StorageState& state);
+  void begin_flush(SequenceNumber sequence_number, ExpiryState expiry);
   // Replaces or removes cached rows. Adds others only where there is room.
   void write_rows(std::span<const StoredRow> rows);
   // Call once write_rows() has received every row of the database.
@@ -73,7 +74,7 @@ class RowCache {
   std::atomic<std::size_t> row_capacity_ = 0;
   std::atomic<SequenceNumber> sequence_number_{};
   std::atomic<bool> is_loaded_ = false;
-  alignas(64) WallTime timestamp_ = WallTime::min();
+  alignas(64) ExpiryState expiry_;
   bool has_huge_pages_ = false;
   std::size_t eviction_bucket_index_ = 0;
   std::atomic<std::size_t> row_memory_usage_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -45,7 +46,7 @@ class RowIterator {
   [[nodiscard]] virtual absl::Status get_status() const = 0;
 };
 
-// The state after one log position, without the rows that have expired at its timestamp.
+// The state after one log position, without the rows that have expired at its expiry time.
 // Immutable and thread-safe. Must not outlive its storage.
 class Snapshot {
  public:
@@ -53,6 +54,11 @@ class Snapshot {
 
   [[nodiscard]] virtual SequenceNumber get_sequence_number() const = 0;
   [[nodiscard]] virtual WallTime get_timestamp() const = 0;
+  // Where the expiry clock is paused, or no_expiry.
+  [[nodiscard]] virtual WallTime get_expiry_pause_time() const { return no_expiry; }
+  [[nodiscard]] WallTime get_expiry_time() const {
+    return std::min(get_timestamp(), get_expiry_pause_time());
+  }
   // Snapshots with equal catalog versions hold equal rows under catalog_key_prefix.
   // Nullopt: those rows include changes that may yet be lost, and must not be cached.
   [[nodiscard]] virtual std::optional<SequenceNumber> get_catalog_version() const = 0;

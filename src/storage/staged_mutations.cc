@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/expiry_history.h"
+
 namespace quorate {
 
 std::string StagedMutations::make_fragment_key(std::uint64_t offset) const {
@@ -19,7 +21,8 @@ std::string StagedMutations::encode_all_discards() const {
 }
 
 void StagedMutationsBuilder::add_mutation(const Mutation& mutation) {
-  if (mutation.kind == MutationKind::discard_range) {
+  if (mutation.kind == MutationKind::discard_range ||
+      mutation.key.starts_with(expiry_history_prefix)) {
     append_mutation(staged_.discards, mutation);
     return;
   }

@@ -31,7 +31,7 @@ struct StagedMutations {
   // Random.
   std::uint64_t stage_id = 0;
   std::vector<Block> blocks;
-  // The transaction's discard_range mutations, encoded.
+  // The transaction's discard_range mutations and its changes of the expiry history, encoded.
   std::string discards;
 
   // The key of the fragment that starts at `offset`.

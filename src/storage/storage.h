@@ -22,6 +22,8 @@ namespace quorate {
 struct CommittedMutations {
   SequenceNumber sequence_number;
   std::string_view mutations;
+  // Of the log at this commit. Only the expiry history depends on it.
+  WallTime timestamp;
 };
 
 // Stored atomically with the data that results from the log through `position`.

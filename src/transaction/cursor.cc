@@ -39,20 +39,22 @@ bool Cursor::next() {
   if (state.is_started && state.current_row == nullptr) {
     return false;
   }
-  state.transaction->count_operation();
   state.is_started = true;
-  // If the read throws, the previous row is no longer valid.
-  state.current_row = nullptr;
-  state.current_row = read_next_row(*state.rows);
-  if (state.current_row == nullptr) {
-    return false;
+  RowVersion version;
+  while (!version.is_present()) {
+    state.transaction->count_operation();
+    // If the read throws, the previous row is no longer valid.
+    state.current_row = nullptr;
+    state.current_row = read_next_row(*state.rows);
+    if (state.current_row == nullptr) {
+      return false;
+    }
+    version = state.transaction->observe_deadline(state.current_row->key,
+                                                  state.current_row->version, state.read_set);
   }
   key_ = state.current_row->key;
   value_ = state.current_row->value;
-  expiry_ = state.current_row->version.expiry;
-  if (state.read_set != nullptr) {
-    state.read_set->add_expiry(expiry_);
-  }
+  expiry_ = version.expiry;
   return true;
 }
 

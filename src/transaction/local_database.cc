@@ -73,7 +73,7 @@ class LocalSequencer final : public OrderingService {
   }
   SequenceNumber append_entry(std::string_view mutations) {
     state_.position = {get_epoch(), state_.position.sequence_number + 1};
-    const CommittedMutations commit{state_.position.sequence_number, mutations};
+    const CommittedMutations commit{state_.position.sequence_number, mutations, state_.timestamp};
     index_.record(mutations, commit.sequence_number);
     const absl::Status status = storage_.apply({&commit, 1}, state_);
     QUORATE_ASSERT(status.ok(), "apply failed: {}", status.ToString());

@@ -26,7 +26,7 @@ void TailOverlay::forget_commits() {
     table_ =
         std::make_shared<RecentTable>(max_table_size + RecentTable::get_max_growth(max_tail_size));
   }
-  last_sequence_number_ = last_catalog_change_ = {};
+  last_sequence_number_ = last_catalog_change_ = last_expiry_change_ = {};
 }
 
 std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService& service) {
@@ -35,7 +35,7 @@ std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService&
     forget_commits();
   }
   // The read fails if the applier overtakes `base` in between, which is rare, and until it has
-  // applied a staged commit, which takes a round trip.
+  // applied a staged commit or a change of the expiry history, which takes a round trip.
   constexpr int immediate_attempt_count = 10;
   constexpr int delayed_attempt_count = 250;
   const int attempt_count =
@@ -54,6 +54,10 @@ std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService&
     has_timed_out_ = false;
     if (tail->last_sequence_number < applied || !insert_commits(*tail)) {
       break;
+    }
+    if (last_expiry_change_ > applied) {
+      has_timed_out_ = true;
+      continue;
     }
     const WallTime timestamp = std::max(tail->timestamp, base->get_timestamp());
     const std::optional<SequenceNumber> catalog_version =
@@ -77,8 +81,9 @@ bool TailOverlay::insert_commits(const OrderedTail& tail) {
   if (byte_count > max_tail_size) {
     return false;
   }
-  last_catalog_change_ =
-      std::max(last_catalog_change_, table_->insert(commits).last_catalog_change);
+  const InsertSummary summary = table_->insert(commits);
+  last_catalog_change_ = std::max(last_catalog_change_, summary.last_catalog_change);
+  last_expiry_change_ = std::max(last_expiry_change_, summary.last_expiry_change);
   if (!last_sequence_number_) {
     rebuild_size_ = std::clamp(4 * table_->get_used_size(), min_table_size, max_table_size);
   }

@@ -32,6 +32,7 @@ class TailOverlay {
   std::size_t rebuild_size_ = 0;
   SequenceNumber last_sequence_number_;
   SequenceNumber last_catalog_change_;
+  SequenceNumber last_expiry_change_;
 };
 
 }  // namespace quorate

@@ -41,18 +41,18 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     if (value != nullptr) {
       value->assign(row.value);
     }
-    return row.version.is_live_at(state.snapshot->get_timestamp()) ? row.version : RowVersion{};
+    return row.version.is_live_at(state.snapshot->get_expiry_time()) ? row.version : RowVersion{};
   }
   const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
     return KeyRange{range.first, range.second}.contains(key);
   });
   const RowVersion version = is_absent ? RowVersion{} : read_row(*state.snapshot, key, value);
-  if (ReadSet* read_set = state.select_read_set(mode.intent)) {
+  ReadSet* read_set = state.select_read_set(mode.intent);
+  if (read_set != nullptr) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
     read_set->add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
-    read_set->add_expiry(version.expiry);
   }
-  return version;
+  return state.observe_deadline(key, version, read_set);
 }
 
 void add_write(Transaction::State& state, const Mutation& mutation,
@@ -225,7 +225,7 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
   if (auto written_rows =
           state_->writes.scan(range, direction, state_->get_visible_position(mode.visibility))) {
     cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
-                                         direction, get_snapshot_timestamp());
+                                         direction, state_->snapshot->get_expiry_time());
   }
   state_->cursors.push_back(cursor.get());
   cursor->transaction = state_.get();
@@ -318,6 +318,9 @@ WritePosition Transaction::create_savepoint() const {
 
 void Transaction::roll_back_to(WritePosition savepoint) {
   state_->writes.roll_back_to(savepoint);
+  std::erase_if(state_->ttl_changes, [&](const State::UncommittedTtlChange& change) {
+    return change.position.write_count > savepoint.write_count;
+  });
 }
 
 void Transaction::begin_command() {

@@ -16,6 +16,8 @@
 
 namespace quorate {
 
+struct TtlChange;
+
 enum class IsolationLevel : std::uint8_t { serializable, snapshot };
 
 // Decides which concurrent commits make this transaction abort.
@@ -128,6 +130,10 @@ class Transaction {
   // indexes: the caller ensures, through a certified schema key, that no later transaction uses the
   // range. This transaction's reads do not observe the removal.
   void discard_range(KeyRange range);
+  // Changes the deadline of every row under `prefix` that has not expired at the commit, without
+  // rewriting it. This transaction's later reads observe it. The caller ensures, through a
+  // certified schema key, that every concurrent user of those rows conflicts.
+  void change_ttl(std::string_view prefix, const TtlChange& change);
 
   // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
   WritePosition begin_statement();
@@ -164,7 +170,7 @@ class Transaction {
   [[nodiscard]] SequenceNumber get_snapshot_sequence_number() const;
   // At least the version at the snapshot, and at most the version at the commit.
   [[nodiscard]] ClusterVersion get_cluster_version() const;
-  // The log's clock at the snapshot, which decides expiry.
+  // The log's clock at the snapshot.
   [[nodiscard]] WallTime get_snapshot_timestamp() const;
   [[nodiscard]] bool has_writes() const;
   [[nodiscard]] bool requires_certification() const;

@@ -11,6 +11,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "storage/expiry_history.h"
 #include "storage/storage.h"
 #include "transaction/commit_channel.h"
 #include "transaction/contention_tracker.h"
@@ -84,6 +85,10 @@ struct Transaction::State {
       client->throw_interruption();
     }
   }
+  // Returns `version`, which a read of `key` has found, after this transaction's own changes of
+  // ttl. Adds the row's deadline to `read_set`, unless that is null.
+  [[nodiscard]] RowVersion observe_deadline(std::string_view key, RowVersion version,
+                                            ReadSet* read_set) const;
   // Adds the ranges that open cursors have passed to `reads`.
   void record_cursor_ranges();
   [[nodiscard]] WriteSet make_write_set();
@@ -103,6 +108,13 @@ struct Transaction::State {
   ReadSet reads{writes};
   // The bounds of ranges in which `snapshot` has no row.
   std::vector<std::pair<std::string, std::string>> empty_ranges;
+  struct UncommittedTtlChange {
+    std::string prefix;
+    TtlChange change;
+    // After the change.
+    WritePosition position;
+  };
+  std::vector<UncommittedTtlChange> ttl_changes;
   WritePosition statement_start;
   absl::InlinedVector<Cursor::State*, 4> cursors;
   bool allows_revalidation = true;

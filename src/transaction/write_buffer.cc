@@ -10,7 +10,6 @@
 namespace quorate {
 namespace {
 
-constexpr SequenceNumber uncommitted_version{std::numeric_limits<std::uint64_t>::max()};
 constexpr std::size_t map_node_size = 64;
 
 std::size_t get_max_encoded_size(const Mutation& mutation) {

@@ -16,6 +16,9 @@
 
 namespace quorate {
 
+// The sequence number of a transaction's own rows.
+inline constexpr SequenceNumber uncommitted_version{~std::uint64_t{0}};
+
 // The row as its own transaction sees it. A removal is a row that is not present.
 [[nodiscard]] StoredRow make_uncommitted_row(const BufferedWrite& write);
 

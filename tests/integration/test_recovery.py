@@ -1,6 +1,7 @@
 """Backup, archiving, restore and forced recovery."""
 
 import datetime
+import shlex
 import shutil
 import stat
 import subprocess
@@ -65,6 +66,33 @@ def test_backup_under_load_and_archive_restore_every_commit(cluster, tmp_path):
     expected_rows = [cluster.nodes[0].execute_sql(query) for query in queries]
     restore_cluster(cluster, directory)
     assert [cluster.nodes[2].execute_sql(query) for query in queries] == expected_rows
+    cluster.verify_data()
+
+
+def test_restored_rows_expire_only_after_the_printed_command(cluster, tmp_path):
+    node = cluster.nodes[0]
+    node.execute_sql(
+        "CREATE TABLE t (k int PRIMARY KEY, due timestamptz) WITH (ttl = '0', ttl_column = 'due')"
+    )
+    cluster.run_command("backup", "--directory", tmp_path / "backup")
+    node.execute_sql("INSERT INTO t VALUES (1, now() + interval '3 seconds'), (2, NULL)")
+    restore_time = datetime.datetime.now(datetime.UTC).isoformat()
+    wait_until(lambda: read_keys(node) == [2], "row 1 expires")
+    cluster.run_command("archive", "--directory", tmp_path / "backup", "--once")
+    stop_and_move_data(cluster)
+    output = cluster.run_command(
+        "restore", "--node", node.name, "--directory", tmp_path / "backup", "--time", restore_time
+    ).stdout
+    cluster.start_nodes()
+    node.execute_sql("INSERT INTO t SELECT 3 FROM t WHERE k = 1")
+    assert read_keys(node) == [1, 2, 3]
+    cluster.verify_data()
+    command = output.splitlines()[-1]
+    assert command in cluster.run_command("status").stderr
+
+    program, *arguments = shlex.split(command)
+    subprocess.run([BINARY_DIRECTORY / program, *arguments], check=True)
+    wait_until(lambda: read_keys(node) == [2, 3], "row 1 expires again")
     cluster.verify_data()
 
 

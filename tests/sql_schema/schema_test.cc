@@ -9,6 +9,7 @@
 #include "sql/ddl/copy_format.h"
 #include "sql/ddl/utility.h"
 #include "sql/table/row_codec.h"
+#include "storage/expiry_history.h"
 #include "test_client.h"
 #include "transaction/transaction_manager.h"
 
@@ -90,7 +91,8 @@ class SchemaTest : public testing::Test {
   std::vector<std::string> list_data_keys() {
     Transaction transaction = begin_transaction();
     std::vector<std::string> keys;
-    for (Cursor cursor = transaction.scan({make_storage_prefix({1})}); cursor.next();) {
+    for (Cursor cursor = transaction.scan({make_storage_prefix({1}), {&expiry_history_prefix, 1}});
+         cursor.next();) {
       keys.emplace_back(cursor.get_key());
     }
     return keys;
@@ -206,7 +208,7 @@ TEST_F(SchemaTest, RowsExpireWithTheirIndexEntries) {
   run_sql(client, "INSERT INTO t VALUES (1, 1, 5)");
   run_sql(client, "ALTER TABLE t RESET (ttl); UPDATE t SET v = 6 WHERE id = 1");
   advance_clock(std::chrono::hours(2));
-  EXPECT_EQ(query_value("SELECT count(*), min(v) FROM t WHERE u > 0"), "1,6");
+  EXPECT_EQ(query_value("SELECT count(*), min(v) FROM t WHERE u > 0"), "2,1");
   EXPECT_THAT(check_indexes(), IsEmpty());
 }
 
@@ -223,6 +225,105 @@ TEST_F(SchemaTest, ExpiryFollowsAColumn) {
   EXPECT_EQ(query_value("ALTER TABLE t SET (ttl = '-1 day')"), "22023");
   EXPECT_EQ(query_value("CREATE TABLE c (id int REFERENCES t (id))"), "0A000");
   EXPECT_THAT(check_indexes(), IsEmpty());
+}
+
+class TtlTest : public SchemaTest {
+ protected:
+  // Row N was seen N hours ago. Row 9 has no time.
+  void create_table(const std::string& options) {
+    run_sql(client, "CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, seen timestamptz)" +
+                        options +
+                        "; INSERT INTO t SELECT i, i, now() - i * interval '1 hour' "
+                        "FROM generate_series(0, 4) i; INSERT INTO t VALUES (9, 9, NULL)");
+  }
+  std::string list_ids() {
+    EXPECT_THAT(check_indexes(), IsEmpty());
+    return query_value("SELECT string_agg(id::text, '' ORDER BY id) FROM t");
+  }
+
+  const std::string ttl_options = "WITH (ttl = '270 minutes', ttl_column = seen)";
+};
+
+TEST_F(TtlTest, LongerTtlKeepsLiveRowsAndRevivesNone) {
+  create_table(ttl_options);
+  run_sql(other_client, "BEGIN; ALTER TABLE t SET (ttl = '630 minutes')");
+  node.database.advance_clock(std::chrono::hours(1));
+  run_sql(other_client, "COMMIT; CREATE INDEX ON t (seen)");
+  advance_clock(std::chrono::hours(5));
+  EXPECT_EQ(list_ids(), "01239");
+  advance_clock(std::chrono::hours(3));
+  EXPECT_EQ(list_ids(), "019");
+}
+
+TEST_F(TtlTest, ShorterTtlAppliesAtOnceAndIsNotUndone) {
+  create_table(ttl_options);
+  run_sql(client, "ALTER TABLE t SET (ttl = '90 minutes')");
+  EXPECT_EQ(list_ids(), "019");
+  run_sql(client, "INSERT INTO t VALUES (5, 2, now()); ALTER TABLE t RESET (ttl)");
+  advance_clock(std::chrono::hours(100));
+  EXPECT_EQ(list_ids(), "0159");
+  run_sql(client, "CREATE TABLE c (id int REFERENCES t); DROP TABLE c, t");
+  EXPECT_FALSE(begin_transaction().scan_prefix({&expiry_history_prefix, 1}).next());
+}
+
+TEST_F(TtlTest, RowsWithoutATimeCountFromTheChange) {
+  create_table("");
+  advance_clock(std::chrono::hours(5));
+  run_sql(client, "ALTER TABLE t SET (ttl = '1 hour')");
+  advance_clock(std::chrono::minutes(50));
+  run_sql(client, "UPDATE t SET u = 7 WHERE id = 1; ALTER TABLE t SET (ttl = '2 hours')");
+  advance_clock(std::chrono::minutes(50));
+  EXPECT_EQ(list_ids(), "012349");
+  advance_clock(std::chrono::minutes(50));
+  EXPECT_EQ(list_ids(), "1");
+}
+
+TEST_F(TtlTest, NewTtlColumnAppliesToExistingRowsOnline) {
+  create_table("; CREATE VIEW v AS SELECT seen FROM t");
+  ManualSession session(node.engine.get_schema_service());
+  session.run_statement("ALTER TABLE public.t SET (ttl = '150 minutes', ttl_column = seen)");
+  session.commit_statement();
+  run_sql(client, "UPDATE t SET seen = now() WHERE id = 4; UPDATE t SET u = 8 WHERE id = 3");
+  EXPECT_EQ(list_ids(), "012349");
+  session.run_online_scan();
+  EXPECT_EQ(list_ids(), "01249");
+  advance_clock(std::chrono::hours(2));
+  EXPECT_EQ(list_ids(), "049");
+  run_sql(client,
+          "ALTER TABLE t ADD due timestamptz; UPDATE t SET due = now() WHERE id = 9;"
+          "ALTER TABLE t SET (ttl = '0', ttl_column = due)");
+  advance_clock(std::chrono::hours(9));
+  EXPECT_EQ(list_ids(), "04");
+}
+
+TEST_F(TtlTest, ChangeCoversItsOwnTransactionAndFollowsSavepoints) {
+  create_table(ttl_options);
+  run_sql(client,
+          "BEGIN; INSERT INTO t VALUES (5, 5, now()); SAVEPOINT s;"
+          "ALTER TABLE t SET (ttl = '30 minutes')");
+  EXPECT_EQ(list_ids(), "059");
+  run_sql(client,
+          "ROLLBACK TO s; CREATE INDEX ON t (seen); ALTER TABLE t SET (ttl = '630 minutes');"
+          "CREATE INDEX ON t (seen, u); INSERT INTO t VALUES (6, 6, now()); COMMIT");
+  advance_clock(std::chrono::hours(9));
+  EXPECT_EQ(list_ids(), "01569");
+  advance_clock(std::chrono::hours(2));
+  EXPECT_EQ(list_ids(), "9");
+}
+
+TEST_F(TtlTest, ChangeInAStagedCommitApplies) {
+  create_table(ttl_options);
+  run_sql(client,
+          "CREATE TABLE large AS SELECT repeat('x', 100000) FROM generate_series(1, 250);"
+          "ALTER TABLE t RESET (ttl)");
+  advance_clock(std::chrono::hours(9));
+  EXPECT_EQ(list_ids(), "012349");
+}
+
+TEST_F(TtlTest, ChangeConflictsWithAConcurrentWrite) {
+  create_table(ttl_options);
+  EXPECT_FALSE(does_second_commit("ALTER TABLE t SET (ttl = '1 year')",
+                                  "INSERT INTO t VALUES (5, 5, now())"));
 }
 
 TEST_F(SchemaTest, IndexCheckFindsMissingAndAlteredEntries) {

@@ -6,6 +6,7 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/table/row_codec.h"
+#include "storage/expiry_history.h"
 
 namespace quorate::sql {
 namespace {
@@ -40,7 +41,15 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
   for (const StorageId storage_id : list_storage_ids(relation)) {
     if (replacement == nullptr ||
         std::ranges::count(list_storage_ids(*replacement), storage_id) == 0) {
-      discard_prefix(transaction, make_storage_prefix(storage_id));
+      const std::string prefix = make_storage_prefix(storage_id);
+      discard_prefix(transaction, prefix);
+      const std::string history_prefix = make_ttl_change_prefix(prefix);
+      if (transaction
+              .scan_prefix(history_prefix, ScanDirection::forward,
+                           {ReadIntent::uncertified, Visibility::latest})
+              .next()) {
+        discard_prefix(transaction, history_prefix);
+      }
     }
   }
   for (const Oid oid : relation.list_pending_oids()) {
@@ -118,6 +127,12 @@ const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Rel
   edit(relation);
   put_descriptor(std::move(relation));
   return catalog_->get_relation(oid);
+}
+
+void CatalogEditor::change_ttl(const Relation& table, const TtlChange& change) {
+  for (const StorageId storage_id : list_storage_ids(table)) {
+    context_.transaction->change_ttl(make_storage_prefix(storage_id), change);
+  }
 }
 
 void CatalogEditor::finish() {

@@ -29,6 +29,9 @@ class CatalogEditor {
   // Applies `edit` to a copy of the relation, stores the copy and returns it.
   const Relation& edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit);
 
+  // Applies `change` to the rows and index entries of the table, whose descriptor the caller edits.
+  void change_ttl(const Relation& table, const TtlChange& change);
+
   // Writes each changed descriptor once, and publishes the catalog to later statements. Call it
   // last.
   void finish();

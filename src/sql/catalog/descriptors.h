@@ -183,11 +183,21 @@ struct Constraint {
 
 // A row expires `duration` after the value of `column` or, without one, after its last write.
 struct RowExpiry {
-  // Duration::max() once the option has been reset: earlier rows keep their deadlines.
+  // Duration::max() if release 0.1 reset the option, which left the existing deadlines in force.
   Duration duration{};
   std::optional<ColumnIndex> column;
 
+  [[nodiscard]] bool is_enabled() const { return duration != Duration::max(); }
+  friend bool operator==(const RowExpiry&, const RowExpiry&) = default;
   void serialize(auto& archive) { archive(duration, column); }
+};
+
+// Takes effect once an online rewrite has given every row the deadline of its ttl_column.
+struct PendingExpiry {
+  RowExpiry expiry;
+  std::map<std::string, std::string> options;
+
+  void serialize(auto& archive) { archive(expiry, options); }
 };
 
 // A column that an online rewrite retypes or adds. No other change of the table may overlap it.
@@ -263,6 +273,8 @@ struct Relation {
   std::vector<Oid> referencing_table_oids;
   std::optional<RowExpiry> expiry;
   std::optional<ColumnRewrite> column_rewrite;
+  // Only with a column_rewrite that changes no value.
+  std::optional<PendingExpiry> pending_expiry;
   // The last one that succeeded. Its statement learns the outcome from this.
   Oid completed_rewrite_oid = 0;
   // Options of WITH (...), as pg_class.reloptions shows them.
@@ -303,6 +315,9 @@ struct Relation {
     archive(oid, schema_oid, name, kind, access, columns, comment, indexes, constraints,
             referencing_table_oids, expiry, column_rewrite, completed_rewrite_oid, options,
             view_query, view_dependencies, sequence);
+    if (archive.has_trailing_fields(pending_expiry.has_value())) {
+      archive(pending_expiry);
+    }
   }
 };
 

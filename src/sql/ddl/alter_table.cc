@@ -137,8 +137,8 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
       return;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
-      return set_table_options(ddl, table.oid, get_list_items(*command.def),
-                               command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
+      return alter_table_options(ddl, table, get_list_items(*command.def),
+                                 command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
     // These tune PostgreSQL's storage and statistics, or restate what always holds here.
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:

@@ -218,7 +218,7 @@ void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement) {
   if (table) {
     require_no_commit_action(statement.oncommit);
     TableCreator(ddl, *table).create_from_elements(QUORATE_NODES(statement, table_elts));
-    set_table_options(ddl, table->oid, QUORATE_NODES(statement, options), false);
+    set_table_options(ddl, table->oid, QUORATE_NODES(statement, options));
   }
 }
 
@@ -244,7 +244,7 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
                            .type = plan->columns[index].type});
   }
   TableCreator(ddl, *table).create_from_elements({});
-  set_table_options(ddl, table->oid, QUORATE_NODES(into, options), false);
+  set_table_options(ddl, table->oid, QUORATE_NODES(into, options));
   if (into.skip_data != 0) {
     return std::nullopt;
   }

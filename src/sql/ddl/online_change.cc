@@ -13,6 +13,7 @@
 #include "sql/ddl/scan_partitions.h"
 #include "sql/planner/expression.h"
 #include "sql/planner/standalone_expression.h"
+#include "sql/types/text.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -77,7 +78,7 @@ void require_valid_rewrite(const Catalog& catalog, const Relation& table) {
 // Also starts a reclustering if the table needs one.
 void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oid) {
   editor.edit_relation(table_oid, [&](Relation& table) {
-    if (table.column_rewrite) {
+    if (table.column_rewrite && !table.pending_expiry) {
       require_valid_rewrite(editor.get_catalog(), table);
     }
     mark_complete(table, pending_oid);
@@ -265,6 +266,7 @@ class OnlineChange {
       if (pending_oid_ == table_oid_ || table.column_rewrite) {
         editor.edit_relation(table_oid_, [](Relation& edited) {
           edited.column_rewrite.reset();
+          edited.pending_expiry.reset();
           for (Index& index : edited.indexes) {
             index.next_storage_id = {};
           }
@@ -341,6 +343,23 @@ bool can_mirror_column(StatementContext& context, const Relation& table, ColumnI
          !(table.expiry && table.expiry->column == position);
 }
 
+void start_column_rewrite(DdlContext& ddl, Relation new_table, ColumnIndex position,
+                          const Column& column, const std::string& expression) {
+  const EvaluationContext& evaluation = *ddl.context.evaluation;
+  const Oid oid = ddl.editor.allocate_oid();
+  const Oid table_oid = new_table.oid;
+  new_table.column_rewrite = {.oid = oid,
+                              .position = position,
+                              .column = column,
+                              .expression = expression,
+                              .time_zone_name = evaluation.settings.time_zone.get_name(),
+                              .statement_time = evaluation.statement_time,
+                              .extra_float_digits = evaluation.settings.extra_float_digits};
+  allocate_next_storage(ddl.editor, new_table);
+  ddl.editor.put_descriptor(std::move(new_table));
+  schedule_online_change(ddl, table_oid, oid);
+}
+
 }  // namespace
 
 bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnIndex position,
@@ -351,19 +370,19 @@ bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnInd
       may_print_iso_interval(expression, table, ddl.context)) {
     return false;
   }
-  const EvaluationContext& evaluation = *ddl.context.evaluation;
-  const Oid oid = ddl.editor.allocate_oid();
+  start_column_rewrite(ddl, table, position, column, expression);
+  return true;
+}
+
+bool try_set_deadlines_online(DdlContext& ddl, const Relation& table, PendingExpiry pending) {
+  if (!can_change_online(ddl, table) || !table.list_pending_oids().empty()) {
+    return false;
+  }
+  const ColumnIndex position = pending.expiry.column.value();
   Relation new_table = table;
-  new_table.column_rewrite = {.oid = oid,
-                              .position = position,
-                              .column = column,
-                              .expression = expression,
-                              .time_zone_name = evaluation.settings.time_zone.get_name(),
-                              .statement_time = evaluation.statement_time,
-                              .extra_float_digits = evaluation.settings.extra_float_digits};
-  allocate_next_storage(ddl.editor, new_table);
-  ddl.editor.put_descriptor(std::move(new_table));
-  schedule_online_change(ddl, table.oid, oid);
+  new_table.pending_expiry = std::move(pending);
+  start_column_rewrite(ddl, std::move(new_table), position, table.columns[position],
+                       quote_identifier(table.columns[position].name));
   return true;
 }
 

@@ -18,6 +18,11 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid);
                                              ColumnIndex position, const Column& column,
                                              const std::string& expression);
 
+// The same for a rewrite that gives every row the deadline of pending.expiry. Precondition: no row
+// of `table` has a deadline, since one that passed during the rewrite would not reach the copy.
+[[nodiscard]] bool try_set_deadlines_online(DdlContext& ddl, const Relation& table,
+                                            PendingExpiry pending);
+
 // Waits until the change is complete. On SqlError, removes it and rethrows. After a
 // TransactionError it stays pending. Overwrites context.catalog.
 void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid);

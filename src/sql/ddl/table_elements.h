@@ -60,7 +60,9 @@ void require_indexable_type(Type type, const StatementContext& context);
 void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constraint> constraint);
 
 // table_options.cc
-void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options, bool is_reset);
+void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options);
+// The same for a table that may have rows. A change of row expiry applies to them too.
+void alter_table_options(DdlContext& ddl, const Relation& table, NodeList options, bool is_reset);
 // Accepts the options that only tune PostgreSQL's own storage.
 void require_ignorable_option(const PgQuery__DefElem& option);
 void require_default_storage(std::string_view tablespace, std::string_view access_method,

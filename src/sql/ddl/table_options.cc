@@ -2,19 +2,23 @@
 #include <array>
 
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/online_change.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/table/row_expiry.h"
 #include "sql/types/value_io.h"
+#include "storage/expiry_history.h"
 
 namespace quorate::sql {
 namespace {
 
 Duration parse_lifetime(const std::string& text, const EvaluationContext& context) {
   constexpr __int128 microseconds_per_day = 86'400'000'000;
-  constexpr __int128 max_day_count = 365'000;
+  constexpr __int128 max_day_count = 366'000;
   const Interval interval = parse_text_value(text, types::interval, context).get_interval();
-  const __int128 microseconds =
-      interval.microseconds +
-      (interval.days + __int128{30} * interval.months) * microseconds_per_day;
+  // The longest year and month, so that no row expires before its calendar date.
+  const __int128 day_count = __int128{366} * (interval.months / 12) +
+                             __int128{31} * (interval.months % 12) + interval.days;
+  const __int128 microseconds = interval.microseconds + day_count * microseconds_per_day;
   if (microseconds < 0 || microseconds > max_day_count * microseconds_per_day) {
     throw_sql_error(SqlState::invalid_parameter_value,
                     "value \"{}\" for option \"ttl\" is not between 0 and 1000 years", text);
@@ -30,9 +34,7 @@ void derive_expiry(Relation& table, const EvaluationContext& context) {
       throw_sql_error(SqlState::invalid_parameter_value,
                       R"(option "ttl_column" requires option "ttl")");
     }
-    if (table.expiry) {
-      table.expiry = RowExpiry{.duration = Duration::max()};
-    }
+    table.expiry.reset();
     return;
   }
   if (!table.referencing_table_oids.empty()) {
@@ -51,6 +53,26 @@ void derive_expiry(Relation& table, const EvaluationContext& context) {
     throw_sql_error(SqlState::invalid_parameter_value,
                     R"(option "ttl" must be positive without option "ttl_column")");
   }
+}
+
+void apply_options(Relation& table, NodeList options, bool is_reset,
+                   const EvaluationContext& context) {
+  for (const Node* node : options) {
+    const PgQuery__DefElem& option = *node->def_elem;
+    const std::string name = option.defname;
+    if (name != "ttl" && name != "ttl_column") {
+      require_ignorable_option(option);
+    }
+    if (is_reset) {
+      table.options.erase(name);
+    } else if (name != "oids" && *option.defnamespace == '\0') {
+      table.options[name] = is_present(option.arg) ? get_option_text(option) : "true";
+    }
+  }
+  if (is_reset && !table.options.contains("ttl")) {
+    table.options.erase("ttl_column");
+  }
+  derive_expiry(table, context);
 }
 
 }  // namespace
@@ -76,33 +98,39 @@ void require_default_storage(std::string_view tablespace, std::string_view acces
   }
 }
 
-void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options, bool is_reset) {
-  if (options.empty()) {
+void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options) {
+  if (!options.empty()) {
+    ddl.editor.edit_relation(table_oid, [&](Relation& table) {
+      apply_options(table, options, false, *ddl.context.evaluation);
+    });
+  }
+}
+
+void alter_table_options(DdlContext& ddl, const Relation& table, NodeList options, bool is_reset) {
+  Relation new_table = table;
+  apply_options(new_table, options, is_reset, *ddl.context.evaluation);
+  const std::optional<RowExpiry> expiry = new_table.expiry;
+  if (expiry == table.expiry) {
+    ddl.editor.put_descriptor(std::move(new_table));
     return;
   }
-  bool changes_expiry = false;
-  ddl.editor.edit_relation(table_oid, [&](Relation& table) {
-    for (const Node* node : options) {
-      const PgQuery__DefElem& option = *node->def_elem;
-      const std::string name = option.defname;
-      if (name == "ttl" || name == "ttl_column") {
-        changes_expiry = true;
-      } else {
-        require_ignorable_option(option);
-      }
-      if (is_reset) {
-        table.options.erase(name);
-      } else if (name != "oids" && *option.defnamespace == '\0') {
-        table.options[name] = is_present(option.arg) ? get_option_text(option) : "true";
-      }
-    }
-    derive_expiry(table, *ddl.context.evaluation);
-  });
-  const Relation& table = ddl.catalog.get_relation(table_oid);
-  if (changes_expiry && measure_table(ddl.context, table, 0) > 0) {
-    ddl.send_notice(fmt::format(
-        "existing rows of table \"{}\" keep their deadlines until they are updated", table.name));
+  if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v2) {
+    throw_unsupported("changing row expiry before every node has been upgraded");
   }
+  const bool had_ttl = table.expiry && table.expiry->is_enabled();
+  if (expiry && had_ttl && expiry->column == table.expiry->column) {
+    ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration, .new_ttl = expiry->duration});
+  } else if (!expiry || !expiry->column) {
+    ddl.editor.change_ttl(table,
+                          {.common_deadline = compute_row_deadline(expiry, {}, ddl.context)});
+  } else {
+    // The start times are in the rows, and index entries lack them.
+    if (table.expiry || !try_set_deadlines_online(ddl, table, {*expiry, new_table.options})) {
+      rewrite_table(ddl.editor, ddl.context, table, std::move(new_table), [](std::span<Value>) {});
+    }
+    return;
+  }
+  ddl.editor.put_descriptor(std::move(new_table));
 }
 
 }  // namespace quorate::sql

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "common/random.h"
+#include "sql/table/row_expiry.h"
 #include "sql/table/violations.h"
 
 namespace quorate::sql {
@@ -26,6 +27,10 @@ Relation make_mirrored_table(const Relation& table) {
 
 Relation make_rewritten_table(const Relation& table) {
   Relation new_table = table;
+  if (const std::optional<PendingExpiry> pending = std::exchange(new_table.pending_expiry, {})) {
+    new_table.expiry = pending->expiry;
+    new_table.options = pending->options;
+  }
   if (const std::optional<ColumnRewrite> rewrite = std::exchange(new_table.column_rewrite, {})) {
     new_table.completed_rewrite_oid = rewrite->oid;
     new_table.columns.resize(std::max<std::size_t>(table.columns.size(), rewrite->position + 1));
@@ -54,7 +59,8 @@ RowMirror::RowMirror(const Relation& table, StatementContext& context)
     : table_(make_mirrored_table(table)),
       encoder_(table_),
       decoder_(table_, list_all_columns(table_)),
-      row_id_column_(find_distinguishing_column(table)) {
+      row_id_column_(find_distinguishing_column(table)),
+      has_pending_expiry_(table.pending_expiry.has_value()) {
   for (const Index& index : std::span(table_.indexes).subspan(1)) {
     secondary_indexes_.emplace_back(table_, index, context);
   }
@@ -97,6 +103,9 @@ bool RowMirror::put_row(std::span<const Value> row, WallTime expiry,
   if (conversion_) {
     copy = convert_row(row, context);
     row = copy;
+  }
+  if (has_pending_expiry_) {
+    expiry = compute_row_deadline(table_.expiry, row, context);
   }
   ValueBuffer buffer;
   encoder_.encode_value(buffer.bytes, row);

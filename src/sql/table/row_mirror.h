@@ -63,6 +63,7 @@ class RowMirror {
   // apart.
   std::optional<ColumnIndex> row_id_column_;
   std::optional<Conversion> conversion_;
+  bool has_pending_expiry_;
 };
 
 }  // namespace quorate::sql

@@ -8,6 +8,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/row_expiry.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/violations.h"
 
@@ -181,7 +182,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
     require_unused_row_key(new_row);
     context_->transaction->remove(old_row_key_);
   }
-  const WallTime expiry = compute_expiry(new_row);
+  const WallTime expiry = compute_row_deadline(table.expiry, new_row, *context_);
   put_row(new_row, expiry);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     // An entry must expire with its row.
@@ -297,7 +298,7 @@ void RowWriter::prepare_insert(std::span<Value> row) {
 void RowWriter::write_new_row(std::span<const Value> row,
                               std::span<const Index* const> checked_indexes,
                               bool are_all_indexes_checked) {
-  const WallTime expiry = compute_expiry(row);
+  const WallTime expiry = compute_row_deadline(plan_->table->expiry, row, *context_);
   put_row(row, expiry);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     put_index_entry(
@@ -373,29 +374,6 @@ void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const 
     throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
   }
   context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);
-}
-
-WallTime RowWriter::compute_expiry(std::span<const Value> row) const {
-  const std::optional<RowExpiry>& expiry = plan_->table->expiry;
-  if (!expiry || (expiry->column && row[*expiry->column].is_null())) {
-    return no_expiry;
-  }
-  // The log's clock stands still on an idle cluster, and a local clock may be slow. The later of
-  // the two never shortens a row's life.
-  const std::int64_t start_timestamp =
-      expiry->column
-          ? row[*expiry->column].get_integer()
-          : convert_to_timestamp(std::max(context_->transaction->get_snapshot_timestamp(),
-                                          context_->evaluation->statement_time));
-  __int128 deadline = static_cast<__int128>(start_timestamp) + expiry->duration.count() +
-                      convert_to_wall_time(0).time_since_epoch().count();
-  // The expiry of a row aborts the transactions that read it. Rows that expired one by one would
-  // leave no interval in which a reader of many could commit. See journal/starvation.md.
-  const std::int64_t granularity =
-      std::clamp<Duration>(expiry->duration / 50, Duration(1), std::chrono::seconds(10)).count();
-  deadline = (deadline + granularity - 1) / granularity * granularity;
-  return WallTime(
-      Duration(static_cast<std::int64_t>(std::clamp<__int128>(deadline, 0, INT64_MAX))));
 }
 
 }  // namespace quorate::sql

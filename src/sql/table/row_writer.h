@@ -65,7 +65,6 @@ class RowWriter {
   void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
   void put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row, WallTime expiry,
                        bool is_known_unique);
-  [[nodiscard]] WallTime compute_expiry(std::span<const Value> row) const;
 
   const WritePlan* plan_;
   StatementContext* context_;
