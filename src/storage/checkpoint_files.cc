@@ -14,7 +14,7 @@
 #include <unistd.h>
 
 #include "common/random.h"
-#include "storage/rocksdb_status.h"
+#include "storage/rocks/rocksdb_status.h"
 
 namespace quorate {
 namespace {

@@ -11,7 +11,7 @@
 #include <span>
 #include <string>
 
-#include "storage/database_options.h"
+#include "storage/rocks/database_options.h"
 #include "storage/storage.h"
 
 namespace quorate {

@@ -16,7 +16,7 @@
 
 #include "common/assert.h"
 #include "storage/database_directory.h"
-#include "storage/database_options.h"
+#include "storage/rocks/database_options.h"
 #include "storage/layered_snapshot.h"
 #include "storage/overlay_iterator.h"
 #include "storage/retired_tables.h"

@@ -19,7 +19,7 @@
 
 #include "common/file_descriptor.h"
 #include "storage/checkpoint_files.h"
-#include "storage/database.h"
+#include "storage/rocks/rocks_database.h"
 #include "storage/memory_storage.h"
 #include "storage/nonblocking_scope.h"
 

@@ -1,4 +1,4 @@
-#include "storage/reclamation.h"
+#include "storage/rocks/reclamation.h"
 
 #include <algorithm>
 #include <utility>
@@ -7,7 +7,7 @@
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/table_properties.h>
 
-#include "storage/stored_value.h"
+#include "storage/rocks/stored_value.h"
 #include "storage/thread_priority.h"
 
 namespace quorate {

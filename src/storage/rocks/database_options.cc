@@ -1,4 +1,4 @@
-#include "storage/database_options.h"
+#include "storage/rocks/database_options.h"
 
 #include <algorithm>
 #include <bit>
@@ -11,11 +11,11 @@
 #include <rocksdb/advanced_cache.h>
 #endif
 
-#include "storage/block_load_monitor.h"
-#include "storage/level_zero_compaction.h"
-#include "storage/prefix_filter.h"
-#include "storage/table_file_system.h"
-#include "storage/table_partitioner.h"
+#include "storage/rocks/block_load_monitor.h"
+#include "storage/rocks/level_zero_compaction.h"
+#include "storage/rocks/prefix_filter.h"
+#include "storage/rocks/table_file_system.h"
+#include "storage/rocks/table_partitioner.h"
 
 namespace quorate {
 namespace {

@@ -1,14 +1,14 @@
-#include "storage/database_iterator.h"
+#include "storage/rocks/database_iterator.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "storage/block_load_monitor.h"
+#include "storage/rocks/block_load_monitor.h"
 #include "storage/nonblocking_scope.h"
-#include "storage/prefix_filter.h"
-#include "storage/rocksdb_status.h"
-#include "storage/stored_value.h"
-#include "storage/table_file_system.h"
+#include "storage/rocks/prefix_filter.h"
+#include "storage/rocks/rocksdb_status.h"
+#include "storage/rocks/stored_value.h"
+#include "storage/rocks/table_file_system.h"
 
 namespace quorate {
 namespace {

@@ -1,9 +1,9 @@
-#include "storage/level_zero_compaction.h"
+#include "storage/rocks/level_zero_compaction.h"
 
 #include <string>
 #include <vector>
 
-#include "storage/rocksdb_status.h"
+#include "storage/rocks/rocksdb_status.h"
 
 namespace quorate {
 namespace {

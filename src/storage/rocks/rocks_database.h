@@ -7,10 +7,10 @@
 
 #include <rocksdb/db.h>
 
-#include "storage/database_options.h"
-#include "storage/level_zero_compaction.h"
+#include "storage/rocks/database_options.h"
+#include "storage/rocks/level_zero_compaction.h"
 #include "storage/recent_table.h"
-#include "storage/reclamation.h"
+#include "storage/rocks/reclamation.h"
 #include "storage/storage.h"
 
 namespace quorate {

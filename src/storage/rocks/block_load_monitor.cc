@@ -1,4 +1,4 @@
-#include "storage/block_load_monitor.h"
+#include "storage/rocks/block_load_monitor.h"
 
 #include <rocksdb/version.h>
 

@@ -1,4 +1,4 @@
-#include "storage/database.h"
+#include "storage/rocks/rocks_database.h"
 
 #include <algorithm>
 #include <cmath>
@@ -12,12 +12,12 @@
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/version.h>
 
-#include "storage/database_iterator.h"
+#include "storage/rocks/database_iterator.h"
 #include "storage/layered_snapshot.h"
 #include "storage/nonblocking_scope.h"
-#include "storage/rocksdb_status.h"
-#include "storage/stored_value.h"
-#include "storage/table_file_system.h"
+#include "storage/rocks/rocksdb_status.h"
+#include "storage/rocks/stored_value.h"
+#include "storage/rocks/table_file_system.h"
 
 namespace quorate {
 namespace {

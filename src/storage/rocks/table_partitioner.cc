@@ -1,4 +1,4 @@
-#include "storage/table_partitioner.h"
+#include "storage/rocks/table_partitioner.h"
 
 #include <cstdint>
 #include <string>

@@ -1,4 +1,4 @@
-#include "storage/table_file_system.h"
+#include "storage/rocks/table_file_system.h"
 
 #include <algorithm>
 #include <cerrno>

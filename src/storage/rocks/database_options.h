@@ -4,7 +4,7 @@
 
 #include "storage/disk_storage.h"
 #include "storage/file_remover.h"
-#include "storage/table_file_system.h"
+#include "storage/rocks/table_file_system.h"
 
 namespace quorate {
 

@@ -1,4 +1,4 @@
-#include "storage/prefix_filter.h"
+#include "storage/rocks/prefix_filter.h"
 
 #include <algorithm>
 #include <array>
