@@ -10,11 +10,9 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <rocksdb/convenience.h>
 #include <unistd.h>
 
 #include "common/random.h"
-#include "storage/rocks/rocksdb_status.h"
 
 namespace quorate {
 namespace {
@@ -83,22 +81,13 @@ StreamPosition locate_offset(const CheckpointManifest& manifest, std::uint64_t o
   return {*file, offset};
 }
 
-// Reads every block of the table files among `files`.
-absl::Status verify_table_files(const fs::path& directory, std::span<const CheckpointFile> files) {
-  const rocksdb::Options options;
-  rocksdb::ReadOptions read_options;
-  read_options.readahead_size = std::size_t{2} << 20U;
-  for (const CheckpointFile& file : files) {
-    if (!file.name.ends_with(".sst")) {
-      continue;
-    }
-    if (const rocksdb::Status status = rocksdb::VerifySstFileChecksum(
-            options, rocksdb::EnvOptions(), read_options, directory / file.name);
-        !status.ok()) {
-      return convert_status(status);
-    }
+absl::Status verify_files(DatabaseEngine& engine, const fs::path& directory,
+                          std::span<const CheckpointFile> files) {
+  absl::Status status;
+  for (auto file = files.begin(); status.ok() && file != files.end(); ++file) {
+    status = engine.verify_file(directory / file->name);
   }
-  return absl::OkStatus();
+  return status;
 }
 
 bool is_valid_file_name(std::string_view name) {
@@ -120,9 +109,9 @@ absl::Status remove_tree(const fs::path& path) {
 
 absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> DirectoryCheckpoint::open(
     fs::path directory, StorageState state, std::span<const std::string> live_file_names,
-    const DatabaseOptions& options) {
+    std::shared_ptr<BackgroundIo> io) {
   std::shared_ptr<DirectoryCheckpoint> checkpoint(
-      new DirectoryCheckpoint(std::move(directory), options));
+      new DirectoryCheckpoint(std::move(directory), std::move(io)));
   CheckpointManifest& manifest = checkpoint->manifest_;
   manifest = {.checkpoint_id = generate_random_id(), .state = std::move(state)};
   try {
@@ -136,8 +125,9 @@ absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> DirectoryCheckpoint::open(
   for (const std::string& name : live_file_names) {
     rank_by_name.emplace(name, rank_by_name.size() + 1);
   }
-  std::ranges::sort(manifest.files, {},
-                    [&](const CheckpointFile& file) { return rank_by_name[file.name]; });
+  const auto get_rank = [&](const CheckpointFile& file) { return rank_by_name[file.name]; };
+  std::ranges::sort(manifest.files, {}, get_rank);
+  checkpoint->first_table_file_index_ = std::ranges::count(manifest.files, 0, get_rank);
   return checkpoint;
 }
 
@@ -182,7 +172,7 @@ void DirectoryCheckpoint::release_prefix(std::uint64_t size) {
     if (released_size_ + file.size > size) {
       break;
     }
-    remover_->remove_file(directory_ / file.name);
+    background_io_->remover.remove_file(directory_ / file.name);
     released_size_ += file.size;
     ++released_file_count_;
   }
@@ -191,9 +181,10 @@ void DirectoryCheckpoint::release_prefix(std::uint64_t size) {
 std::uint64_t DirectoryCheckpoint::measure_replaced_size(const fs::path& database_directory) const {
   const std::scoped_lock lock(mutex_);
   std::uint64_t size = 0;
-  for (const CheckpointFile& file : std::span(manifest_.files).subspan(released_file_count_)) {
+  for (const CheckpointFile& file :
+       std::span(manifest_.files)
+           .subspan(std::max(released_file_count_, first_table_file_index_))) {
     if (std::error_code ignored;
-        file.name.ends_with(".sst") &&
         !fs::equivalent(directory_ / file.name, database_directory / file.name, ignored)) {
       size += file.size;
     }
@@ -202,7 +193,7 @@ std::uint64_t DirectoryCheckpoint::measure_replaced_size(const fs::path& databas
 }
 
 absl::Status StagingDirectory::reset_files(const CheckpointManifest& manifest) {
-  remover_->remove_directory(path_);
+  remover_.remove_directory(path_);
   absl::Status status;
   if (std::error_code error; !fs::create_directory(path_, error)) {
     status = make_file_error(error ? error.value() : EEXIST, "create", path_);
@@ -294,9 +285,10 @@ void StagingDirectory::start_verification_if_due() {
     wait_for_verification();
     verified_file_count_ += files.size();
     verified_size_ += size;
-    verification_ = std::async(std::launch::async, [path = path_, files = std::move(files)] {
-      return verify_table_files(path, files);
-    });
+    verification_ =
+        std::async(std::launch::async, [&engine = engine_, path = path_, files = std::move(files)] {
+          return verify_files(engine, path, files);
+        });
   }
 }
 
@@ -315,7 +307,7 @@ absl::StatusOr<StorageState> StagingDirectory::finish() {
   wait_for_verification();
   absl::Status status = verification_status_;
   status.Update(
-      verify_table_files(path_, std::span(manifest->files).subspan(verified_file_count_)));
+      verify_files(engine_, path_, std::span(manifest->files).subspan(verified_file_count_)));
   status.Update(remove_tree(path_ / manifest_file_name));
   for (const CheckpointFile& file : manifest->files) {
     status.Update(sync_path(path_ / file.name));

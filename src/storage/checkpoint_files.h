@@ -11,8 +11,8 @@
 #include <span>
 #include <string>
 
-#include "storage/rocks/database_options.h"
-#include "storage/storage.h"
+#include "storage/background_io.h"
+#include "storage/database.h"
 
 namespace quorate {
 
@@ -23,8 +23,8 @@ class DirectoryCheckpoint final : public Checkpoint {
   // ends with the files of `live_file_names`, in that order.
   static absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> open(
       std::filesystem::path directory, StorageState state,
-      std::span<const std::string> live_file_names, const DatabaseOptions& options);
-  ~DirectoryCheckpoint() override { remover_->remove_directory(directory_); }
+      std::span<const std::string> live_file_names, std::shared_ptr<BackgroundIo> io);
+  ~DirectoryCheckpoint() override { background_io_->remover.remove_directory(directory_); }
 
   [[nodiscard]] const CheckpointManifest& get_manifest() const override { return manifest_; }
   [[nodiscard]] absl::StatusOr<std::string> read_chunk(std::uint64_t offset,
@@ -35,15 +35,14 @@ class DirectoryCheckpoint final : public Checkpoint {
       const std::filesystem::path& database_directory) const;
 
  private:
-  DirectoryCheckpoint(std::filesystem::path directory, const DatabaseOptions& options)
-      : directory_(std::move(directory)),
-        remover_(options.remover),
-        background_io_(options.background_io) {}
+  DirectoryCheckpoint(std::filesystem::path directory, std::shared_ptr<BackgroundIo> io)
+      : directory_(std::move(directory)), background_io_(std::move(io)) {}
 
   std::filesystem::path directory_;
-  std::shared_ptr<FileRemover> remover_;
-  std::shared_ptr<const BackgroundIo> background_io_;
+  std::shared_ptr<BackgroundIo> background_io_;
   CheckpointManifest manifest_;
+  // The index of the first file of `live_file_names`.
+  std::size_t first_table_file_index_ = 0;
   // Held during a read, so that its file is not truncated.
   mutable std::mutex mutex_;
   std::size_t released_file_count_ = 0;
@@ -55,10 +54,11 @@ class StagingDirectory {
  public:
   // Complete table files are verified in the background, verification_batch_size bytes at a time,
   // while later ones arrive and the page cache still has them.
-  StagingDirectory(std::filesystem::path path, std::shared_ptr<FileRemover> remover,
+  StagingDirectory(std::filesystem::path path, DatabaseEngine& engine, FileRemover& remover,
                    std::uint64_t verification_batch_size = std::uint64_t{256} << 20U)
       : path_(std::move(path)),
-        remover_(std::move(remover)),
+        engine_(engine),
+        remover_(remover),
         verification_batch_size_(verification_batch_size) {}
 
   // See Storage::begin_staging() and Storage::stage_chunk().
@@ -78,7 +78,8 @@ class StagingDirectory {
   void wait_for_verification();
 
   std::filesystem::path path_;
-  std::shared_ptr<FileRemover> remover_;
+  DatabaseEngine& engine_;
+  FileRemover& remover_;
   std::uint64_t verification_batch_size_;
   std::optional<CheckpointManifest> manifest_;
   std::uint64_t staged_size_ = 0;

@@ -17,10 +17,12 @@ constexpr std::string_view temporary_prefix = "temporary-";
 
 }  // namespace
 
-DatabaseDirectory::DatabaseDirectory(fs::path path, DatabaseOptions options)
+DatabaseDirectory::DatabaseDirectory(fs::path path, std::shared_ptr<DatabaseEngine> engine,
+                                     std::shared_ptr<BackgroundIo> io)
     : path_(std::move(path)),
-      options_(std::move(options)),
-      staging_(path_ / "staging", options_.remover) {}
+      engine_(std::move(engine)),
+      io_(std::move(io)),
+      staging_(path_ / "staging", *engine_, io_->remover) {}
 
 fs::path DatabaseDirectory::get_database_path() const {
   return path_ / fmt::format("{}{}", database_prefix, database_number_);
@@ -54,13 +56,14 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current() {
   if (!status.ok()) {
     return status;
   }
-  return database_number_ == 0 ? replace_with_empty()
-                               : Database::open(get_database_path(), options_);
+  return database_number_ == 0
+             ? replace_with_empty()
+             : engine_->open_database(get_database_path(), DatabaseMode::read_write);
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_empty() {
   const fs::path source = path_ / fmt::format("{}database", temporary_prefix);
-  if (absl::Status status = Database::create(source, options_); !status.ok()) {
+  if (absl::Status status = engine_->create_database(source); !status.ok()) {
     return status;
   }
   return replace_with(source);
@@ -71,26 +74,20 @@ absl::Status DatabaseDirectory::verify_staged() {
   if (!expected_state.ok()) {
     return expected_state.status();
   }
-  DatabaseOptions options = options_;
-  options.disable_auto_compactions = true;
-  const auto database = Database::open(staging_.get_path(), std::move(options));
+  const auto database = engine_->open_database(staging_.get_path(), DatabaseMode::read_only);
   if (!database.ok()) {
     return database.status();
   }
-  const absl::StatusOr<StorageState> state = (*database)->read_state();
-  if (!state.ok()) {
-    return state.status();
-  }
-  if (*state != *expected_state) {
-    return absl::DataLossError(fmt::format("it holds position {}, expected {}", state->position,
-                                           expected_state->position));
+  if (const StorageState state = (*database)->get_state(); state != *expected_state) {
+    return absl::DataLossError(
+        fmt::format("it holds position {}, expected {}", state.position, expected_state->position));
   }
   return absl::OkStatus();
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_staged() {
   if (const absl::Status status = verify_staged(); !status.ok()) {
-    options_.remover->remove_directory(staging_.get_path());
+    io_->remover.remove_directory(staging_.get_path());
     return absl::DataLossError("staged checkpoint is unusable: " + std::string(status.message()));
   }
   return replace_with(staging_.get_path());
@@ -103,7 +100,8 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const 
   const absl::Status status =
       error ? absl::ErrnoToStatus(error.value(), "cannot rename " + source.string())
             : sync_path(path_);
-  auto database = status.ok() ? Database::open(get_database_path(), options_) : status;
+  auto database =
+      status.ok() ? engine_->open_database(get_database_path(), DatabaseMode::read_write) : status;
   if (!database.ok()) {
     // Not DataLoss, which would tell the caller that the previous database is still current.
     return absl::InternalError(database.status().message());
@@ -112,24 +110,19 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const 
 }
 
 absl::StatusOr<std::shared_ptr<Checkpoint>> DatabaseDirectory::create_checkpoint(
-    Database& database, const StorageState& state) {
-  // Before RocksDB 9.6, a checkpoint fails if a compaction replaces the manifest meanwhile.
-  constexpr int max_attempt_count = 3;
-  absl::Status status;
-  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
-    fs::path path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
-    if (status = database.write_checkpoint(path); status.ok()) {
-      auto checkpoint = DirectoryCheckpoint::open(
-          std::move(path), state, database.list_files_by_expected_lifetime(), options_);
-      if (checkpoint.ok()) {
-        const std::scoped_lock lock(checkpoints_mutex_);
-        std::erase_if(checkpoints_, [](const auto& entry) { return entry.expired(); });
-        checkpoints_.push_back(*checkpoint);
-      }
-      return checkpoint;
-    }
+    Database& database) {
+  fs::path path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
+  const absl::StatusOr<std::vector<std::string>> names = database.write_checkpoint(path);
+  if (!names.ok()) {
+    return names.status();
   }
-  return status;
+  auto checkpoint = DirectoryCheckpoint::open(std::move(path), database.get_state(), *names, io_);
+  if (checkpoint.ok()) {
+    const std::scoped_lock lock(checkpoints_mutex_);
+    std::erase_if(checkpoints_, [](const auto& entry) { return entry.expired(); });
+    checkpoints_.push_back(*checkpoint);
+  }
+  return checkpoint;
 }
 
 void DatabaseDirectory::release_outdated_checkpoints(const Database& database) {

@@ -16,7 +16,8 @@ namespace quorate {
 // N, so one rename replaces it atomically, and the old one stays readable until it is closed.
 class DatabaseDirectory {
  public:
-  DatabaseDirectory(std::filesystem::path path, DatabaseOptions options);
+  DatabaseDirectory(std::filesystem::path path, std::shared_ptr<DatabaseEngine> engine,
+                    std::shared_ptr<BackgroundIo> io);
 
   // One thread at a time calls these three. The first also removes what a crash left behind.
   absl::StatusOr<std::shared_ptr<Database>> open_current();
@@ -24,9 +25,8 @@ class DatabaseDirectory {
   // DataLoss: the staged checkpoint is damaged and has been removed; nothing else changed.
   absl::StatusOr<std::shared_ptr<Database>> replace_with_staged();
 
-  // Precondition: `database` holds `state` and ingests nothing during the call.
-  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint(Database& database,
-                                                                const StorageState& state);
+  // Precondition: `database` ingests nothing during the call.
+  absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint(Database& database);
   // Releases every checkpoint that retains a table file which `database` has replaced. Thread-safe.
   void release_outdated_checkpoints(const Database& database);
   [[nodiscard]] StagingDirectory& get_staging() { return staging_; }
@@ -38,7 +38,8 @@ class DatabaseDirectory {
   absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
 
   std::filesystem::path path_;
-  DatabaseOptions options_;
+  std::shared_ptr<DatabaseEngine> engine_;
+  std::shared_ptr<BackgroundIo> io_;
   StagingDirectory staging_;
   std::uint64_t database_number_ = 0;
   std::atomic<std::uint64_t> checkpoint_count_ = 0;

@@ -1,52 +1,13 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-#include <filesystem>
-#include <functional>
-#include <limits>
 #include <memory>
-#include <string>
-#include <string_view>
 
 #include "storage/storage.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 
-// Tells storage which keys are usually scanned together. Affects only speed.
-struct KeyPrefixRule {
-  // Stored with the filters that the function produced, so it must change whenever that does.
-  std::string name;
-  // Zero if `key`, which may be any bytes, has no complete prefix. Every key that starts with that
-  // prefix must give the same size. Null: no key has one.
-  std::size_t (*get_prefix_size)(std::string_view key) = nullptr;
-  // The same for the shorter prefix that all keys of one table or index share.
-  std::size_t (*get_table_prefix_size)(std::string_view key) = nullptr;
-};
-
-struct DiskStorageOptions {
-  // Created if missing. Storage owns everything in it.
-  std::filesystem::path directory;
-  // Covers unflushed data, caches, indexes and filters.
-  std::size_t memory_budget = std::size_t{1} << 30U;
-  // The memory that the kernel has for caching this storage's files. Affects only speed.
-  std::uint64_t page_cache_size = std::numeric_limits<std::uint64_t>::max();
-  // Threads for flushes and compactions.
-  int background_thread_count = 4;
-  // Changes are flushed after this long at the latest, so that the log can be evicted.
-  Duration max_flush_interval = std::chrono::seconds(60);
-  // How often to look for files of expired rows.
-  Duration reclamation_interval = std::chrono::seconds(10);
-  // With less free space, checkpoints that retain replaced files are released and staging stops,
-  // before the log runs out of space.
-  std::uint64_t reserved_disk_size = std::uint64_t{384} << 20U;
-  KeyPrefixRule key_prefix_rule;
-  // Optional, and called from a thread of the storage: the bytes by which the process may still
-  // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
-  std::function<std::int64_t()> measure_free_memory;
-};
-
-// Opens the RocksDB-backed storage at its last flushed state. DataLoss: the files are damaged.
+// Opens the storage at its last flushed state. DataLoss: the files are damaged.
 absl::StatusOr<std::unique_ptr<Storage>> open_disk_storage(const DiskStorageOptions& options);
 
 }  // namespace quorate

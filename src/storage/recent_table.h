@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
+#include "storage/committed_mutations.h"
 #include "storage/discarded_ranges.h"
 #include "storage/key_hash.h"
 #include "storage/memory_region.h"
-#include "storage/storage.h"
 
 namespace quorate {
 

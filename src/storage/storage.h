@@ -13,18 +13,11 @@
 #include "common/identifiers.h"
 #include "common/mutation.h"
 #include "common/time.h"
+#include "storage/committed_mutations.h"
 #include "storage/snapshot.h"
 #include "storage/staged_mutations.h"
 
 namespace quorate {
-
-// One committed transaction. `mutations` has the encoding of common/mutation.h.
-struct CommittedMutations {
-  SequenceNumber sequence_number;
-  std::string_view mutations;
-  // Of the log at this commit. Only the expiry history depends on it.
-  WallTime timestamp;
-};
 
 // Stored atomically with the data that results from the log through `position`.
 struct StorageState {

@@ -19,9 +19,10 @@
 
 #include "common/file_descriptor.h"
 #include "storage/checkpoint_files.h"
-#include "storage/rocks/rocks_database.h"
 #include "storage/memory_storage.h"
 #include "storage/nonblocking_scope.h"
+#include "storage/rocks/rocks_database.h"
+#include "storage/rocks/rocks_engine.h"
 
 namespace quorate {
 namespace {
@@ -628,7 +629,9 @@ TEST_F(DiskStorageTest, VerificationDuringStagingReportsDamageInAnyTableFile) {
   }
   const auto checkpoint = storage->create_checkpoint().value();
   const CheckpointManifest& manifest = checkpoint->get_manifest();
-  StagingDirectory staging(root / "staging", std::make_shared<FileRemover>(root, 0), 1);
+  const auto io = std::make_shared<BackgroundIo>(make_options("node"));
+  const auto engine = make_rocks_engine(make_options("node"), io);
+  StagingDirectory staging(root / "staging", *engine, io->remover, 1);
   const auto stage_with_damage = [&](std::string_view damaged_name) {
     std::uint64_t offset = staging.begin(manifest).value();
     for (const CheckpointFile& file : manifest.files) {

@@ -16,7 +16,8 @@ TEST(TableFileSystemTest, InfoLogSurvivesAFullDisk) {
   ASSERT_NE(mkdtemp(directory.data()), nullptr);
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
 
-  const auto environment = make_database_environment(std::make_shared<BackgroundIo>());
+  const auto environment =
+      make_database_environment(std::make_shared<BackgroundIo>(DiskStorageOptions{}));
   std::shared_ptr<rocksdb::Logger> logger;
   ASSERT_TRUE(environment->NewLogger(directory + "/LOG", &logger).ok());
 

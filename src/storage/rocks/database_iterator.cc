@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "storage/rocks/block_load_monitor.h"
 #include "storage/nonblocking_scope.h"
+#include "storage/rocks/block_load_monitor.h"
 #include "storage/rocks/prefix_filter.h"
 #include "storage/rocks/rocksdb_status.h"
 #include "storage/rocks/stored_value.h"

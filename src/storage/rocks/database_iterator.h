@@ -4,8 +4,8 @@
 
 #include <rocksdb/db.h>
 
-#include "storage/disk_storage.h"
 #include "storage/snapshot.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 

@@ -21,8 +21,6 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t mebibyte = std::size_t{1} << 20U;
-// Bounds the log that a restart replays to two tables, about two seconds each.
-constexpr std::size_t max_recent_table_size = 512 * mebibyte;
 
 // The last level has nine tenths of the keys, and is asked mostly for keys that it holds. Smaller
 // filters there let 1 in 18 absent keys pass instead of 1 in 100, and more often fit the cache.
@@ -45,14 +43,6 @@ class LevelFilterPolicy final : public rocksdb::FilterPolicy {
   std::unique_ptr<const rocksdb::FilterPolicy> upper_levels_{rocksdb::NewBloomFilterPolicy(10)};
   std::unique_ptr<const rocksdb::FilterPolicy> last_level_{rocksdb::NewBloomFilterPolicy(6)};
 };
-
-// One compaction may need free space for 24 tables, which this keeps within a fifth of the disk.
-std::size_t choose_recent_table_size(const DiskStorageOptions& options) {
-  std::error_code error;  // Makes the capacity the greatest integer.
-  const std::size_t disk_limit = std::filesystem::space(options.directory, error).capacity / 128;
-  return std::min(options.memory_budget / 10,
-                  std::clamp(disk_limit, 16 * mebibyte, max_recent_table_size));
-}
 
 rocksdb::Cache& get_block_cache(const rocksdb::Options& options) {
   return *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache;
@@ -95,11 +85,6 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
 
 }  // namespace
 
-MemoryPlan::MemoryPlan(const DiskStorageOptions& options)
-    : recent_table_size(choose_recent_table_size(options)),
-      // An eighth remains for compaction buffers and the filters being built.
-      cache_size(options.memory_budget - options.memory_budget / 8 - 4 * recent_table_size) {}
-
 std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cache_size,
                                std::uint64_t database_size) {
   const std::size_t size = get_block_cache_size(cache_size, database_size);
@@ -107,10 +92,6 @@ std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cach
     get_block_cache(options).SetCapacity(size);
   }
   return cache_size - size;
-}
-
-std::size_t get_block_cache_usage(const rocksdb::Options& options) {
-  return get_block_cache(options).GetUsage();
 }
 
 rocksdb::Options make_flush_options(const DatabaseOptions& database_options) {
@@ -124,14 +105,13 @@ rocksdb::Options make_flush_options(const DatabaseOptions& database_options) {
   return options;
 }
 
-DatabaseOptions make_database_options(const DiskStorageOptions& storage_options) {
+DatabaseOptions make_database_options(const DiskStorageOptions& storage_options,
+                                      std::shared_ptr<BackgroundIo> io) {
   const MemoryPlan plan(storage_options);
   DatabaseOptions options;
   options.key_prefix_rule = storage_options.key_prefix_rule;
-  // Its backlog must not cost a donor the pinned log, which yields at 1 GiB of free space.
-  options.remover = std::make_shared<FileRemover>(storage_options.directory,
-                                                  4 * storage_options.reserved_disk_size);
-  options.background_io = std::make_shared<BackgroundIo>();
+  options.reclamation_interval = storage_options.reclamation_interval;
+  options.background_io = std::move(io);
   options.environment = make_database_environment(options.background_io);
   options.env = options.environment.get();
   options.listeners = {make_compaction_listener()};

@@ -6,7 +6,8 @@
 
 #include <rocksdb/options.h>
 
-#include "storage/disk_storage.h"
+#include "common/mutation.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 

@@ -136,21 +136,6 @@ class GarbageCollectorFactory final : public rocksdb::TablePropertiesCollectorFa
 
 }  // namespace
 
-ExpiryHorizon::Reader ExpiryHorizon::add_reader(ExpiryState state) {
-  const std::scoped_lock lock(mutex_);
-  return states_.insert(states_.end(), std::move(state));
-}
-
-void ExpiryHorizon::remove_reader(Reader reader) {
-  const std::scoped_lock lock(mutex_);
-  states_.erase(reader);
-}
-
-ExpiryState ExpiryHorizon::get_oldest_state() const {
-  const std::scoped_lock lock(mutex_);
-  return states_.empty() ? ExpiryState{} : states_.front();
-}
-
 void configure_reclamation(rocksdb::Options& options,
                            std::shared_ptr<const ExpiryHorizon> horizon) {
   options.compaction_filter_factory = std::make_shared<ExpiryFilterFactory>(std::move(horizon));

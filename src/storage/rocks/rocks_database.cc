@@ -12,9 +12,9 @@
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/version.h>
 
-#include "storage/rocks/database_iterator.h"
-#include "storage/layered_snapshot.h"
 #include "storage/nonblocking_scope.h"
+#include "storage/periodic_thread.h"
+#include "storage/rocks/database_iterator.h"
 #include "storage/rocks/rocksdb_status.h"
 #include "storage/rocks/stored_value.h"
 #include "storage/rocks/table_file_system.h"
@@ -30,24 +30,30 @@ constexpr const char* damage_file_name = "DAMAGED";
 constexpr std::size_t max_level_zero_file_count = 36;
 constexpr std::uint64_t min_background_bytes_per_second = std::uint64_t{48} << 20U;
 constexpr std::uint64_t deletion_chunk_size = std::uint64_t{2} << 20U;
+constexpr Duration poll_interval = std::chrono::milliseconds(200);
 
 }  // namespace
 
 rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
-                             std::unique_ptr<rocksdb::DB>& database) {
+                             std::unique_ptr<rocksdb::DB>& database, DatabaseMode mode) {
+  const auto open = [&](auto* result) {
+    return mode == DatabaseMode::read_only
+               ? rocksdb::DB::OpenForReadOnly(options, directory, result)
+               : rocksdb::DB::Open(options, directory, result);
+  };
 #if ROCKSDB_MAJOR >= 10
-  return rocksdb::DB::Open(options, directory, &database);
+  return open(&database);
 #else
   rocksdb::DB* opened = nullptr;
-  rocksdb::Status status = rocksdb::DB::Open(options, directory, &opened);
+  rocksdb::Status status = open(&opened);
   database.reset(opened);
   return status;
 #endif
 }
 
-class Database::DatabaseSnapshot final : public Snapshot {
+class RocksDatabase::DatabaseSnapshot final : public Snapshot {
  public:
-  DatabaseSnapshot(std::shared_ptr<Database> database, const StorageState& state,
+  DatabaseSnapshot(std::shared_ptr<RocksDatabase> database, const StorageState& state,
                    ExpiryState expiry)
       : database_(std::move(database)),
         sequence_number_(state.position.sequence_number),
@@ -102,14 +108,14 @@ class Database::DatabaseSnapshot final : public Snapshot {
   }
 
  private:
-  std::shared_ptr<Database> database_;
+  std::shared_ptr<RocksDatabase> database_;
   SequenceNumber sequence_number_;
   WallTime timestamp_;
   ExpiryHorizon::Reader reader_;
   rocksdb::ReadOptions options_;
 };
 
-Database::Database(std::filesystem::path directory, DatabaseOptions options)
+RocksDatabase::RocksDatabase(std::filesystem::path directory, DatabaseOptions options)
     : directory_(std::move(directory)), options_(std::move(options)) {
   configure_reclamation(options_, expiry_horizon_);
   // adjust_background_rates() bounds the backlog, so the limit on its ratio to the data is
@@ -119,26 +125,31 @@ Database::Database(std::filesystem::path directory, DatabaseOptions options)
       nullptr, /*max_trash_db_ratio=*/1e9, deletion_chunk_size));
 }
 
-Database::~Database() {
+RocksDatabase::~RocksDatabase() {
+  if (compaction_thread_.joinable()) {
+    stop_background_work();
+    compaction_thread_ = {};
+  }
   rocksdb_.reset();
   if (is_obsolete_) {
-    options_.remover->remove_directory(directory_);
+    options_.background_io->remover.remove_directory(directory_);
   }
 }
 
-absl::Status Database::create(const std::filesystem::path& directory, DatabaseOptions options) {
+absl::Status RocksDatabase::create(const std::filesystem::path& directory,
+                                   DatabaseOptions options) {
   options.create_if_missing = true;
   options.error_if_exists = true;
-  return open(directory, std::move(options)).status();
+  return open(directory, std::move(options), DatabaseMode::read_write).status();
 }
 
-absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::path& directory,
-                                                         DatabaseOptions options) {
+absl::StatusOr<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
+    const std::filesystem::path& directory, DatabaseOptions options, DatabaseMode mode) {
   if (std::error_code ignored; std::filesystem::exists(directory / damage_file_name, ignored)) {
     return absl::DataLossError(fmt::format("{} records an earlier checksum failure",
                                            (directory / damage_file_name).string()));
   }
-  std::shared_ptr<Database> database(new Database(directory, std::move(options)));
+  std::shared_ptr<RocksDatabase> database(new RocksDatabase(directory, std::move(options)));
   const rocksdb::Status status = open_rocksdb(database->options_, directory, database->rocksdb_);
   if (status.IsInvalidArgument()) {  // The file CURRENT is missing.
     return absl::DataLossError(convert_status(status).message());
@@ -146,12 +157,22 @@ absl::StatusOr<std::shared_ptr<Database>> Database::open(const std::filesystem::
   if (!status.ok()) {
     return convert_status(status);
   }
+  const absl::StatusOr<StorageState> state = database->read_state();
+  if (!state.ok()) {
+    return state.status();
+  }
+  database->state_ = *state;
+  if (mode == DatabaseMode::read_write) {
+    database->compaction_thread_ = start_periodic_thread(
+        "storage-compact", std::min(database->options_.reclamation_interval, poll_interval),
+        [self = database.get()] { self->run_due_compactions(); });
+  }
   return database;
 }
 
-rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator& rows,
-                                            const DiscardedRanges& discarded_ranges,
-                                            const StorageState& state) {
+rocksdb::Status RocksDatabase::write_sorted_file(const std::string& path, RowIterator& rows,
+                                                 const DiscardedRanges& discarded_ranges,
+                                                 const StorageState& state) {
   const rocksdb::Options options = make_flush_options(options_);
   rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr,
                                 /*invalidate_page_cache=*/false);
@@ -184,15 +205,15 @@ rocksdb::Status Database::write_sorted_file(const std::string& path, RowIterator
 }
 
 // RocksDB refuses ingestion with the error of a compaction that has met a damaged block.
-absl::Status Database::record_damage(const rocksdb::Status& status) const {
+absl::Status RocksDatabase::record_damage(const rocksdb::Status& status) const {
   if (status.IsCorruption()) {
     std::ofstream(directory_ / damage_file_name) << status.ToString() << '\n';
   }
   return convert_status(status);
 }
 
-absl::Status Database::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
-                              const StorageState& state) {
+absl::Status RocksDatabase::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                                   const StorageState& state) {
   adjust_background_rates();
   if (count_level_zero_files(*rocksdb_) >= max_level_zero_file_count) {
     const rocksdb::Status status = rocksdb_->Resume();
@@ -213,14 +234,16 @@ absl::Status Database::ingest(RowIterator& rows, const DiscardedRanges& discarde
     options.write_global_seqno = false;
     status = rocksdb_->IngestExternalFile({path}, options);
   }
-  if (status.IsNoSpace()) {
+  if (status.ok()) {
+    state_ = state;
+  } else if (status.IsNoSpace()) {
     std::filesystem::remove(path, error);
     rocksdb_->Resume().PermitUncheckedError();
   }
   return record_damage(status);
 }
 
-absl::StatusOr<StorageState> Database::read_state() const {
+absl::StatusOr<StorageState> RocksDatabase::read_state() const {
   std::string encoded;
   const rocksdb::Status status = rocksdb_->Get({}, state_key, &encoded);
   if (status.IsNotFound()) {
@@ -243,21 +266,28 @@ absl::StatusOr<StorageState> Database::read_state() const {
   }
 }
 
-std::shared_ptr<const Snapshot> Database::take_snapshot(const StorageState& state,
-                                                        ExpiryState expiry) {
-  return std::make_shared<DatabaseSnapshot>(shared_from_this(), state, std::move(expiry));
+std::shared_ptr<const Snapshot> RocksDatabase::take_snapshot(ExpiryState expiry) {
+  return std::make_shared<DatabaseSnapshot>(shared_from_this(), state_, std::move(expiry));
 }
 
-absl::Status Database::write_checkpoint(const std::filesystem::path& directory) {
+absl::StatusOr<std::vector<std::string>> RocksDatabase::write_checkpoint(
+    const std::filesystem::path& directory) {
   rocksdb::Checkpoint* checkpoint = nullptr;
-  const rocksdb::Status status = rocksdb::Checkpoint::Create(rocksdb_.get(), &checkpoint);
+  rocksdb::Status status = rocksdb::Checkpoint::Create(rocksdb_.get(), &checkpoint);
   const std::unique_ptr<rocksdb::Checkpoint> owner(checkpoint);
-  return convert_status(status.ok() ? checkpoint->CreateCheckpoint(directory) : status);
+  // Before RocksDB 9.6, a checkpoint fails if a compaction replaces the manifest meanwhile.
+  constexpr int max_attempt_count = 3;
+  for (int attempt = 0; checkpoint != nullptr && attempt < max_attempt_count; ++attempt) {
+    if (status = checkpoint->CreateCheckpoint(directory); status.ok()) {
+      return list_files_by_expected_lifetime();
+    }
+  }
+  return convert_status(status);
 }
 
 // Within a level, a recent file covers keys that are being written, and an old one may never
 // change.
-std::vector<std::string> Database::list_files_by_expected_lifetime() const {
+std::vector<std::string> RocksDatabase::list_files_by_expected_lifetime() const {
   std::vector<rocksdb::LiveFileMetaData> files;
   rocksdb_->GetLiveFilesMetaData(&files);
   std::ranges::sort(files, [](const auto& left, const auto& right) {
@@ -270,17 +300,17 @@ std::vector<std::string> Database::list_files_by_expected_lifetime() const {
   return names;
 }
 
-void Database::compact_expired_files() {
-  quorate::compact_expired_files(*rocksdb_, expiry_horizon_->get_oldest_state(), is_stopping_);
-}
-
-void Database::compact_level_zero_if_due() {
+void RocksDatabase::run_due_compactions() {
   adjust_background_rates();
   level_zero_compactor_.compact_if_due(*rocksdb_, is_disk_nearly_full());
+  if (std::chrono::steady_clock::now() - last_reclamation_time_ >= options_.reclamation_interval) {
+    compact_expired_files(*rocksdb_, expiry_horizon_->get_oldest_state(), is_stopping_);
+    last_reclamation_time_ = std::chrono::steady_clock::now();
+  }
 }
 
 // Whether the largest compaction might leave the log less than a gibibyte.
-bool Database::is_disk_nearly_full() const {
+bool RocksDatabase::is_disk_nearly_full() const {
   const std::uint64_t compaction_size =
       std::min(get_integer_property(*rocksdb_, rocksdb::DB::Properties::kLiveSstFilesSize),
                options_.max_bytes_for_level_base / 2 * 3);
@@ -289,7 +319,7 @@ bool Database::is_disk_nearly_full() const {
 
 // Compaction and deletion run as slowly as their backlog allows, to keep the log's syncs fast.
 // Deletion matters because a file system may discard all freed blocks at once.
-void Database::adjust_background_rates() {
+void RocksDatabase::adjust_background_rates() {
   constexpr double usual_file_count = 8;
   constexpr double files_per_doubling = 3;
   constexpr double compaction_backlog_seconds = 60;
@@ -315,7 +345,7 @@ void Database::adjust_background_rates() {
       std::max(base_rate, static_cast<double>(peak_trash_size_) / deletion_backlog_seconds)));
 }
 
-StorageStatistics Database::get_statistics() const {
+StorageStatistics RocksDatabase::get_statistics() const {
   using Properties = rocksdb::DB::Properties;
   rocksdb::DB& database = *rocksdb_;
   return {.disk_byte_count = get_integer_property(database, Properties::kTotalSstFilesSize),
@@ -325,7 +355,13 @@ StorageStatistics Database::get_statistics() const {
               get_integer_property(database, Properties::kEstimatePendingCompactionBytes)};
 }
 
-void Database::stop_background_work() {
+std::size_t RocksDatabase::resize_caches(std::size_t cache_size) {
+  return resize_block_cache(
+      options_, cache_size,
+      get_integer_property(*rocksdb_, rocksdb::DB::Properties::kTotalSstFilesSize));
+}
+
+void RocksDatabase::stop_background_work() {
   is_stopping_ = true;
   rocksdb::CancelAllBackgroundWork(rocksdb_.get(), /*wait=*/false);
 }

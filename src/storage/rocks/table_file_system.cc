@@ -11,7 +11,6 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "common/file_descriptor.h"
 #include "storage/nonblocking_scope.h"
 
 namespace quorate {
@@ -229,12 +228,6 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
 
 std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<BackgroundIo> io) {
   return rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>(std::move(io)));
-}
-
-std::size_t read_direct(const std::string& path, std::uint64_t offset, std::span<char> buffer) {
-  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  return std::max<ssize_t>(
-      pread(descriptor.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset)), 0);
 }
 
 std::shared_ptr<rocksdb::EventListener> make_compaction_listener() {

@@ -1,36 +1,20 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
-#include <span>
-#include <string>
 
 #include <rocksdb/env.h>
 #include <rocksdb/listener.h>
 
-#include "storage/write_pacer.h"
+#include "storage/background_io.h"
 
 namespace quorate {
 
 // The table file being flushed. RocksDB ignores files without one of its own suffixes.
 inline constexpr const char* flush_file_name = "flush.partial";
 
-// How background work uses the disk. Thread-safe.
-struct BackgroundIo {
-  WritePacer flush_pacer;
-  WritePacer compaction_pacer;
-  // Checkpoints and compactions use direct I/O, where the file system supports it. Those of level 0
-  // do not, because their rows are the most likely to be read.
-  std::atomic<bool> bypasses_page_cache = false;
-};
-
 // RocksDB's default environment, except that its table files obey CachedReadAttempt and `io`.
 std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<BackgroundIo> io);
-
-// Reads past the page cache, and returns the byte count. That is zero after any error, such as a
-// range that is not aligned to pages, and the caller reads the rest in the usual way.
-std::size_t read_direct(const std::string& path, std::uint64_t offset, std::span<char> buffer);
 
 // Tells that environment which compaction each thread runs. Add it to Options::listeners.
 std::shared_ptr<rocksdb::EventListener> make_compaction_listener();

@@ -4,7 +4,7 @@
 
 #include <rocksdb/sst_partitioner.h>
 
-#include "storage/disk_storage.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 

@@ -1,0 +1,67 @@
+#pragma once
+
+// The on-disk engine under the recent tables and the row cache.
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/discarded_ranges.h"
+#include "storage/expiry_history.h"
+#include "storage/storage.h"
+
+namespace quorate {
+
+// One directory of flushed rows. It changes only by ingest(), and compacts on threads of its own.
+// Thread-safe.
+class Database {
+ public:
+  virtual ~Database() = default;
+
+  // Adds the ascending `rows` and `state` atomically and durably. An absent row is a removal, and
+  // `discarded_ranges` may hide some of `rows`. One call at a time. It may be repeated after
+  // Unavailable (compactions are behind) and ResourceExhausted (the disk is full).
+  virtual absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                              const StorageState& state) = 0;
+
+  // These three must not overlap ingest(), and refer to the last one that succeeded.
+  [[nodiscard]] virtual StorageState get_state() const = 0;
+  // The snapshot keeps the database open. It returns the stored deadlines, and expired rows until a
+  // compaction drops them. While it exists, compactions keep the rows that are live in `expiry`.
+  [[nodiscard]] virtual std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry) = 0;
+  // Fills `directory`, which must not exist, with hard links. Returns the names of the table files,
+  // starting with those that compaction should replace soonest.
+  virtual absl::StatusOr<std::vector<std::string>> write_checkpoint(
+      const std::filesystem::path& directory) = 0;
+
+  [[nodiscard]] virtual const std::filesystem::path& get_directory() const = 0;
+  [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
+  // Takes what blocks, indexes and filters need of `cache_size` bytes, and returns the rest.
+  virtual std::size_t resize_caches(std::size_t cache_size) = 0;
+  // Ends compactions for good, without waiting for them.
+  virtual void stop_background_work() = 0;
+  // Makes the destructor remove the directory.
+  virtual void mark_obsolete() = 0;
+};
+
+enum class DatabaseMode : std::uint8_t {
+  // Changes no file.
+  read_only,
+  read_write,
+};
+
+// Thread-safe. DataLoss means that a file is damaged or missing.
+class DatabaseEngine {
+ public:
+  virtual ~DatabaseEngine() = default;
+
+  // Creates an empty database in a directory that does not exist.
+  virtual absl::Status create_database(const std::filesystem::path& directory) = 0;
+  virtual absl::StatusOr<std::shared_ptr<Database>> open_database(
+      const std::filesystem::path& directory, DatabaseMode mode) = 0;
+  // Checks those bytes of one file of a checkpoint that opening it would not.
+  virtual absl::Status verify_file(const std::filesystem::path& path) = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,128 @@
+#include "storage/flusher.h"
+
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "storage/overlay_iterator.h"
+#include "storage/periodic_thread.h"
+#include "storage/thread_priority.h"
+
+namespace quorate {
+namespace {
+
+// A flush has seconds to spare, unlike the clients and the applier that may share its processor.
+constexpr int flush_niceness = 5;
+constexpr Duration poll_interval = std::chrono::milliseconds(200);
+constexpr Duration full_disk_retry_interval = std::chrono::seconds(2);
+
+}  // namespace
+
+Flusher::~Flusher() {
+  if (thread_.joinable()) {
+    thread_.request_stop();
+    layers_.stop_flushing();
+    thread_.join();
+    database_->stop_background_work();
+  }
+}
+
+absl::Status Flusher::switch_database(std::shared_ptr<Database> database) {
+  const StorageState state = database->get_state();
+  const auto history = ExpiryHistory::load(*database->take_snapshot({}));
+  if (!history.ok()) {
+    return history.status();
+  }
+  const ExpiryState expiry{*history, state.timestamp};
+  // Shortens the wait for a flush to the previous database.
+  pacer_.set_rate(WritePacer::unlimited_rate);
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  // Releasing these takes long, so it must not happen under another mutex.
+  const std::pair previous(database_, cache_);
+  if (database_ != nullptr) {
+    database_->stop_background_work();
+    database_->mark_obsolete();
+  }
+  cache_ = std::make_shared<RowCache>(database->resize_caches(cache_size_));
+  cache_->begin_flush(state.position.sequence_number, expiry);
+  cache_loader_.start(*cache_, database->get_statistics().disk_byte_count);
+  flushed_snapshot_ = database->take_snapshot(expiry);
+  {
+    const std::scoped_lock lock(database_mutex_);
+    database_ = std::move(database);
+  }
+  layers_.reset(flushed_snapshot_, cache_, state, *history);
+  if (!thread_.joinable()) {
+    thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
+  }
+  return absl::OkStatus();
+}
+
+std::shared_ptr<Database> Flusher::get_database() const {
+  const std::scoped_lock lock(database_mutex_);
+  return database_;
+}
+
+void Flusher::run_between_flushes(absl::FunctionRef<void(Database&)> action) {
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  action(*database_);
+}
+
+void Flusher::run_thread(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "storage-flush");
+  lower_thread_priority(flush_niceness);
+  for (bool is_loading_cache = true; !stop_token.stop_requested();) {
+    layers_.wait_for_sealed_table(is_loading_cache ? Duration::zero() : poll_interval);
+    const absl::Status status = flush_oldest_table();
+    retired_.release_memory();
+    layers_.prepare_spare_table_if_due();
+    is_loading_cache = status.ok() && continue_loading_cache();
+    if (absl::IsUnavailable(status)) {
+      sleep_unless_stopped(stop_token, poll_interval);
+    } else if (absl::IsResourceExhausted(status)) {
+      sleep_unless_stopped(stop_token, full_disk_retry_interval);
+    } else if (!status.ok()) {
+      layers_.report_flush_failure(status);
+      return;
+    }
+  }
+}
+
+// Unavailable: compactions are behind. ResourceExhausted: the disk is full.
+absl::Status Flusher::flush_oldest_table() {
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  const std::optional<UnflushedTable> table = layers_.get_oldest_sealed_table();
+  if (!table) {
+    return absl::OkStatus();
+  }
+  const SequenceNumber sequence_number = table->state.position.sequence_number;
+  const ExpiryState expiry{table->expiry_history, table->state.timestamp};
+  cache_->begin_flush(sequence_number, expiry);
+  std::unique_ptr<RowIterator> rows =
+      table->rows->scan({}, ScanDirection::forward, {.through = sequence_number});
+  if (table->staged_rows != nullptr) {
+    rows = make_overlay_iterator(table->staged_rows->scan({}, ScanDirection::forward),
+                                 std::move(rows), ScanDirection::forward, std::nullopt);
+  }
+  rows = write_through_cache(std::move(rows), *cache_, table->discarded_ranges,
+                             /*has_stable_views=*/table->staged_rows == nullptr);
+  if (absl::Status status = database_->ingest(*rows, table->discarded_ranges, table->state);
+      !status.ok()) {
+    spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,
+                "storage flush failed position={} error={}", table->state.position,
+                status.ToString());
+    return status;
+  }
+  retired_.add(table->rows);
+  retired_.add(std::exchange(flushed_snapshot_, database_->take_snapshot(expiry)));
+  layers_.finish_flush(flushed_snapshot_);
+  return absl::OkStatus();
+}
+
+// Precondition: the cache holds nothing of a flush that has failed.
+bool Flusher::continue_loading_cache() {
+  const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  return cache_loader_.load_next_rows(*flushed_snapshot_, *cache_);
+}
+
+}  // namespace quorate
