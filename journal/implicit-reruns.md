@@ -48,3 +48,31 @@ Parse and Close messages were skipped, so those are undone too.
   state that lasted 8 minutes: each request was planned a round trip or more before it arrived, was
   declined, lost locally and was planned again, and 35% of the updates waited over 10 s. The request
   now carries its result types. Only enum values still need the same catalog.
+
+## Option 3 was wrong for the origin
+
+A log of bound statements repeats only the last step of a request. Everything that had been computed
+before that step survived from the discarded attempt:
+
+| Survivor | Result |
+|---|---|
+| The arguments of `EXECUTE add_item(currval(...))` | 24 to 93 of 100 rows referenced no parent |
+| `lastval()`, the state of `random()` | 501 was stored instead of 1 |
+| Decoded enum parameters, inferred parameter types | The wrong label after a rename |
+| RowDescription | A false 0A000 after `ADD COLUMN` |
+
+Logging each of these too would have fixed the four that were known. The origin now uses option 1: it
+restores the session and handles the client's messages again, so a later attempt has no code of its
+own that could differ from a first one. The state that functions change is one struct,
+`SessionVariables`, and the restart point copies it. The last message of a request is still in the
+input buffer when the conflict arrives, so a Query message is never copied.
+
+`setval` cannot be undone. It used to commit a value computed from stale rows, and then once more per
+attempt. It now restarts its transaction on a linearizable snapshot first, or confirms the reads in a
+block, and forbids any later restart.
+
+`nextval` repeated values because `RESTART` removes the old counter, which a snapshot with the old
+definition then recreated from its start. The transaction that reserves a block now certifies that
+the definition is the caller's. A node could also still hand out its old block while it lagged, so a
+transaction that draws a value is certified even if it writes nothing. That costs a round trip only
+for a lone `SELECT nextval(...)`.

@@ -3,10 +3,13 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
+#include "common/codec.h"
 #include "sql/types/text.h"
 
 namespace quorate::pgwire {
 namespace {
+
+constexpr std::size_t initial_restart_log_capacity = 255;
 
 using FormatList = absl::InlinedVector<sql::ValueFormat, 32>;
 
@@ -33,6 +36,21 @@ std::string_view read_new_name(FieldReader& fields) {
   return name;
 }
 
+// Call it from a catch block.
+bool restart_after_conflict(sql::Session& session) {
+  try {
+    throw;
+  } catch (const ConflictError& conflict) {
+    if (!session.can_restart()) {
+      return false;
+    }
+    session.restart_transaction(conflict);
+    return true;
+  } catch (...) {
+    return false;
+  }
+}
+
 }  // namespace
 
 bool CommandDispatcher::handle_message(const Message& message) {
@@ -43,8 +61,43 @@ bool CommandDispatcher::handle_message(const Message& message) {
   if (message.type == 'd' || message.type == 'c' || message.type == 'f') {
     return true;
   }
+  if (!try_handle_message(message)) {
+    do {
+      replay_messages();
+    } while (!try_handle_message(message));
+    session_.finish_restart();
+  }
+  return true;
+}
+
+void CommandDispatcher::replay_messages() {
+  std::string messages = std::exchange(restart_log_, {});
+  for (Decoder decoder{std::string_view(messages)}; !decoder.is_at_end();) {
+    Message message{.type = decoder.read_fixed<char>()};
+    decoder(message.body);
+    if (!try_handle_message(message)) {
+      log_message(message);
+      messages = std::exchange(restart_log_, {}).append(decoder.get_remaining());
+      decoder = Decoder(std::string_view(messages));
+    }
+  }
+}
+
+void CommandDispatcher::log_message(const Message& message) {
+  restart_log_.reserve(initial_restart_log_capacity);
+  restart_log_.push_back(message.type);
+  Encoder{restart_log_}(message.body);
+}
+
+bool CommandDispatcher::try_handle_message(const Message& message) {
   if (is_skipping_until_sync_ && message.type != 'S') {
     return true;
+  }
+  if (session_.begin_message()) {
+    restart_log_.clear();
+    is_restart_log_complete_ = true;
+  } else if (!is_restart_log_complete_) {
+    session_.forbid_restart();
   }
   // COPY overwrites the message's body, but not this copy of its type.
   const bool ends_request = message.type == 'S' || message.type == 'Q' || message.type == 'F';
@@ -56,12 +109,26 @@ bool CommandDispatcher::handle_message(const Message& message) {
   } catch (const sql::ConnectionClosedError&) {
     throw;
   } catch (...) {
+    if (restart_after_conflict(session_)) {
+      if (session_.restarts_within_query()) {
+        restart_log_.clear();
+        is_restart_log_complete_ = true;
+      }
+      return false;
+    }
     session_.report_current_exception();
     if (!ends_request) {
       // The client's Flush is skipped too, and it may be waiting for this error.
       is_skipping_until_sync_ = true;
       channel_.flush_output();
     }
+  }
+  if (!ends_request && session_.can_restart() &&
+      restart_log_.size() + message.body.size() <= max_restart_log_size) {
+    log_message(message);
+  } else {
+    std::string().swap(restart_log_);
+    is_restart_log_complete_ = false;
   }
   if (ends_request) {
     is_skipping_until_sync_ = false;

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <cstddef>
+#include <string>
+
 #include "pgwire/message_reader.h"
 #include "pgwire/protocol_channel.h"
 #include "sql/session/session.h"
 
 namespace quorate::pgwire {
 
-// Decodes an authenticated client's messages and passes them to its session.
+// A transaction whose messages exceed this, not counting the last one, is not restarted.
+inline constexpr std::size_t max_restart_log_size = std::size_t{16} << 20U;
+
+// Decodes an authenticated client's messages and passes them to its session, several times if the
+// session restarts its transaction.
 class CommandDispatcher {
  public:
   CommandDispatcher(sql::Session& session, ProtocolChannel& channel)
@@ -19,6 +26,11 @@ class CommandDispatcher {
   [[nodiscard]] bool is_between_requests() const { return is_between_requests_; }
 
  private:
+  // Returns false if the session has restarted its transaction.
+  [[nodiscard]] bool try_handle_message(const Message& message);
+  // Handles the messages of restart_log_ again.
+  void replay_messages();
+  void log_message(const Message& message);
   void dispatch_message(const Message& message);
   void handle_parse(FieldReader& fields);
   void handle_bind(FieldReader& fields);
@@ -27,6 +39,9 @@ class CommandDispatcher {
 
   sql::Session& session_;
   ProtocolChannel& channel_;
+  // The type and body of each completed message since the session's restart point.
+  std::string restart_log_;
+  bool is_restart_log_complete_ = false;
   bool is_skipping_until_sync_ = false;
   bool is_between_requests_ = true;
 };

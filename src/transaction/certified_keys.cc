@@ -64,7 +64,7 @@ std::optional<std::string_view> CertifiedKeys::find_conflict(std::string_view mu
 
 bool CertifiedKeys::intersects(KeyInterval interval) const {
   const KeyIntervalSet keys({std::move(interval)});
-  return keys.intersects(writes_) || keys.intersects(observed_) || keys.intersects(referenced_);
+  return writes_.intersects(keys) || keys.intersects(observed_) || keys.intersects(referenced_);
 }
 
 }  // namespace quorate

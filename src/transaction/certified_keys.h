@@ -3,7 +3,7 @@
 #include <optional>
 #include <string_view>
 
-#include "transaction/key_interval_set.h"
+#include "certification/key_interval_set.h"
 #include "transaction/read_set.h"
 #include "transaction/write_buffer.h"
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <thread>
 #include <vector>
 
 #include "runtime/fiber.h"
@@ -85,6 +86,8 @@ struct PendingOutcome {
   Executor* executor = nullptr;
   OneShotEvent completion;
   std::optional<Outcome> outcome;
+  // An interruption signals `completion` too, so only this publishes `outcome`.
+  std::atomic<bool> is_delivered = false;
 };
 
 // The protocol thread runs the callbacks of all commits, so it touches one cache line of each.
@@ -95,6 +98,7 @@ void deliver_outcome(std::shared_ptr<PendingOutcome> pending, Outcome outcome) {
   Executor* const executor = pending->executor;
   auto deliver = [pending = std::move(pending), outcome = std::move(outcome)]() mutable {
     pending->outcome = std::move(outcome);
+    pending->is_delivered.store(true, std::memory_order_release);
     pending->completion.signal_and_resume();
   };
   if (executor != nullptr) {
@@ -137,16 +141,15 @@ std::optional<Outcome> wait_for_outcome(const TransactionClient* client, Duratio
   submit([pending = std::shared_ptr(pending)](Outcome outcome) mutable {
     deliver_outcome(std::move(pending), std::move(outcome));
   });
-  if (wait_unless_interrupted(pending->completion, client, grace_period)) {
-    return std::move(pending->outcome);
+  if (!wait_unless_interrupted(pending->completion, client, grace_period) &&
+      !pending->is_claimed.exchange(true)) {
+    return std::nullopt;
   }
-  // The executor may be destroyed once its fibers have ended, so a callback must be done with it.
-  if (pending->is_claimed.exchange(true) && pending->executor != nullptr) {
-    while (!pending->outcome) {
-      yield_fiber();
-    }
+  // A callback that raced with the interruption is about to deliver.
+  while (!pending->is_delivered.load(std::memory_order_acquire)) {
+    pending->executor != nullptr ? yield_fiber() : std::this_thread::yield();
   }
-  return std::nullopt;
+  return std::move(pending->outcome);
 }
 
 }  // namespace quorate

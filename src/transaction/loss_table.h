@@ -9,8 +9,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "certification/key_interval_set.h"
 #include "common/time.h"
-#include "transaction/key_interval_set.h"
 #include "transaction/transaction_client.h"
 
 namespace quorate {

@@ -81,7 +81,7 @@ bool ReservationTable::defer_if_reserved(const WriteBuffer& writes, std::uint64_
     return false;
   }
   const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
-    return candidate.is_active && candidate.reservation.keys.intersects(writes);
+    return candidate.is_active && writes.intersects(candidate.reservation.keys);
   });
   if (entry == entries_.end()) {
     return false;

@@ -7,9 +7,9 @@
 #include <mutex>
 #include <vector>
 
+#include "certification/key_interval_set.h"
 #include "common/executor.h"
 #include "runtime/worker_thread.h"
-#include "transaction/key_interval_set.h"
 #include "transaction/write_buffer.h"
 
 namespace quorate {

@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "certification/key_interval_set.h"
 #include "storage/staged_mutations.h"
-#include "transaction/key_interval_set.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {

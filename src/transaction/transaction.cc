@@ -213,6 +213,11 @@ bool Transaction::contains(std::string_view key, ReadMode mode) {
   return read_visible_row(*state_, key, nullptr, mode).is_present();
 }
 
+SequenceNumber Transaction::read_committed_version(std::string_view key) {
+  certify_key(key);
+  return read_row(*state_->snapshot, key, nullptr).sequence_number;
+}
+
 Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
   auto cursor = std::make_unique<Cursor::State>();
   cursor->direction = direction;

@@ -100,6 +100,9 @@ class Transaction {
   [[nodiscard]] bool get(std::string_view key, std::string& value, ReadMode mode = {},
                          WallTime* expiry = nullptr);
   [[nodiscard]] bool contains(std::string_view key, ReadMode mode = {});
+  // The commit that wrote the snapshot's row, or zero if it is absent. Ignores the transaction's
+  // own writes. Certified at every level.
+  [[nodiscard]] SequenceNumber read_committed_version(std::string_view key);
   // Copies the bounds of `range`.
   [[nodiscard]] Cursor scan(KeyRange range, ScanDirection direction = ScanDirection::forward,
                             ReadMode mode = {});

@@ -158,6 +158,20 @@ std::unique_ptr<RowIterator> WriteBuffer::scan(KeyRange range, ScanDirection dir
              : nullptr;
 }
 
+bool WriteBuffer::intersects(const KeyIntervalSet& keys) const {
+  if (index_.estimate_key_count() > keys.get_intervals().size()) {
+    return std::ranges::any_of(keys.get_intervals(), [&](const KeyInterval& interval) {
+      return index_.contains_key_in({interval.begin, interval.end});
+    });
+  }
+  for (WriteIndex::Reader reader = index_.read_entries(); const auto entry = reader.read_next();) {
+    if (keys.contains(entry->key)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void WriteBuffer::spill_to_files(const std::filesystem::path& directory,
                                  std::size_t max_tree_size) {
   arena_.spill_full_regions(directory);

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "certification/key_interval_set.h"
 #include "storage/snapshot.h"
 #include "transaction/transaction.h"
 #include "transaction/write_arena.h"
@@ -52,7 +53,8 @@ class WriteBuffer {
 
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
-  // Includes a key whose writes were all rolled back.
+  // Both include a key whose writes were all rolled back.
+  [[nodiscard]] bool intersects(const KeyIntervalSet& keys) const;
   [[nodiscard]] bool contains_key(std::string_view key) const {
     return index_.find_entry(key).has_value();
   }

@@ -24,6 +24,14 @@ class RerunTest : public testing::Test {
   void commit_winner(const std::string& text) {
     ASSERT_EQ(winner.run_query(text).find("E("), std::string::npos);
   }
+  // Returns the replies to `text`, which runs in a transaction whose first attempt loses.
+  std::string run_losing_query(const std::string& text) {
+    const std::string prefix = "1 2 C(UPDATE 1) ";
+    client.exchange(make_statement("UPDATE counters SET n = n + 1 WHERE id = 1"));
+    commit_winner(increment);
+    const std::string replies = client.run_query(text);
+    return replies.starts_with(prefix) ? replies.substr(prefix.size()) : replies;
+  }
   std::string read_counter() { return winner.run_query("SELECT n FROM counters WHERE id = 1"); }
   std::uint64_t get_sequencer_rerun_count() {
     return node.database.get_transaction_manager().get_statistics().rerun_count;
@@ -78,6 +86,108 @@ TEST_F(RerunTest, LastValueNamesTheRowThatTheRerunInserted) {
   commit_winner(increment);
   EXPECT_EQ(client.exchange(sync_message), "1 2 C(INSERT 0 1) 1 2 D(3) C(UPDATE 1) Z(I)");
   EXPECT_EQ(client.run_query("SELECT id = lastval() FROM events"), "T D(t) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, RerunStartsFromTheSequenceValuesOfTheFirstAttempt) {
+  client.run_query("CREATE SEQUENCE other START 500; SELECT nextval('events_id_seq')");
+  EXPECT_EQ(run_losing_query("UPDATE counters SET n = lastval() + 10 WHERE id = 2 RETURNING n;"
+                             "SELECT nextval('other') >= 500"),
+            "T D(11) C(UPDATE 1) T D(t) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, RerunEvaluatesExecuteArgumentsAgain) {
+  client.run_query("PREPARE store(int) AS UPDATE counters SET n = $1 WHERE id = 2");
+  EXPECT_EQ(run_losing_query("INSERT INTO events DEFAULT VALUES; EXECUTE store(lastval())"),
+            "C(INSERT 0 1) C(UPDATE 1) Z(I)");
+  EXPECT_EQ(client.run_query("SELECT n = e.id FROM counters c, events e WHERE c.id = 2"),
+            "T D(t) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, RerunContinuesTheSeededRandomSequence) {
+  client.run_query("SELECT setseed(0.5)");
+  const std::string first_expected = client.run_query("SELECT random()");
+  const std::string second_expected = client.run_query("SELECT random()");
+  client.run_query("SELECT setseed(0.5)");
+  EXPECT_EQ(run_losing_query("SELECT random()"), first_expected);
+  EXPECT_EQ(client.run_query("SELECT random()"), second_expected);
+}
+
+TEST_F(RerunTest, RerunStartsFromTheSettingsOfTheFirstAttempt) {
+  client.run_query("SET app.trace = 'a'");
+  EXPECT_EQ(run_losing_query(
+                "SELECT set_config('app.trace', current_setting('app.trace') || 'b', false)"),
+            "T D(ab) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, RerunDoesNotRepeatAnEarlierTransactionOfTheSameQuery) {
+  // setval() restarts its transaction on a linearizable snapshot.
+  client.exchange(make_statement(increment));
+  EXPECT_EQ(client.run_query("COMMIT; " + increment + "; SELECT setval('events_id_seq', 5)"),
+            "1 2 D(2) C(UPDATE 1) N(25P01) C(COMMIT) T D(3) C(UPDATE 1) T D(5) C(SELECT 1) Z(I)");
+  EXPECT_EQ(node.engine.get_statistics().local_rerun_count, 1);
+  client.run_query("BEGIN");
+  EXPECT_EQ(client.run_query(increment + "; COMMIT; SELECT setval('events_id_seq', 6)"),
+            "T D(4) C(UPDATE 1) C(COMMIT) T D(6) C(SELECT 1) Z(I)");
+  EXPECT_EQ(client.run_query("SELECT 1; SELECT 2"), "T D(1) C(SELECT 1) T D(2) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, SetvalTakesEffectOnce) {
+  client.run_query("SELECT setval('events_id_seq', 100)");
+  client.exchange(
+      make_statement("SELECT setval('events_id_seq', last_value + 10) FROM events_id_seq") +
+      make_statement(increment));
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(sync_message),
+            "1 2 D(110) C(SELECT 1) 1 2 D(2) C(UPDATE 1) E(40001) Z(I)");
+  EXPECT_EQ(client.run_query("SELECT nextval('events_id_seq')"), "T D(111) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, SetvalDoesNotStoreAValueFromStaleRows) {
+  client.run_query("SELECT setval('events_id_seq', 100)");
+  client.run_query("BEGIN; SELECT 1");
+  commit_winner("UPDATE counters SET n = 100");
+  EXPECT_EQ(client.run_query("SELECT setval('events_id_seq', max(n)) FROM counters"),
+            "T E(40001) Z(E)");
+  EXPECT_EQ(winner.run_query("SELECT nextval('events_id_seq')"), "T D(101) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, SnapshotFromBeforeASequenceRestartDrawsNoValue) {
+  commit_winner("SELECT nextval('events_id_seq')");
+  client.run_query("BEGIN; SELECT 1");
+  commit_winner("ALTER SEQUENCE events_id_seq RESTART WITH 1000");
+  EXPECT_EQ(client.run_query("SELECT nextval('events_id_seq')"), "T E(40001) Z(E)");
+}
+
+TEST_F(RerunTest, NextvalFromAnAbandonedBlockIsNotReturned) {
+  commit_winner("SELECT nextval('events_id_seq') FROM generate_series(1, 3)");
+  client.exchange(make_statement("SELECT 1"));
+  commit_winner("ALTER SEQUENCE events_id_seq RESTART WITH 1000");
+  EXPECT_EQ(client.run_query("SELECT nextval('events_id_seq')"),
+            "1 2 D(1) C(SELECT 1) T D(1000) C(SELECT 1) Z(I)");
+}
+
+TEST_F(RerunTest, RerunDescribesTheResultAgainAfterASchemaChange) {
+  client.exchange(make_statement("SELECT 1"));
+  commit_winner("ALTER TABLE counters ADD note text DEFAULT 'new'");
+  EXPECT_EQ(client.run_query("UPDATE counters SET n = 5 WHERE id = 1 RETURNING *"),
+            "1 2 D(1) C(SELECT 1) T D(1,5,new) C(UPDATE 1) Z(I)");
+}
+
+TEST_F(RerunTest, RerunDecodesParametersWithTheNewCatalog) {
+  commit_winner("CREATE TYPE state AS ENUM ('a', 'b'); ALTER TABLE counters ADD s state");
+  client.exchange(make_statement("UPDATE counters SET s = $1 WHERE id = 1 RETURNING s", {"a"}));
+  commit_winner(
+      "ALTER TYPE state RENAME VALUE 'a' TO 'old';"
+      "ALTER TYPE state RENAME VALUE 'b' TO 'a';" +
+      increment);
+  EXPECT_EQ(client.exchange(sync_message), "1 2 D(a) C(UPDATE 1) Z(I)");
+}
+
+TEST_F(RerunTest, FlushBeforeTheFirstQueryAllowsARerun) {
+  EXPECT_EQ(client.exchange(make_parse("", increment) + make_bind("", {}) + flush_message), "1 2");
+  client.exchange(make_execute());
+  commit_winner(increment);
+  EXPECT_EQ(client.exchange(sync_message), "D(3) C(UPDATE 1) Z(I)");
 }
 
 TEST_F(RerunTest, StatementThatNeedsItsSessionRunsLocally) {

@@ -8,6 +8,7 @@
 #include "runtime/worker_thread.h"
 #include "storage/memory_storage.h"
 #include "transaction/commit_channel.h"
+#include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
 #include "transaction/transaction_manager.h"
 
@@ -89,6 +90,27 @@ TEST_P(InterruptionTest, WaitThatCannotCommitIsCanceled) {
     Transaction staged = manager.begin({.client = &client});
     staged.put("a", std::string(max_direct_mutations_size, 'v'));
     EXPECT_THROW(staged.commit(), CanceledError);
+  });
+}
+
+TEST_P(InterruptionTest, OutcomeThatArrivesWithTheInterruptionIsReturned) {
+  struct RacingClient final : TransactionClient {
+    [[nodiscard]] bool is_interrupted() const override {
+      if (callback) {
+        std::exchange(callback, nullptr)({.kind = OutcomeKind::committed});
+      }
+      return true;
+    }
+    [[noreturn]] void throw_interruption() override { throw CanceledError(); }
+
+    mutable OutcomeCallback callback;
+  };
+  run_test_body([] {
+    RacingClient racing_client;
+    const std::optional<Outcome> outcome = wait_for_outcome(
+        &racing_client, Duration::zero(),
+        [&](OutcomeCallback callback) { racing_client.callback = std::move(callback); });
+    EXPECT_EQ(outcome.value_or(Outcome{}).kind, OutcomeKind::committed);
   });
 }
 

@@ -4,10 +4,10 @@
 
 #include <gtest/gtest.h>
 
+#include "certification/key_interval_set.h"
 #include "storage/memory_storage.h"
 #include "transaction/commit_channel.h"
 #include "transaction/key_cover.h"
-#include "transaction/key_interval_set.h"
 #include "transaction/limits.h"
 #include "transaction/local_database.h"
 #include "transaction/transaction_manager.h"

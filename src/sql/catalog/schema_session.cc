@@ -75,11 +75,6 @@ void SchemaSession::finish_rollback() {
   constraint_timing = {};
 }
 
-void SchemaSession::discard_sequence_state() {
-  current_sequence_values.clear();
-  last_sequence_oid = 0;
-}
-
 std::span<const EnumLabel> SchemaSession::get_enum_labels(Oid enum_oid) const {
   const EnumDescriptor* enumeration =
       context_.catalog != nullptr ? context_.catalog->find_enum(enum_oid) : nullptr;

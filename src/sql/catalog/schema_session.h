@@ -67,9 +67,6 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   void finish_commit();
   void finish_rollback();
 
-  // For DISCARD SEQUENCES and DISCARD ALL.
-  void discard_sequence_state();
-
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const override;
   [[nodiscard]] std::optional<std::string> find_object_name(Type reference_type,
                                                             Oid oid) const override;
@@ -88,9 +85,6 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   void defer_check(DeferredCheck check);
   void add_post_commit_task(std::function<void(StatementContext&)> task);
 
-  // The results of nextval, for currval and lastval.
-  std::map<Oid, std::int64_t> current_sequence_values;
-  Oid last_sequence_oid = 0;
   // By counter_id, for each sequence that the transaction has used: the count of setval calls that
   // its values must reflect.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> sequence_reset_counts;

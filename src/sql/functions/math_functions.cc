@@ -112,9 +112,9 @@ void seed_random_state(std::array<std::uint64_t, 2>& state, std::uint64_t seed) 
 }
 
 Value generate_random(const FunctionCall& call) {
-  auto& [first, second] = call.context.random_state;
+  auto& [first, second] = call.context.variables.random_state;
   if (first == 0 && second == 0) {
-    seed_random_state(call.context.random_state, generate_random_id());
+    seed_random_state(call.context.variables.random_state, generate_random_id());
   }
   const std::uint64_t bits = std::rotl(first * 5, 7) * 9;
   second ^= first;
@@ -129,7 +129,7 @@ Value set_random_seed(const FunctionCall& call) {
                     "setseed parameter {} is out of allowed range [-1,1]", call.get_double(0));
   }
   seed_random_state(
-      call.context.random_state,
+      call.context.variables.random_state,
       static_cast<std::uint64_t>(static_cast<std::int64_t>((0x1p52 - 1) * call.get_double(0))));
   return Value::from_string("");
 }

@@ -65,6 +65,9 @@ struct CompiledStatement {
 
 using StatementPointer = std::shared_ptr<const CompiledStatement>;
 
+// Whether the catalog may be needed to parse or format a value of `type`.
+[[nodiscard]] bool depends_on_catalog(Type type);
+
 // Returns an unplanned statement. `text` parses to `parsed`, whose node is null if there is none.
 [[nodiscard]] StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,
                                                   std::span<const Type> type_hints);

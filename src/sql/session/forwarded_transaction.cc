@@ -24,12 +24,6 @@ bool is_data_error(const SqlError& error) {
   return error_class == "21" || error_class == "22" || error_class == "23";
 }
 
-// The origin parses and formats those values with its own catalog.
-bool may_hold_enum(Type type) {
-  constexpr Type record_array{2287};
-  return type.oid >= first_user_oid || type.is(types::record) || type.is(record_array);
-}
-
 }  // namespace
 
 std::optional<std::string> ForwardedTransactionExecutor::execute(Transaction& transaction,
@@ -67,7 +61,7 @@ std::optional<std::string> ForwardedTransactionExecutor::execute(Transaction& tr
   if (transaction.get_written_byte_count() > max_forwarded_size) {
     return std::nullopt;
   }
-  result.sequences = {std::move(schema.current_sequence_values), schema.last_sequence_oid};
+  result.sequences = std::move(environment_->get_evaluation().variables.sequences);
   return encode(result);
 }
 
@@ -93,8 +87,7 @@ void ForwardedTransactionExecutor::adopt_session(ForwardedTransaction& request) 
   }
   EvaluationContext& evaluation = environment_->get_evaluation();
   evaluation.transaction_time = evaluation.statement_time = request.transaction_time;
-  environment_->get_schema().current_sequence_values = std::move(request.sequences.current_values);
-  environment_->get_schema().last_sequence_oid = request.sequences.last_sequence_oid;
+  evaluation.variables = {.sequences = std::move(request.sequences)};
   interrupt_check_count_ = 0;
   result_size_ = 0;
 }
@@ -115,8 +108,8 @@ ForwardedStatementResult ForwardedTransactionExecutor::run_statement(
                           &ResultColumn::type)) {
     throw_unsupported("forwarding a statement whose parameter or result types differ");
   }
-  if (!has_origins_catalog && (std::ranges::any_of(statement.parameter_types, may_hold_enum) ||
-                               std::ranges::any_of(statement.result_types, may_hold_enum))) {
+  if (!has_origins_catalog && (std::ranges::any_of(statement.parameter_types, depends_on_catalog) ||
+                               std::ranges::any_of(statement.result_types, depends_on_catalog))) {
     throw_unsupported("forwarding enum values to another version of the catalog");
   }
 

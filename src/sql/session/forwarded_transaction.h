@@ -23,13 +23,6 @@ inline constexpr std::size_t max_forwarded_size = std::size_t{256} << 10U;
 // Interrupt checks occur about once per 256 rows.
 inline constexpr std::uint32_t max_forwarded_interrupt_check_count = 16;
 
-struct SequenceState {
-  std::map<Oid, std::int64_t> current_values;
-  Oid last_sequence_oid = 0;
-
-  void serialize(auto& archive) { archive(current_values, last_sequence_oid); }
-};
-
 struct ForwardedStatement {
   std::string_view text;
   std::vector<Type> parameter_types;
@@ -53,7 +46,7 @@ struct ForwardedTransaction {
   Oid role_oid = 0;
   decltype(Settings::values) settings;
   WallTime transaction_time;
-  SequenceState sequences;
+  SequenceValues sequences;
   std::vector<ForwardedStatement> statements;
 
   void serialize(auto& archive) {
@@ -76,7 +69,7 @@ struct ForwardedResult {
   std::vector<ForwardedStatementResult> statements;
   // Of the next statement or, after the last, of the deferred checks. Nothing was written.
   std::optional<SqlError> error;
-  SequenceState sequences;
+  SequenceValues sequences;
 
   void serialize(auto& archive) { archive(statements, error, sequences); }
 };

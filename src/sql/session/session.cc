@@ -32,12 +32,6 @@ Portal& resolve_portal(SessionState& session, std::string_view name) {
   return *portal;
 }
 
-void replace_prepared_statement(SessionState& session, std::string_view name,
-                                std::optional<PreparedStatement> statement) {
-  session.rerun_log.add_change(
-      name, session.prepared_statements.replace_statement(name, std::move(statement)));
-}
-
 // Needs an attached transaction.
 void validate_plan(SessionState& session, PreparedStatement& prepared) {
   if (prepared.has_fixed_types) {
@@ -88,6 +82,7 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
       monitor(environment),
       transaction(environment, monitor) {
   environment.get_evaluation().set_service(this);
+  environment.get_evaluation().begin_irreversible_effect = [this] { begin_irreversible_effect(); };
 }
 
 void Session::State::begin_work() {
@@ -110,6 +105,30 @@ void Session::State::send_command_complete(std::string_view tag) {
   completion_end = channel.get_output_position();
 }
 
+void Session::State::replace_prepared_statement(std::string_view name,
+                                                std::optional<PreparedStatement> statement) {
+  restart_point.record_replacement(
+      name, prepared_statements.replace_statement(name, std::move(statement)));
+}
+
+void Session::State::forbid_rerun() {
+  ++irreversible_effect_count;
+  restart_point.forbid_restart();
+  rerun_log.disable();
+}
+
+// A restart costs the same barrier as a confirmation, and cannot fail on rows that keep changing.
+void Session::State::begin_irreversible_effect() {
+  Transaction& snapshot = *environment.get_context().transaction;
+  if (!restart_point.is_attempt_linearizable()) {
+    if (restart_point.can_restart()) {
+      throw ConflictError({}, {}, snapshot.get_snapshot_sequence_number());
+    }
+    snapshot.confirm_reads();
+  }
+  forbid_rerun();
+}
+
 Session::~Session() {
   roll_back_transaction(*state_);
 }
@@ -119,6 +138,30 @@ void Session::prefetch_state() const {
   add_fiber_working_set(state_.get(), sizeof(State));
   add_fiber_working_set(record_, sizeof(SessionRecord));
   prefetch_bytes(statement_table_, statement_table_size_);
+}
+
+bool Session::begin_message() {
+  return state_->restart_point.advance_point(0);
+}
+
+bool Session::can_restart() const {
+  return state_->restart_point.can_restart();
+}
+
+void Session::forbid_restart() {
+  state_->restart_point.forbid_restart();
+}
+
+void Session::restart_transaction(const ConflictError& conflict) {
+  state_->restart_point.restart_transaction(conflict.barrier_sequence_number);
+}
+
+bool Session::restarts_within_query() const {
+  return state_->restart_point.get_statement_index() > 0;
+}
+
+void Session::finish_restart() {
+  state_->monitor.end_restart();
 }
 
 void Session::execute_simple_query(std::string_view text) {
@@ -154,12 +197,12 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
     }
   } catch (...) {
     if (name.empty()) {
-      replace_prepared_statement(session, name, std::nullopt);
+      session.replace_prepared_statement(name, std::nullopt);
     }
     throw;
   }
   session.prepared_statements.check_new_name(name);
-  replace_prepared_statement(session, name, std::move(prepared));
+  session.replace_prepared_statement(name, std::move(prepared));
   const auto& statements = session.prepared_statements.get_statements();
   // The table's control bytes precede its first entry.
   statement_table_ = reinterpret_cast<const char*>(&*statements.begin()) - cache_line_size;
@@ -234,7 +277,7 @@ void Session::execute_portal(std::string_view name, std::uint32_t max_row_count)
 }
 
 void Session::close_statement(std::string_view name) {
-  replace_prepared_statement(*state_, name, std::nullopt);
+  state_->replace_prepared_statement(name, std::nullopt);
 }
 
 void Session::close_portal(std::string_view name) {
@@ -284,6 +327,7 @@ void Session::report_current_exception() {
 TransactionStatus Session::finish_request() {
   SessionState& session = *state_;
   session.has_multiple_statements = false;
+  session.restart_point.forbid_restart();
   if (session.reported_settings != session.environment.share_settings()) {
     report_changed_settings(session);
   }

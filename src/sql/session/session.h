@@ -12,6 +12,7 @@
 
 #include "sql/session/client_channel.h"
 #include "sql/session/engine.h"
+#include "transaction/errors.h"
 
 namespace quorate::sql {
 
@@ -73,6 +74,20 @@ class Session {
 
   // Call when a fiber starts to serve the session. See add_fiber_working_set().
   void prefetch_state() const;
+
+  // Call before each message. Returns true if a restart would begin with this message.
+  [[nodiscard]] bool begin_message();
+  // Whether a ConflictError may be followed by restart_transaction() instead of being reported.
+  [[nodiscard]] bool can_restart() const;
+  // The caller has not kept the messages that a restart needs.
+  void forbid_restart();
+  // Undoes the messages since begin_message() last returned true. The caller handles them again,
+  // and then calls finish_restart().
+  void restart_transaction(const ConflictError& conflict);
+  // Whether an earlier statement of the last Query message ended a transaction. Only that message
+  // is then handled again.
+  [[nodiscard]] bool restarts_within_query() const;
+  void finish_restart();
 
   // Runs the statements of `text`, and commits unless a transaction block stays open.
   void execute_simple_query(std::string_view text);

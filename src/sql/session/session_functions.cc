@@ -118,6 +118,7 @@ std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
     throw SqlError(SqlState::insufficient_privilege,
                    "must be a member of the role whose session is being signaled");
   }
+  session.forbid_rerun();
   return target;
 }
 

@@ -14,6 +14,7 @@
 #include "sql/session/implicit_rerun.h"
 #include "sql/session/portal.h"
 #include "sql/session/prepared_statements.h"
+#include "sql/session/restart_point.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
 #include "sql/session/statement_environment.h"
@@ -30,6 +31,13 @@ struct Session::State {
   // Sends a WARNING for SQLSTATE classes 01 and 25, otherwise a NOTICE, if the settings allow.
   void send_notice(const SqlError& notice);
   void send_command_complete(std::string_view tag);
+  // Nullopt removes the statement.
+  void replace_prepared_statement(std::string_view name,
+                                  std::optional<PreparedStatement> statement);
+  // The transaction has an effect that cannot be undone, so it must not run again.
+  void forbid_rerun();
+  // See EvaluationContext::begin_irreversible_effect.
+  void begin_irreversible_effect();
   // Whether statements share a transaction on purpose: in a block, or in one Query message.
   [[nodiscard]] bool is_in_statement_group() const {
     return transaction.is_in_block() || has_multiple_statements;
@@ -41,7 +49,11 @@ struct Session::State {
   SessionTransaction transaction;
   PortalSet portals;
   PreparedStatementSet prepared_statements;
+  RestartPoint restart_point{*this};
   RerunLog rerun_log;
+  // Counts the calls of forbid_rerun().
+  std::uint32_t irreversible_effect_count = 0;
+  bool was_forwarding_declined = false;
   bool has_multiple_statements = false;
   // The output positions of the current statement's CommandComplete, if it has been sent.
   std::optional<std::uint64_t> completion_begin;

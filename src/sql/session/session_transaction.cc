@@ -6,6 +6,25 @@
 
 namespace quorate::sql {
 
+void SessionTransaction::begin_rerun(SequenceNumber barrier_sequence_number) {
+  rerun_barrier_ = barrier_sequence_number;
+  EvaluationContext& evaluation = environment_.get_evaluation();
+  evaluation.statement_time = SystemClock().get_wall_time();
+  ensure_active(evaluation.statement_time);
+}
+
+SessionCheckpoint SessionTransaction::create_checkpoint() const {
+  return {environment_.share_settings(), initial_settings_, lasting_settings_,
+          environment_.get_evaluation().variables};
+}
+
+void SessionTransaction::restore_checkpoint(const SessionCheckpoint& checkpoint) {
+  environment_.use_settings(checkpoint.settings);
+  initial_settings_ = checkpoint.initial_settings;
+  lasting_settings_ = checkpoint.lasting_settings;
+  environment_.get_evaluation().variables = checkpoint.variables;
+}
+
 void SessionTransaction::fail_block() {
   status_ = TransactionStatus::failed;
   if (savepoints_.empty()) {
@@ -27,29 +46,35 @@ void SessionTransaction::finish_transaction(bool is_committed) {
     savepoints_ = std::vector<Savepoint>();
   }
   snapshot_error_ = nullptr;
+  rerun_barrier_.reset();
   status_ = TransactionStatus::idle;
   is_active_ = false;
 }
 
-Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
-                                              bool is_retried_by_client) const {
+Transaction SessionTransaction::take_snapshot(SnapshotRequest request, bool is_retried_by_client) {
   const Settings& settings = environment_.get_settings();
   const bool is_serializable = settings.is_serializable_now();
-  return environment_.get_engine().transaction_manager.begin(
+  request.is_fresh = request.is_fresh || rerun_barrier_;
+  Transaction snapshot = environment_.get_engine().transaction_manager.begin(
       {.isolation_level = is_serializable ? IsolationLevel::serializable : IsolationLevel::snapshot,
        .is_linearizable = request.is_fresh,
-       .barrier_sequence_number = request.barrier_sequence_number,
+       .barrier_sequence_number = rerun_barrier_.value_or(SequenceNumber()),
        .allows_stale_reads = settings.allows_stale_reads && !request.is_fresh,
        .starts_with_write = request.is_for_write,
        .client = &client_,
        .is_retried_by_client = is_retried_by_client});
+  if (rerun_barrier_) {
+    rerun_barrier_ = snapshot.get_snapshot_sequence_number();
+  }
+  return snapshot;
 }
 
 void SessionTransaction::open_snapshot(SnapshotRequest request) {
   if (snapshot_error_) {
     std::rethrow_exception(snapshot_error_);
   }
-  request.is_fresh = request.is_fresh || environment_.get_settings().is_linearizable;
+  request.is_fresh =
+      request.is_fresh || rerun_barrier_ || environment_.get_settings().is_linearizable;
   if (snapshot_ && request.is_fresh && !is_snapshot_fresh_) {
     if (has_used_snapshot) {
       throw SqlError(SqlState::active_sql_transaction,
@@ -59,7 +84,7 @@ void SessionTransaction::open_snapshot(SnapshotRequest request) {
   }
   if (!snapshot_) {
     // A reservation helps only the next local attempt. A forwarded one would never release it.
-    const bool retries_locally = is_in_block() || request.is_rerun ||
+    const bool retries_locally = is_in_block() || rerun_barrier_ ||
                                  !environment_.get_settings().retries_implicit_transactions;
     snapshot_.emplace(take_snapshot(request, retries_locally));
     is_snapshot_fresh_ = request.is_fresh;

@@ -19,9 +19,14 @@ struct SnapshotRequest {
   bool is_for_write = false;
   // Linearizable, whatever quorate.read_consistency says.
   bool is_fresh = false;
-  bool is_rerun = false;
-  // See TransactionOptions.
-  SequenceNumber barrier_sequence_number;
+};
+
+// What statements can change in a session, apart from its prepared statements and portals.
+struct SessionCheckpoint {
+  std::shared_ptr<const Settings> settings;
+  std::shared_ptr<const Settings> initial_settings;
+  std::shared_ptr<const Settings> lasting_settings;
+  SessionVariables variables;
 };
 
 // A session's transaction as SQL sees it: its status, savepoints and transactional settings. The
@@ -38,6 +43,11 @@ class SessionTransaction {
       environment_.get_evaluation().transaction_time = current_time;
     }
   }
+  // Begins the next attempt of a transaction that was rolled back. Its snapshots are linearizable;
+  // see TransactionOptions::barrier_sequence_number.
+  void begin_rerun(SequenceNumber barrier_sequence_number);
+  [[nodiscard]] SessionCheckpoint create_checkpoint() const;
+  void restore_checkpoint(const SessionCheckpoint& checkpoint);
   // Turns the active transaction into a block.
   void begin_block() { status_ = TransactionStatus::in_block; }
   // Until a rollback, the block accepts no further statement.
@@ -49,7 +59,7 @@ class SessionTransaction {
   void open_snapshot(SnapshotRequest request);
   // Returns a snapshot that is not the transaction's, for catalog look-ups.
   [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
-                                          bool is_retried_by_client = false) const;
+                                          bool is_retried_by_client = false);
   // Both wait, and throw ConflictError if the answer to a write may come from a lagging snapshot.
   // Call the first before the client receives `error`, and the second before it receives results of
   // an implicit transaction ahead of its commit.
@@ -108,6 +118,8 @@ class SessionTransaction {
   bool has_write_statement_ = false;
   // No statement has used snapshot_ since the last confirm_error().
   bool is_error_confirmed_ = false;
+  // Set in a rerun. Zero until a barrier is known.
+  std::optional<SequenceNumber> rerun_barrier_;
   std::optional<Transaction> snapshot_;
   std::exception_ptr snapshot_error_;
   // Both are null until the transaction changes a setting. The second applies after a commit.

@@ -16,7 +16,7 @@ constexpr std::array<std::string_view, 3> transaction_mode_names{
 
 void change_settings(SessionState& session, bool is_local,
                      absl::FunctionRef<void(Settings&)> change) {
-  // A rerun gives all of its statements the same settings.
+  // The sequencer gives all statements of a request the same settings.
   if (!session.rerun_log.entries.empty()) {
     session.rerun_log.disable();
   }
@@ -264,12 +264,12 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       }
       session.portals.close_portals_if([](const Portal&) { return true; });
       session.prepared_statements.remove_named_statements();
-      session.environment.get_schema().discard_sequence_state();
+      session.environment.get_evaluation().variables.sequences = {};
       change_settings(session, false,
                       [&session](Settings& settings) { settings = *session.startup_settings; });
       return "DISCARD ALL";
     case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
-      session.environment.get_schema().discard_sequence_state();
+      session.environment.get_evaluation().variables.sequences = {};
       return "DISCARD SEQUENCES";
     case PG_QUERY__DISCARD_MODE__DISCARD_PLANS:
       // A plan depends only on its cache key and the catalog, so a new one would be identical.

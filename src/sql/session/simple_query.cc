@@ -139,8 +139,11 @@ void run_statements(SessionState& session, std::string_view text) {
     store_template(session, query, LiteralTemplate(text, query, *statements.front().node));
   }
   session.has_multiple_statements = statements.size() > 1;
-  for (const ParsedStatement& parsed : statements) {
-    if (&parsed != statements.data()) {
+  const std::size_t first_index = session.restart_point.get_statement_index();
+  for (std::size_t index = first_index; index < statements.size(); ++index) {
+    const ParsedStatement& parsed = statements[index];
+    if (index != first_index) {
+      session.restart_point.advance_point(index);
       session.monitor.end_work();
       session.begin_work();
     }
@@ -155,7 +158,7 @@ void run_statements(SessionState& session, std::string_view text) {
 
 void run_simple_query(SessionState& session, std::string_view text) {
   session.begin_work();
-  session.prepared_statements.replace_statement("", std::nullopt);
+  session.replace_prepared_statement("", std::nullopt);
   run_statements(session, text);
   if (session.transaction.is_in_block() || !session.transaction.is_active()) {
     return;

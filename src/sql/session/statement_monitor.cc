@@ -35,6 +35,9 @@ void StatementMonitor::register_session() {
 }
 
 void StatementMonitor::begin_work() {
+  if (is_restarting_) {
+    return;
+  }
   if (!std::exchange(is_in_request_, true)) {
     // A cancellation that arrived while the session was idle has no target.
     record_->is_cancel_requested.store(false, std::memory_order_relaxed);
@@ -45,7 +48,7 @@ void StatementMonitor::begin_work() {
 }
 
 void StatementMonitor::record_statement(const StatementPointer& statement) {
-  ++request_statement_count_;
+  request_statement_count_ += is_restarting_ ? 0 : 1;
   const EvaluationContext& evaluation = environment_.get_evaluation();
   const std::lock_guard lock(record_->mutex);
   SessionActivity& activity = record_->activity;
@@ -58,7 +61,7 @@ void StatementMonitor::record_statement(const StatementPointer& statement) {
 }
 
 void StatementMonitor::end_work() {
-  if (std::exchange(is_working_, false)) {
+  if (!is_restarting_ && std::exchange(is_working_, false)) {
     request_duration_ += SystemClock().get_monotonic_time() - work_start_time_;
   }
 }
@@ -72,6 +75,7 @@ void StatementMonitor::record_error(const SqlError& error) {
 }
 
 void StatementMonitor::finish_request(TransactionStatus status) {
+  end_restart();
   end_work();
   const Duration threshold = environment_.get_settings().slow_query_threshold;
   StatementPointer slow_statement;

@@ -28,6 +28,10 @@ class StatementMonitor final : public TransactionClient {
   void record_statement(const StatementPointer& statement);
   // Adds the time since begin_work() to the request's.
   void end_work();
+  // Between these, the statements that run again count as part of the work that met the conflict,
+  // and share its timeout.
+  void begin_restart() { is_restarting_ = true; }
+  void end_restart() { is_restarting_ = false; }
   void record_error(const SqlError& error);
   void finish_request(TransactionStatus status);
 
@@ -48,6 +52,7 @@ class StatementMonitor final : public TransactionClient {
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
   bool is_in_request_ = false;
   bool is_working_ = false;
+  bool is_restarting_ = false;
   bool is_registered_ = false;
   std::uint32_t interrupt_check_count_ = 0;
   std::uint32_t request_statement_count_ = 0;

@@ -21,7 +21,7 @@ class SessionUtilityClient final : public UtilityClient {
 
   void send_notice(const SqlError& notice) override { session_.send_notice(notice); }
   void begin_copy_in(std::size_t column_count, bool is_binary) override {
-    session_.rerun_log.disable();
+    session_.forbid_rerun();
     session_.channel.begin_copy_in(column_count,
                                    is_binary ? ValueFormat::binary : ValueFormat::text);
   }
@@ -56,7 +56,6 @@ void send_rows(SessionState& session, Portal& portal, std::uint32_t max_row_coun
   for (; portal.advance(); context.check_interrupts()) {
     session.channel.send_row(portal.get_row(), format, *context.evaluation);
     if (++row_count == max_row_count) {
-      session.rerun_log.has_suspended_portal = true;
       session.channel.send_portal_suspended();
       return;
     }
@@ -74,9 +73,7 @@ void send_rows(SessionState& session, Portal& portal, std::uint32_t max_row_coun
 
 void log_and_run_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   RerunLog& log = session.rerun_log;
-  if (session.transaction.is_in_block() ||
-      !session.environment.get_settings().retries_implicit_transactions ||
-      (!log.entries.empty() && !can_rerun(session))) {
+  if (!session.restart_point.can_restart()) {
     log.disable();
   }
   if (log.is_disabled) {
@@ -94,31 +91,10 @@ void log_and_run_statement(SessionState& session, Portal& portal, std::uint32_t 
   log.entries.back().output_end = session.channel.get_output_position();
 }
 
-// A lagging snapshot can cause an error that a current one does not, so a barrier confirms it.
-void run_and_confirm_violation(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  try {
-    run_with_snapshot(session, portal.statement->is_writing,
-                      [&] { log_and_run_statement(session, portal, max_row_count); });
-  } catch (const SqlError& error) {
-    session.transaction.confirm_error(error);
-    throw;
-  }
-}
-
 void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   portal.has_failed = true;
-  try {
-    run_and_confirm_violation(session, portal, max_row_count);
-  } catch (const ConflictError& conflict) {
-    // A statement that did not reach its own log entry leaves the previous one, which is complete.
-    const RerunLog& log = session.rerun_log;
-    if (!can_rerun(session) || log.has_suspended_portal || log.entries.back().output_end != 0) {
-      throw;
-    }
-    rerun_before_last_statement(session, conflict);
-    session.transaction.open_snapshot({});
-    log_and_run_statement(session, portal, max_row_count);
-  }
+  run_with_snapshot(session, portal.statement->is_writing,
+                    [&] { log_and_run_statement(session, portal, max_row_count); });
   portal.has_failed = false;
 }
 
@@ -126,7 +102,7 @@ void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_ro
   if (!portal.rows_plan && !describe_result(session, portal)) {
     throw SqlError(SqlState::object_not_in_prerequisite_state, "portal cannot be run again");
   }
-  session.rerun_log.disable();
+  session.forbid_rerun();
   if (portal.execution) {
     session.transaction.open_snapshot({});
   }
@@ -142,7 +118,7 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
   if (statement.kind == StatementKind::set) {
     return run_set_command(session, *node.variable_set_stmt);
   }
-  session.rerun_log.disable();
+  session.forbid_rerun();
   switch (statement.kind) {
     case StatementKind::prepare:
       return run_prepare_command(session, statement.parsed);
@@ -196,14 +172,19 @@ void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionR
   transaction.open_snapshot({.is_for_write = is_for_write});
   const bool can_replace = !transaction.has_used_snapshot && !transaction.is_snapshot_fresh();
   const std::uint64_t output_position = session.channel.get_output_position();
+  const std::uint32_t effect_count = session.irreversible_effect_count;
+  const SessionCheckpoint checkpoint =
+      can_replace ? transaction.create_checkpoint() : SessionCheckpoint();
   try {
     action();
   } catch (const SqlError& error) {
     if (!can_replace || !is_schema_error(error) ||
+        session.irreversible_effect_count != effect_count ||
         output_position < session.channel.get_flushed_position()) {
       throw;
     }
     transaction.discard_snapshot();
+    transaction.restore_checkpoint(checkpoint);
     try {
       transaction.open_snapshot({.is_for_write = is_for_write, .is_fresh = true});
     } catch (const TransactionError&) {

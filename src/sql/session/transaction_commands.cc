@@ -20,6 +20,7 @@ std::string run_begin_command(SessionState& session, const PgQuery__TransactionS
   session.transaction.confirm_answers();
   apply_transaction_modes(session, QUORATE_NODES(command, options), "");
   session.transaction.begin_block();
+  session.forbid_rerun();
   return command.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START ? "START TRANSACTION"
                                                                            : "BEGIN";
 }
@@ -45,6 +46,7 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
   if (is_chained) {
     transaction.ensure_active(session.environment.get_evaluation().statement_time);
     transaction.begin_block();
+    session.forbid_rerun();
     copy_transaction_modes(session, *settings);
   }
   return commits ? "COMMIT" : "ROLLBACK";
@@ -54,11 +56,12 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
 
 void commit_transaction(SessionState& session) {
   try {
-    commit_with_reruns(session);
+    commit_or_forward(session);
   } catch (...) {
     roll_back_transaction(session);
     throw;
   }
+  session.restart_point.forbid_restart();
   finish_transaction(session, true);
   session.environment.get_schema().finish_commit();
 }

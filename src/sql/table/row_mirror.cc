@@ -178,7 +178,7 @@ Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context
   evaluation.check_interrupts = context.evaluation->check_interrupts;
   // Otherwise random() would read the system's entropy source for each row.
   thread_local std::mt19937_64 generator(generate_random_id());
-  evaluation.random_state = {generator(), generator()};
+  evaluation.variables.random_state = {generator(), generator()};
   Row new_row(table_.columns.size());
   std::ranges::copy(row, new_row.begin());
   const ColumnIndex column = conversion_->column;

@@ -71,11 +71,21 @@ void check_interrupts_now(StatementContext& context) {
 }
 
 // Commits `update` apart from the caller's transaction, which a rollback therefore does not undo.
-void commit_separately(TransactionManager& transaction_manager, StatementContext& context,
-                       absl::FunctionRef<void(Transaction&)> update) {
+// Throws ConflictError if `sequence` has changed since the caller's snapshot: a restart removes the
+// counter that the old definition names, which would then count from its start again.
+void commit_separately(TransactionManager& transaction_manager, const Relation& sequence,
+                       StatementContext& context, absl::FunctionRef<void(Transaction&)> update) {
+  const std::string descriptor_key = make_descriptor_key(sequence.oid);
+  const SequenceNumber expected_version =
+      context.transaction->read_committed_version(descriptor_key);
   while (true) {
     Transaction transaction = transaction_manager.begin();
     transaction.require_certification();
+    if (const SequenceNumber version = transaction.read_committed_version(descriptor_key);
+        version != expected_version) {
+      throw ConflictError(descriptor_key, version,
+                          context.transaction->get_snapshot_sequence_number());
+    }
     update(transaction);
     try {
       transaction.commit();
@@ -92,6 +102,20 @@ void commit_separately(TransactionManager& transaction_manager, StatementContext
 void require_local_execution(const StatementContext& context) {
   if (context.transaction->is_forwarded()) {
     throw std::runtime_error("a forwarded request cannot wait for the commit of a sequence");
+  }
+}
+
+// The position is not certified, so a statement could otherwise store that of a lagging node.
+SequencePosition read_latest_position(const SequenceOptions& sequence, StatementContext& context) {
+  require_local_execution(context);
+  try {
+    Transaction transaction =
+        SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
+            {.is_linearizable = true});
+    return read_position(transaction, sequence);
+  } catch (const NotSyncedError&) {
+    // A stale read, outside the primary component.
+    return read_sequence_position(sequence, context);
   }
 }
 
@@ -134,9 +158,11 @@ Value get_next_value(const FunctionCall& call) {
   const Relation& sequence =
       resolve_sequence(context, call.get_integer(0), {Privilege::usage, Privilege::update});
   require_writable(context, "nextval");
-  // A value from before a concurrent restart or setval must not be committed after it.
+  // A value from before a concurrent restart or setval must not be committed after it, nor be
+  // the result of a statement that follows it on a lagging node.
   auto reset_count = session.sequence_reset_counts.find(sequence.sequence->counter_id);
   if (reset_count == session.sequence_reset_counts.end()) {
+    context.transaction->require_certification();
     context.transaction->certify_key(make_descriptor_key(sequence.oid));
     reset_count = session.sequence_reset_counts
                       .emplace(sequence.sequence->counter_id,
@@ -145,8 +171,8 @@ Value get_next_value(const FunctionCall& call) {
   }
   const std::int64_t value = session.get_service().get_sequence_allocator().allocate_value(
       sequence, reset_count->second, context);
-  session.current_sequence_values[sequence.oid] = value;
-  session.last_sequence_oid = sequence.oid;
+  call.context.variables.sequences.set_value(sequence.oid, value);
+  call.context.variables.sequences.last_sequence_oid = sequence.oid;
   return Value::from_integer(value);
 }
 
@@ -154,21 +180,24 @@ Value get_current_value(const FunctionCall& call) {
   auto& session = call.context.get_service<SchemaSession>();
   const Relation& sequence = resolve_sequence(session.get_context(), call.get_integer(0),
                                               {Privilege::usage, Privilege::select});
-  const auto found = session.current_sequence_values.find(sequence.oid);
-  if (found == session.current_sequence_values.end()) {
+  const std::optional value = call.context.variables.sequences.find_value(sequence.oid);
+  if (!value) {
     throw_sql_error(SqlState::object_not_in_prerequisite_state,
                     "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
   }
-  return Value::from_integer(found->second);
+  return Value::from_integer(*value);
 }
 
 Value get_last_value(const FunctionCall& call) {
   auto& session = call.context.get_service<SchemaSession>();
-  if (session.get_context().catalog->find_relation(session.last_sequence_oid) == nullptr) {
+  const SequenceValues& sequences = call.context.variables.sequences;
+  const std::optional value = sequences.find_value(sequences.last_sequence_oid);
+  if (!value ||
+      session.get_context().catalog->find_relation(sequences.last_sequence_oid) == nullptr) {
     throw_sql_error(SqlState::object_not_in_prerequisite_state,
                     "lastval is not yet defined in this session");
   }
-  return Value::from_integer(session.current_sequence_values[session.last_sequence_oid]);
+  return Value::from_integer(*value);
 }
 
 Value set_value(const FunctionCall& call) {
@@ -185,12 +214,13 @@ Value set_value(const FunctionCall& call) {
   }
   require_local_execution(context);
   const SequenceOptions& options = *sequence.sequence;
-  // The caller runs again if the sequence's definition, or the rows behind `value`, were stale.
   context.transaction->require_certification();
-  context.transaction->certify_key(make_descriptor_key(sequence.oid));
   context.transaction->uncertify_key(make_sequence_reset_key(options));
+  if (call.context.begin_irreversible_effect) {
+    call.context.begin_irreversible_effect();
+  }
   SequenceReset reset;
-  commit_separately(session.get_service().get_transaction_manager(), context,
+  commit_separately(session.get_service().get_transaction_manager(), sequence, context,
                     [&](Transaction& transaction) {
                       reset = {read_reset(transaction, options).count + 1, {value, is_used}};
                       transaction.put(make_sequence_reset_key(options), encode(reset));
@@ -198,7 +228,7 @@ Value set_value(const FunctionCall& call) {
                     });
   session.sequence_reset_counts[options.counter_id] = reset.count;
   if (is_used) {
-    session.current_sequence_values[sequence.oid] = value;
+    call.context.variables.sequences.set_value(sequence.oid, value);
   }
   return call[1];
 }
@@ -216,7 +246,7 @@ SequencePosition read_sequence_position(const SequenceOptions& sequence,
 
 VirtualRowProducer make_sequence_row_producer(const SequenceOptions& sequence) {
   return [sequence](StatementContext& context, auto emit_row) {
-    const SequencePosition position = read_sequence_position(sequence, context);
+    const SequencePosition position = read_latest_position(sequence, context);
     emit_row(std::array{Value::from_integer(position.value), Value::from_integer(0),
                         Value::from_bool(position.is_used)});
   };
@@ -288,7 +318,7 @@ SequenceAllocator::Block SequenceAllocator::reserve_block(const Relation& sequen
                                            previous_block.reservation_time + Duration(1))};
   const bool is_busy =
       block.reservation_time - previous_block.reservation_time < target_block_lifetime;
-  commit_separately(transaction_manager_, context, [&](Transaction& transaction) {
+  commit_separately(transaction_manager_, sequence, context, [&](Transaction& transaction) {
     block.reset_count = read_reset(transaction, options).count;
     const bool is_continuation = previous_block.matches_definition(options) &&
                                  previous_block.reset_count == block.reset_count;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "sql/types/session_variables.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/time_zone.h"
 #include "sql/types/type.h"
@@ -68,10 +68,12 @@ class EvaluationContext {
   WallTime transaction_time;
   WallTime statement_time;
   const TypeCatalog* catalog = nullptr;
-  // State of random(); 0 until it is first used or setseed() is called.
-  std::array<std::uint64_t, 2> random_state{};
+  SessionVariables variables;
   // Optional. Long-running functions call it periodically; it may suspend the fiber or throw.
   std::function<void()> check_interrupts;
+  // Optional. Called before an effect that no rollback undoes. It throws unless the transaction's
+  // reads are current, and keeps the transaction from running again afterwards.
+  std::function<void()> begin_irreversible_effect;
 
   [[nodiscard]] const ValueSettings& get_settings() const {
     static const ValueSettings default_settings;

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "certification/write_set.h"
-#include "transaction/write_buffer.h"
 
 namespace quorate {
 
@@ -29,8 +28,8 @@ class KeyIntervalSet {
   [[nodiscard]] bool is_empty() const { return intervals_.empty(); }
   [[nodiscard]] bool contains(std::string_view key) const;
   [[nodiscard]] bool intersects(const KeyIntervalSet& other) const;
-  // Includes the keys whose writes were rolled back.
-  [[nodiscard]] bool intersects(const WriteBuffer& writes) const;
+  // Ascending and disjoint.
+  [[nodiscard]] const std::vector<KeyInterval>& get_intervals() const { return intervals_; }
 
   void serialize(auto& archive) { archive(intervals_); }
 
@@ -38,7 +37,6 @@ class KeyIntervalSet {
   // Returns the first interval that ends after `key`, or null.
   [[nodiscard]] const KeyInterval* find_next_interval(std::string_view key) const;
 
-  // Ascending and disjoint.
   std::vector<KeyInterval> intervals_;
 };
 

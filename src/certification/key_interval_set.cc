@@ -1,4 +1,4 @@
-#include "transaction/key_interval_set.h"
+#include "certification/key_interval_set.h"
 
 #include <algorithm>
 #include <utility>
@@ -39,21 +39,6 @@ bool KeyIntervalSet::intersects(const KeyIntervalSet& other) const {
                                const KeyInterval* next = larger.find_next_interval(interval.begin);
                                return next != nullptr && next->begin < interval.end;
                              });
-}
-
-bool KeyIntervalSet::intersects(const WriteBuffer& writes) const {
-  const WriteIndex& index = writes.get_index();
-  if (index.estimate_key_count() > intervals_.size()) {
-    return std::ranges::any_of(intervals_, [&](const KeyInterval& interval) {
-      return index.contains_key_in({interval.begin, interval.end});
-    });
-  }
-  for (WriteIndex::Reader reader = index.read_entries(); const auto entry = reader.read_next();) {
-    if (contains(entry->key)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace quorate

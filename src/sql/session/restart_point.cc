@@ -1,0 +1,96 @@
+#include "sql/session/restart_point.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/session/session_state.h"
+#include "sql/session/transaction_commands.h"
+
+namespace quorate::sql {
+
+bool RestartPoint::advance_point(std::size_t statement_index) {
+  const SessionTransaction& transaction = session_.transaction;
+  if (!transaction.is_active()) {
+    is_allowed_ = true;
+    restart_count_ = 0;
+    session_.monitor.end_restart();
+  } else if (!is_allowed_ || transaction.has_used_snapshot || is_output_buffered()) {
+    return false;
+  }
+  statement_index_ = statement_index;
+  output_position_ = session_.channel.get_output_position();
+  checkpoint_ = transaction.create_checkpoint();
+  replacements_.clear();
+  portals_.clear();
+  if (transaction.is_active()) {
+    if (const Portal* unnamed_portal = session_.portals.find_portal("")) {
+      save_portal("", *unnamed_portal);
+    }
+    for (const auto& [name, portal] : session_.portals.get_named_portals()) {
+      save_portal(name, portal);
+    }
+  }
+  return true;
+}
+
+void RestartPoint::save_portal(std::string_view name, const Portal& portal) {
+  if (portal.is_held) {
+    return;
+  }
+  // Its Bind message is not handled again, so another catalog could not decode the parameters.
+  if (std::ranges::any_of(portal.statement->get_parameter_types(), depends_on_catalog)) {
+    is_allowed_ = false;
+  }
+  portals_.push_back({std::string(name), portal.statement, portal.parameters, portal.result_formats,
+                      portal.is_started});
+}
+
+void RestartPoint::record_replacement(std::string_view name,
+                                      std::optional<PreparedStatement> previous) {
+  if (is_allowed_) {
+    replacements_.push_back({std::string(name), std::move(previous)});
+  }
+}
+
+void RestartPoint::forbid_restart() {
+  is_allowed_ = false;
+  statement_index_ = 0;
+  portals_ = std::vector<BoundPortal>();
+  replacements_ = std::vector<Replacement>();
+}
+
+bool RestartPoint::is_output_buffered() const {
+  return output_position_ >= session_.channel.get_flushed_position();
+}
+
+bool RestartPoint::can_restart() const {
+  return is_allowed_ && restart_count_ < max_restart_count && is_output_buffered() &&
+         session_.environment.get_settings().retries_implicit_transactions;
+}
+
+bool RestartPoint::is_attempt_linearizable() const {
+  return restart_count_ > 0 && is_output_buffered();
+}
+
+void RestartPoint::restart_transaction(SequenceNumber barrier_sequence_number) {
+  ++restart_count_;
+  session_.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
+  roll_back_transaction(session_);
+  session_.channel.retract_output(output_position_);
+  for (; !replacements_.empty(); replacements_.pop_back()) {
+    session_.prepared_statements.replace_statement(replacements_.back().name,
+                                                   std::move(replacements_.back().previous));
+  }
+  for (const BoundPortal& saved : portals_) {
+    Portal& portal = session_.portals.create_portal(saved.name, saved.statement);
+    portal.parameters = saved.parameters;
+    portal.result_formats = saved.result_formats;
+    portal.is_started = saved.is_started;
+  }
+  session_.has_multiple_statements = false;
+  session_.transaction.restore_checkpoint(checkpoint_);
+  session_.transaction.begin_rerun(barrier_sequence_number);
+  session_.monitor.begin_restart();
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,76 @@
+#pragma once
+
+// After a conflict, a session returns to its state before the transaction, and its client's
+// messages are handled again. A later attempt therefore takes the same path as a first one: it
+// parses, describes and evaluates everything anew. See journal/implicit-reruns.md.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/session/portal.h"
+#include "sql/session/prepared_statements.h"
+#include "sql/session/session.h"
+#include "sql/session/session_transaction.h"
+
+namespace quorate::sql {
+
+// The client then gets 40001.
+inline constexpr int max_restart_count = 32;
+
+// The session state at the start of the current transaction. Not thread-safe.
+class RestartPoint {
+ public:
+  explicit RestartPoint(Session::State& session) : session_(session) {}
+
+  // Call before each message, and before each later statement of a Query message. Moves the point
+  // there, and returns true, if a transaction starts or if the client has received replies that
+  // precede the transaction's first query.
+  bool advance_point(std::size_t statement_index);
+  // Records that a prepared statement replaced `previous`.
+  void record_replacement(std::string_view name, std::optional<PreparedStatement> previous);
+  // The transaction has committed, or has had an effect that restart_transaction() does not undo.
+  void forbid_restart();
+
+  [[nodiscard]] bool can_restart() const;
+  // Undoes everything since the point, the output included. The next attempt reads a linearizable
+  // snapshot; see TransactionOptions::barrier_sequence_number. Precondition: can_restart().
+  void restart_transaction(SequenceNumber barrier_sequence_number);
+
+  [[nodiscard]] const SessionVariables& get_variables() const { return checkpoint_.variables; }
+  [[nodiscard]] int get_restart_count() const { return restart_count_; }
+  // Whether the snapshot was taken after a restart and the client has received nothing since.
+  // Errors and unchanged rows on it need no confirmation.
+  [[nodiscard]] bool is_attempt_linearizable() const;
+  // The statements of the current Query message that precede the point.
+  [[nodiscard]] std::size_t get_statement_index() const { return statement_index_; }
+
+ private:
+  struct BoundPortal {
+    std::string name;
+    StatementPointer statement;
+    std::vector<Value> parameters;
+    FormatList result_formats;
+    bool is_started = false;
+  };
+  struct Replacement {
+    std::string name;
+    std::optional<PreparedStatement> previous;
+  };
+
+  [[nodiscard]] bool is_output_buffered() const;
+  void save_portal(std::string_view name, const Portal& portal);
+
+  Session::State& session_;
+  bool is_allowed_ = false;
+  int restart_count_ = 0;
+  std::size_t statement_index_ = 0;
+  std::uint64_t output_position_ = 0;
+  SessionCheckpoint checkpoint_;
+  std::vector<BoundPortal> portals_;
+  std::vector<Replacement> replacements_;
+};
+
+}  // namespace quorate::sql
