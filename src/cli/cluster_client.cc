@@ -108,6 +108,11 @@ NodeStatus ClusterClient::find_synced_node() {
   if (best["state"] != "synced") {
     throw OperationError("no node is synced; {}", describe_state(best));
   }
+  if (best["cluster_name"] != configuration_.cluster_name) {
+    throw OperationError("cluster_name={:?}, but node {} belongs to cluster {:?}",
+                         configuration_.cluster_name, best.value("name", ""),
+                         best.value("cluster_name", ""));
+  }
   return best;
 }
 

@@ -118,12 +118,13 @@ void create_credentials(const Configuration& configuration) {
   }
   const std::vector<std::filesystem::path> paths = require_value(create_certificates(
       configuration.credentials_directory, configuration.cluster_name, requests));
-  fmt::print("Created {} certificates in {}\n", paths.size(),
-             configuration.credentials_directory.string());
+  fmt::print("Created {} certificates for cluster {} in {}\n", paths.size(),
+             configuration.cluster_name, configuration.credentials_directory.string());
 }
 
 void reload_node_certificates(const Configuration& configuration) {
   ClusterClient client(configuration);
+  fmt::print("Reloading the certificates of cluster {}\n", configuration.cluster_name);
   std::size_t failure_count = 0;
   for (const NodeConfiguration& node : configuration.nodes) {
     const auto expiry_time = client.call_node(node.name, ReloadCertificatesRequest{});
@@ -214,7 +215,7 @@ void reset_admin_password(const Configuration& configuration, const std::string&
       wait_for_password(client, status["name"], sequence_number);
     }
   }
-  fmt::print("Changed the password of role admin\n");
+  fmt::print("Changed the password of role admin in cluster {}\n", configuration.cluster_name);
 }
 
 bool wait_until_all_synced(const Configuration& configuration, Duration timeout) {

@@ -16,7 +16,6 @@ namespace {
 
 // The values of all commands' options.
 struct Arguments {
-  std::string configuration_path;
   std::string node_name;
   std::string directory;
   bool is_json = false;
@@ -75,11 +74,13 @@ class CommandLine {
   CLI::App* add_command(CLI::App* parent, const char* name, const char* description,
                         const std::function<void(const Configuration&)>& run) {
     CLI::App* command = parent->add_subcommand(name, description);
-    command->add_option("--config", arguments_.configuration_path, "The configuration file")
-        ->envname("QUORATE_CONFIG")
-        ->required();
-    return command->callback(
-        [this, run] { run(load_configuration(arguments_.configuration_path)); });
+    // CLI11 assigns the environment variable to the options of the commands that were not named
+    // too, so they must not share a variable.
+    const CLI::Option* path = command->add_option("--config", "The configuration file")
+                                  ->type_name("FILE")
+                                  ->envname("QUORATE_CONFIG")
+                                  ->required();
+    return command->callback([path, run] { run(load_configuration(path->as<std::string>())); });
   }
 
   CLI::App* require_node(CLI::App* command) {

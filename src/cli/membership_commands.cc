@@ -78,7 +78,8 @@ void add_node(const Configuration& configuration, const std::string& node_name) 
   NodeDescriptor learner = descriptor;
   learner.weight = 0;
   apply_change(client, {.node = learner});
-  fmt::print("Added node {} with weight 0; waiting for it to catch up\n", node_name);
+  fmt::print("Added node {} to cluster {} with weight 0; waiting for it to catch up\n", node_name,
+             configuration.cluster_name);
   // A snapshot of a large database may take hours.
   wait_until(Duration::max(), [&] {
     const NodeStatus status = client.fetch_status(node_name);
@@ -98,16 +99,18 @@ void update_node(const Configuration& configuration, const std::string& node_nam
   ClusterClient client(configuration);
   require_cluster_node(client.find_synced_node(), node_name);
   apply_change(client, {.node = descriptor});
-  fmt::print("Node {} has site {}, weight {} and peer_address {}\n", node_name, descriptor.site,
-             descriptor.weight, descriptor.peer_address);
+  fmt::print("Node {} of cluster {} has site {}, weight {} and peer_address {}\n", node_name,
+             configuration.cluster_name, descriptor.site, descriptor.weight,
+             descriptor.peer_address);
 }
 
 void remove_node(const Configuration& configuration, const std::string& node_name) {
   ClusterClient client(configuration);
   require_cluster_node(client.find_synced_node(), node_name);
   apply_change(client, {.node = {.name = node_name}, .is_removal = true});
-  fmt::print("Removed node {}. Stop it, and delete its [[nodes]] table from the file.\n",
-             node_name);
+  fmt::print(
+      "Removed node {} from cluster {}. Stop it, and delete its [[nodes]] table from the file.\n",
+      node_name, configuration.cluster_name);
 }
 
 }  // namespace quorate

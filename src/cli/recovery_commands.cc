@@ -97,9 +97,11 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
   data_directory.clear_flag(DirectoryFlag::diverged);
   data_directory.clear_flag(DirectoryFlag::recovery_incomplete);
   fmt::print(
-      "Node {} holds the data through sequence number {} ({}) as the new cluster {}.\n"
+      "Node {} holds the data through sequence number {} ({}) as cluster {}, with the new "
+      "cluster_id {}.\n"
       "Start it, and start every other configured node with an empty data directory.\n",
-      node.name, state.position.sequence_number, format_time(state.timestamp), cluster_id);
+      node.name, state.position.sequence_number, format_time(state.timestamp),
+      configuration.cluster_name, cluster_id);
 }
 
 NodeResources compute_offline_resources(const Configuration& configuration,

@@ -39,6 +39,30 @@ def test_init_needs_every_node_and_runs_once(create_cluster):
         cluster.nodes[0].open_connection(password=ADMIN_PASSWORD)
 
 
+def test_config_option_overrides_its_environment_variable(create_cluster):
+    production, staging = (
+        create_cluster(node_count=1, settings={"cluster_name": name}).initialize_cluster()
+        for name in ("production", "staging")
+    )
+    environment = os.environ | {
+        "QUORATE_CONFIG": str(production.configuration_path),
+        "QUORATE_ADMIN_PASSWORD": "replaced",
+    }
+    commands = ["config check", "certs create", "certs reload", "node update --node east-1"]
+    for command in [*commands, "password reset"]:
+        assert "cluster staging" in staging.run_command(*command.split(), env=environment).stdout
+    arguments = ["password", "reset", "--config", ""]
+    assert run_program("quorate", *arguments, env=environment, check=False).returncode != 0
+    staging.nodes[0].open_connection(password="replaced").close()
+    assert "cluster production" in run_program("quorate", "config", "check", env=environment).stdout
+
+    text = production.configuration_path.read_text()
+    production.configuration_path.write_text(text.replace('"production"', '"staging"'))
+    result = production.run_command("password", "reset", env=environment, check=False)
+    assert result.returncode == 1 and 'belongs to cluster "production"' in result.stderr
+    production.nodes[0].open_connection().close()
+
+
 def test_status_and_verify_report_a_stopped_node(cluster):
     stopped = cluster.find_follower()
     stopped.stop_process()
