@@ -38,7 +38,10 @@ public final class Scanner {
     this.depotId = depotId;
   }
 
-  /** Returns once the scan is committed, by this call or an earlier one. */
+  /**
+   * Returns once the scan is committed, by this call or an earlier one. After any exception the
+   * scan may still commit, so repeat it with the same deviceSequence.
+   */
   void recordScan(long deviceSequence, long parcelId) throws SQLException, InterruptedException {
     long startTime = System.nanoTime();
     while (true) {

@@ -28,7 +28,10 @@ class Scanner:
         self.connection: psycopg.Connection[Any] | None = None
 
     def record_scan(self, device_sequence: int, parcel_id: int, timeout: float = 120) -> None:
-        """Returns once the scan is committed, by this call or an earlier one."""
+        """Returns once the scan is committed, by this call or an earlier one.
+
+        After any exception the scan may still commit, so repeat it with the same device_sequence.
+        """
         deadline = time.monotonic() + timeout
         while True:
             try:

@@ -40,8 +40,9 @@ std::string_view get_hint(SqlState sqlstate) {
     case SqlState::cannot_connect_now:
       return "Use another node.";
     case SqlState::transaction_resolution_unknown:
-      return "The transaction may have committed. Check on another node, or resend it "
-             "idempotently.";
+      return "The transaction may have committed, or may still commit after a read has found "
+             "nothing. Resend it only if it inserts a unique key that the client chose, so that "
+             "at most one attempt commits.";
     default:
       return "";
   }
