@@ -20,6 +20,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} serves no clients."
+      - alert: QuorateNodeLagging
+        expr: quorate_lag_seconds > 0.5 and ignoring(state) quorate_state{state="synced"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lags by over 0.5 s; at 2 s it refuses clients."
       - alert: QuorateNoSpareNode
         expr: >
           quorate_tolerated_failures < 1 and quorate_member_nodes < quorate_configured_nodes

@@ -181,6 +181,24 @@ SequenceNumber GroupMember::get_quorum_applied_sequence_number() const {
   });
 }
 
+SequenceNumber GroupMember::compute_stable_upper_bound() const {
+  const View& view = context_.get_latest_view();
+  if (!has_live_sequencer() || view.nodes.empty()) {
+    return get_cluster_stable_sequence_number();
+  }
+  const LogPosition last_ordered_position =
+      role_ == Role::sequencer ? context_.get_last_position()
+                               : get_peers().at(sequencer_).get_status().last_position;
+  const auto get_upper_bound = [&](const ViewNode& node) {
+    const auto observation = context_.nodes.observe_node(node.id);
+    return (observation ? observation->acknowledged_position : last_ordered_position)
+        .sequence_number;
+  };
+  return std::max(get_cluster_stable_sequence_number(),
+                  std::min(last_ordered_position.sequence_number,
+                           view.find_quorum_sequence_number(get_upper_bound)));
+}
+
 bool GroupMember::has_live_sequencer() const {
   if (role_ != Role::follower || !sequencer_) {
     return role_ == Role::sequencer;

@@ -87,6 +87,10 @@ class GroupMember {
   [[nodiscard]] bool has_quorum() const;
   // True if it was within quorum_loss_timeout.
   [[nodiscard]] bool is_primary() const;
+  // When it last was; zero if never.
+  [[nodiscard]] MonotonicTime get_last_quorum_time() const {
+    return context_.last_quorum_time.value_or(MonotonicTime());
+  }
   [[nodiscard]] bool is_verified() const { return log_.is_verified(); }
   [[nodiscard]] bool is_disk_stalled() const {
     const GroupOptions& options = context_.options;
@@ -107,6 +111,8 @@ class GroupMember {
   [[nodiscard]] SequenceNumber get_cluster_stable_sequence_number() const {
     return log_.get_cluster_stable_sequence_number();
   }
+  // The highest entry that may be stable, if unreachable nodes have acknowledged everything.
+  [[nodiscard]] SequenceNumber compute_stable_upper_bound() const;
   [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const {
     return context_.nodes.get_peers();
   }

@@ -12,17 +12,15 @@ Applier::Applier(ReplicaContext& context, Origin& origin, MarkerHandler handle_m
       origin_(origin),
       handle_marker_(std::move(handle_marker)),
       state_(context.environment.storage.get_applied_state()),
-      view_(decode_applied_view(state_)),
-      last_progress_time_(context.current_time) {}
+      view_(decode_applied_view(state_)) {}
 
 void Applier::apply_stable_batches() {
   if (const ClusterVersion version = context_.group.get_log().get_stable_view().cluster_version;
       version > cluster_version_) {
     cluster_version_ = version;
   }
-  if (get_lag_entry_count() == 0) {
-    last_progress_time_ = context_.current_time;
-  }
+  context_.lag_meter.record_progress(context_.group.compute_stable_upper_bound(),
+                                     context_.group.get_last_quorum_time(), get_sequence_number());
   if (!is_busy_ && installation_) {
     start_installation();
   }
@@ -60,7 +58,6 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
     return;
   }
   is_busy_ = false;
-  last_progress_time_ = context_.current_time;
   state_ = std::move(result->state);
   context_.counters.applied_commit_count += result->commit_count;
   context_.counters.applied_conflict_count += result->conflict_count;
@@ -97,7 +94,6 @@ void Applier::start_installation() {
       [this, &storage, callback = std::move(installation.callback)](absl::Status status) mutable {
         is_busy_ = false;
         if (status.ok()) {
-          last_progress_time_ = context_.current_time;
           state_ = storage.get_applied_state();
           view_ = decode_applied_view(state_);
           context_.group.handle_installed_snapshot(state_.position, view_);
@@ -113,10 +109,6 @@ void Applier::start_installation() {
 
 std::uint64_t Applier::get_lag_entry_count() const {
   return context_.group.get_cluster_stable_sequence_number() - get_sequence_number();
-}
-
-bool Applier::is_stalled() const {
-  return context_.current_time - last_progress_time_ > context_.options.apply_stall_timeout;
 }
 
 std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,

@@ -32,7 +32,7 @@ class Applier {
   [[nodiscard]] const View& get_view() const { return view_; }
   // The stable entries, in the local log or not, that the storage lacks.
   [[nodiscard]] std::uint64_t get_lag_entry_count() const;
-  [[nodiscard]] bool is_stalled() const;
+  [[nodiscard]] Duration get_lag() const { return context_.compute_lag(get_sequence_number()); }
 
  private:
   struct Installation {
@@ -53,7 +53,6 @@ class Applier {
   std::atomic<ClusterVersion> cluster_version_ = view_.cluster_version;
   bool is_busy_ = false;
   std::optional<Installation> installation_;
-  MonotonicTime last_progress_time_;
 };
 
 }  // namespace quorate

@@ -97,7 +97,7 @@ bool Joiner::can_fetch() const {
   // lacks, so the fetch stays close to the storage unless commits wait for it.
   const bool is_storage_behind =
       group.get_stable_sequence_number() - applier_.get_sequence_number() >
-      context_.options.max_apply_lag_entry_count;
+      context_.options.max_unapplied_entry_count;
   return group.is_verified() && group.has_write_capacity() && !progress_.is_rate_limited() &&
          (!is_storage_behind || progress_.is_needed_for_quorum());
 }

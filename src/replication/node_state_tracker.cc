@@ -6,7 +6,7 @@ namespace quorate {
 namespace {
 
 // A node becomes synced at a fraction of the lag at which it leaves, so that it does not oscillate.
-constexpr std::uint64_t sync_lag_divisor = 8;
+constexpr Duration::rep sync_lag_divisor = 8;
 
 }  // namespace
 
@@ -17,6 +17,20 @@ NodeStateTracker::NodeStateTracker(Dependencies dependencies,
   parts_.status_publisher.publish_status(state_);
 }
 
+// A paused process, or a protocol thread without a processor, cannot change state_ in time.
+NodeState NodeStateTracker::get_state() const {
+  const NodeState state = state_;
+  return state == NodeState::synced &&
+                 parts_.context.environment.clock.get_monotonic_time() > synced_deadline_.load()
+             ? NodeState::non_primary
+             : state;
+}
+
+bool NodeStateTracker::is_lagging() const {
+  return parts_.applier.get_lag() >
+         parts_.context.options.max_lag / (state_ == NodeState::synced ? 1 : sync_lag_divisor);
+}
+
 NodeState NodeStateTracker::compute_state() {
   const GroupMember& group = parts_.context.group;
   const GroupIdentity& identity = group.get_identity();
@@ -24,25 +38,30 @@ NodeState NodeStateTracker::compute_state() {
   const bool is_member = view.has_member(identity.node, identity.boot);
   was_member_ |= is_member;
   if (!group.is_primary() || (was_member_ && view.find_node(identity.node) == nullptr)) {
-    sync_target_.reset();
     return group.get_log().get_latest_view().nodes.empty() && !group.has_live_sequencer()
                ? NodeState::uninitialized
                : NodeState::non_primary;
   }
-  sync_target_ = sync_target_.value_or(group.get_cluster_stable_sequence_number());
-  const std::uint64_t max_lag_entry_count = parts_.context.options.max_apply_lag_entry_count /
-                                            (state_ == NodeState::synced ? 1 : sync_lag_divisor);
-  const bool is_synced = is_member && parts_.applier.get_sequence_number() >= *sync_target_ &&
-                         parts_.applier.get_lag_entry_count() <= max_lag_entry_count &&
-                         !parts_.applier.is_stalled() && !parts_.joiner.is_receiving_snapshot() &&
-                         !is_draining_;
+  // A node that is cut off while it lacks entries has nothing to catch up from.
+  if (state_ != NodeState::catching_up && !group.has_quorum() && is_lagging()) {
+    return NodeState::non_primary;
+  }
+  const bool is_synced =
+      is_member && !is_lagging() && !parts_.joiner.is_receiving_snapshot() && !is_draining_;
   return is_synced ? NodeState::synced : NodeState::catching_up;
 }
 
 void NodeStateTracker::update_state() {
   const NodeState state = compute_state();
-  set_state(state);
   const ReplicaOptions& options = parts_.context.options;
+  const MonotonicTime synced_deadline =
+      parts_.context.lag_meter.find_up_to_date_time(parts_.applier.get_sequence_number()) +
+      options.max_lag;
+  // Every transaction reads this cache line.
+  if (synced_deadline != synced_deadline_.load()) {
+    synced_deadline_ = synced_deadline;
+  }
+  set_state(state);
   if (state != NodeState::synced && !parts_.origin.is_idle()) {
     // A node that is only briefly behind still learns its outcomes.
     if (state != NodeState::catching_up) {
@@ -55,10 +74,7 @@ void NodeStateTracker::update_state() {
   parts_.context.group.set_service_status(
       {.applied_sequence_number = parts_.applier.get_sequence_number(),
        .is_synced = state == NodeState::synced,
-       .is_lagging =
-           parts_.applier.is_stalled() ||
-           (state != NodeState::synced && parts_.applier.get_lag_entry_count() >
-                                              options.max_apply_lag_entry_count / sync_lag_divisor),
+       .is_lagging = is_lagging(),
        .is_leaving = is_leaving_});
   if (parts_.status_publisher.is_outdated()) {
     parts_.status_publisher.publish_status(state);
@@ -67,7 +83,7 @@ void NodeStateTracker::update_state() {
 
 void NodeStateTracker::stop_serving() {
   set_state(NodeState::non_primary);
-  can_serve_stale_reads_ = false;
+  has_served_prefix_ = false;
 }
 
 void NodeStateTracker::set_state(NodeState state) {
@@ -75,7 +91,8 @@ void NodeStateTracker::set_state(NodeState state) {
   if (state == previous_state) {
     return;
   }
-  can_serve_stale_reads_ = previous_state == NodeState::synced && state == NodeState::non_primary;
+  has_served_prefix_ = state == NodeState::synced ||
+                       (previous_state == NodeState::synced && state == NodeState::non_primary);
   state_ = state;
   state_change_time_ = parts_.context.current_time;
   spdlog::info("state changed: state={} previous_state={} applied_sequence_number={} lag={}",

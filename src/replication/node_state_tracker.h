@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <optional>
 
 #include "replication/joiner.h"
 #include "replication/origin.h"
@@ -35,10 +34,13 @@ class NodeStateTracker {
   void stop_serving();
 
   // Thread-safe. See Replica.
-  [[nodiscard]] NodeState get_state() const { return state_; }
-  [[nodiscard]] bool can_serve_stale_reads() const { return can_serve_stale_reads_; }
+  [[nodiscard]] NodeState get_state() const;
+  [[nodiscard]] bool can_serve_stale_reads() const {
+    return has_served_prefix_ && get_state() == NodeState::non_primary;
+  }
 
  private:
+  [[nodiscard]] bool is_lagging() const;
   [[nodiscard]] NodeState compute_state();
   void set_state(NodeState state);
 
@@ -46,10 +48,11 @@ class NodeStateTracker {
   absl::AnyInvocable<void(NodeState)> handle_state_change_;
 
   std::atomic<NodeState> state_{NodeState::uninitialized};
-  std::atomic<bool> can_serve_stale_reads_{false};
+  // When the storage's data will be max_lag old, unless the node makes progress.
+  std::atomic<MonotonicTime> synced_deadline_;
+  // The node is synced, or was until it became non_primary.
+  std::atomic<bool> has_served_prefix_{false};
   MonotonicTime state_change_time_;
-  // What the cluster had committed when this node found the primary component.
-  std::optional<SequenceNumber> sync_target_;
   bool was_member_ = false;
   bool is_draining_ = false;
   bool is_leaving_ = false;

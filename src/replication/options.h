@@ -43,11 +43,11 @@ struct ReplicaOptions {
   std::size_t max_outstanding_byte_count = std::size_t{32} << 20U;
   // The sequencer orders no more while this much is unstable.
   std::size_t max_unstable_byte_count = std::size_t{32} << 20U;
-  // A node whose storage is further behind the stable entries leaves `synced`. The sequencer
-  // orders no more while a quorum is a quarter of this behind.
-  std::uint64_t max_apply_lag_entry_count = 400'000;
-  // A node whose storage makes no progress for this long leaves `synced`.
-  Duration apply_stall_timeout = std::chrono::seconds(4);
+  // A node whose storage lags by more leaves `synced`. The sequencer orders no more while every
+  // quorum has a node that lags by half of this.
+  Duration max_lag = std::chrono::seconds(2);
+  // A joiner fetches no more while this many entries await its storage.
+  std::uint64_t max_unapplied_entry_count = 400'000;
   std::size_t batch_cache_byte_count = std::size_t{48} << 20U;
   std::size_t conflict_index_byte_count = std::size_t{32} << 20U;
 

@@ -71,7 +71,7 @@ class Replica {
   void set_forwarded_request_handler(ForwardedRequestHandler handler);
   void start();
 
-  // One atomic load. Serve clients only while it is `synced`, and read it before the snapshot.
+  // Cheap. Serve clients only while it is `synced`, and read it before the snapshot.
   [[nodiscard]] NodeState get_state() const;
   // True while the node is non_primary and was synced directly before, so that its storage holds a
   // prefix that clients have already been served.

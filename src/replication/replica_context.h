@@ -8,6 +8,7 @@
 
 #include "group/group_member.h"
 #include "replication/batch_cache.h"
+#include "replication/lag_meter.h"
 #include "replication/messages.h"
 #include "replication/replica.h"
 
@@ -19,6 +20,7 @@ struct ReplicaContext {
   const ReplicaEnvironment environment;
   GroupMember group;
   BatchCache cache;
+  LagMeter lag_meter{environment.clock.get_monotonic_time(), 2 * options.max_lag};
   ReplicaCounters counters;
   MonotonicTime current_time;
   // Thread-safe. Runs the task on the protocol thread as an event of the replica: the clock is read
@@ -37,6 +39,9 @@ struct ReplicaContext {
     });
   }
 
+  [[nodiscard]] Duration compute_lag(SequenceNumber applied_sequence_number) const {
+    return lag_meter.compute_lag(applied_sequence_number, current_time);
+  }
   // True if the peer understands message version 2.
   [[nodiscard]] bool has_latest_message_version(NodeId peer) const;
   // Empty for a node outside the configuration. Valid until the log changes.

@@ -85,9 +85,8 @@ bool Sequencer::has_capacity() {
   }
   return unstable_byte_count_ < context_.options.max_unstable_byte_count &&
          group.has_write_capacity() &&
-         group.get_quorum_applied_sequence_number() +
-                 context_.options.max_apply_lag_entry_count / 4 >=
-             stable_sequence_number;
+         context_.compute_lag(group.get_quorum_applied_sequence_number()) <=
+             context_.options.max_lag / 2;
 }
 
 void Sequencer::flush(bool may_admit) {

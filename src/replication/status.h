@@ -73,6 +73,8 @@ struct ReplicaStatus {
   SequenceNumber durable_sequence_number;
   SequenceNumber stable_sequence_number;
   SequenceNumber applied_sequence_number;
+  // How long ago the storage last had every stable entry.
+  Duration lag{0};
   std::uint64_t log_byte_count = 0;
   bool is_disk_stalled = false;
   std::optional<TransferStatus> last_transfer;

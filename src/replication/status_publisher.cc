@@ -25,6 +25,7 @@ void StatusPublisher::publish_status(NodeState state) {
       .durable_sequence_number = group.get_durable_sequence_number(),
       .stable_sequence_number = group.get_stable_sequence_number(),
       .applied_sequence_number = applier_.get_sequence_number(),
+      .lag = applier_.get_lag(),
       .log_byte_count = context_.environment.log.get_size(),
       .is_disk_stalled = group.is_disk_stalled(),
       .last_transfer = transfer_progress_.get_status(),

@@ -72,6 +72,8 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
                     status.stable_sequence_number.value);
   metrics.add_value("quorate_applied_sequence_number", "Last entry visible on this node",
                     status.applied_sequence_number.value);
+  metrics.add_value("quorate_lag_seconds", "Time since this node last had every stable entry",
+                    status.lag);
   metrics.add_value("quorate_log_bytes", "Size of the retained log", status.log_byte_count);
   metrics.add_value("quorate_disk_stalled", "1 while the log's disk is stalled or full",
                     status.is_disk_stalled);

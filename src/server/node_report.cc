@@ -111,6 +111,7 @@ std::string format_status_json(const NodeReport& report) {
       {"durable_sequence_number", status.durable_sequence_number.value},
       {"stable_sequence_number", status.stable_sequence_number.value},
       {"applied_sequence_number", status.applied_sequence_number.value},
+      {"lag_seconds", to_seconds(status.lag)},
       {"is_disk_stalled", status.is_disk_stalled},
       {"is_row_expiry_paused", report.is_row_expiry_paused},
       {"last_transfer", describe_transfer(status.last_transfer)},

@@ -1,5 +1,6 @@
 """Commits through real nodes, and what happens to them when nodes stop."""
 
+import os
 import re
 import subprocess
 import time
@@ -107,3 +108,21 @@ def test_sigterm_lets_an_open_transaction_commit(create_cluster):
         connection.commit()
     assert node.wait_for_exit() == 0
     assert cluster.find_sequencer().execute_sql("SELECT k FROM t") == [(1,)]
+
+
+def test_node_behind_a_slow_link_refuses_reads_until_it_has_caught_up(create_cluster):
+    cluster = create_cluster(is_emulated=True).initialize_cluster()
+    east, _, west = cluster.nodes
+    wait_until(lambda: cluster.find_sequencer() is not west, "the sequencer is outside site west")
+    east.execute_sql("CREATE TABLE t (body bytea)")
+    with east.open_connection() as writer, west.open_connection() as reader:
+        cluster.run_emulator("set", "--site", "west", "--rate-mbit", 2)
+        # The link needs 40 s for these rows.
+        for _ in range(200):
+            writer.execute("INSERT INTO t VALUES (%b)", [os.urandom(50_000)])
+        wait_until(lambda: west.get_status()["lag_seconds"] > 2, "west lags by 2 s")
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            reader.execute("SELECT count(*) FROM t")
+        cluster.run_emulator("set", "--site", "west", "--rate-mbit", 1000)
+        west.wait_for_state("synced")
+        assert reader.execute("SELECT count(*) FROM t").fetchall() == [(200,)]

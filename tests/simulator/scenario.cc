@@ -52,8 +52,7 @@ ReplicaOptions draw_replica_options(Random& random) {
   options.max_apply_byte_count = draw_one_of<std::size_t>(random, {200, 1 << 20});
   options.max_outstanding_byte_count = draw_one_of<std::size_t>(random, {1000, 1 << 20});
   options.max_unstable_byte_count = draw_one_of<std::size_t>(random, {2000, 1 << 20});
-  options.max_apply_lag_entry_count = draw_one_of<std::uint64_t>(random, {80, 400'000});
-  options.apply_stall_timeout = draw_one_of<Duration>(random, {1s, 4s});
+  options.max_unapplied_entry_count = draw_one_of<std::uint64_t>(random, {80, 400'000});
   options.batch_cache_byte_count = draw_one_of<std::size_t>(random, {0, 2000, 1 << 20});
   options.conflict_index_byte_count = draw_one_of<std::size_t>(random, {4000, 1 << 16});
   options.log_retention_byte_count = draw_one_of<std::uint64_t>(random, {0, 6000, 1 << 30});

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 void Workload::start() {
   submit_requests();
   check_refusal_deadline();
+  check_read_staleness();
 }
 
 void Workload::submit_requests() {
@@ -220,6 +221,22 @@ void Workload::check_refusal_deadline() {
     }
   }
   environment_.scheduler.schedule(100ms, [this] { check_refusal_deadline(); });
+}
+
+// Paused nodes are included, because a client's thread can resume before the protocol thread.
+void Workload::check_read_staleness() {
+  constexpr Duration max_staleness = 3s;
+  environment_.scheduler.schedule(
+      max_staleness, [this, acknowledged = environment_.model.get_acknowledged_sequence_number()] {
+        for (const auto& node : nodes_) {
+          QUORATE_EXPECT(
+              !node->is_synced() ||
+                  node->get_disk().storage->get_snapshot()->get_sequence_number() >= acknowledged,
+              "staleness", "n{} is synced without entry {}, which was acknowledged 3 s ago",
+              node->get_index(), acknowledged);
+        }
+      });
+  environment_.scheduler.schedule(100ms, [this] { check_read_staleness(); });
 }
 
 }  // namespace quorate::simulation

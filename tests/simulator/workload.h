@@ -49,6 +49,7 @@ class Workload {
   OutcomeCallback track_request(SimulatedNode& node, OutcomeCallback callback);
   OutcomeCallback make_outcome_recorder(SimulatedNode& node, std::uint64_t transaction_id);
   void check_refusal_deadline();
+  void check_read_staleness();
   [[nodiscard]] NodeSet find_component(std::size_t node_index) const;
 
   Environment environment_;

@@ -46,3 +46,14 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{value: 11}]
+  - name: lag is reported only while the node serves clients
+    interval: 1m
+    input_series:
+      - {series: 'quorate_state{instance="a",state="synced"}', values: 1x3}
+      - {series: 'quorate_state{instance="b",state="synced"}', values: 0x3}
+      - {series: 'quorate_lag_seconds{instance="a"}', values: 1x3}
+      - {series: 'quorate_lag_seconds{instance="b"}', values: 9x3}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{value: 1}]
