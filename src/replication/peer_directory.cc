@@ -7,6 +7,7 @@ namespace quorate {
 
 void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
   const View& view = context_.group.get_log().get_latest_view();
+  context_.environment.network.set_cluster_version(applied_view.cluster_version);
   const bool is_first_call = peer_addresses_.empty();
   const auto enforced_configuration =
       is_current ? std::optional(applied_view.configuration_sequence_number) : std::nullopt;

@@ -42,6 +42,7 @@ Json describe_link(const LinkStatistics& link) {
           {"relay", link.relay_name.empty() ? Json() : Json(link.relay_name)},
           {"round_trip_seconds",
            link.round_trip_time ? Json(to_seconds(*link.round_trip_time)) : Json()},
+          {"datagram_byte_count", link.datagram_byte_count},
           {"sent_byte_count", link.sent_byte_count},
           {"received_byte_count", link.received_byte_count},
           {"last_error", link.last_error}};

@@ -198,6 +198,11 @@ absl::StatusOr<std::vector<fs::path>> create_missing_certificates(const fs::path
     if (leaves.empty()) {
       return created_paths;
     }
+    if (X509_cmp_current_time(X509_get0_notAfter(certificate->get())) <= 0) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the authority {} has expired; move the credentials directory away to create a new one",
+          authority_files.certificate.string()));
+    }
     auto private_key = read_private_key(authority_files.private_key);
     if (!private_key.ok()) {
       return private_key.status();

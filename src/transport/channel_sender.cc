@@ -8,19 +8,17 @@ namespace {
 constexpr std::size_t max_retained_byte_count = 2 * CongestionWindow::max_byte_count;
 // Bounds the time for which one channel keeps the thread from other peers and from receiving.
 constexpr std::size_t max_byte_count_per_call = std::size_t{512} << 10U;
+// The receiver keeps the shards of every attempt, so random loss rarely defeats this many.
+constexpr int persistent_loss_count = 8;
 
 static_assert(max_control_message_byte_count + max_fragment_header_byte_count <=
-              max_block_byte_count);
+              max_data_shard_count * (min_datagram_byte_count - shard_overhead_byte_count));
 
 std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
 }  // namespace
-
-std::size_t get_data_shard_count(std::size_t block_byte_count) {
-  return divide_rounding_up(block_byte_count, max_shard_byte_count);
-}
 
 bool MessageQueue::push_message(SharedBytes message) {
   const std::size_t largest_byte_count =
@@ -35,7 +33,10 @@ bool MessageQueue::push_message(SharedBytes message) {
   return true;
 }
 
-std::string MessageQueue::take_block(std::size_t byte_limit, bool may_split) {
+PackedBlock MessageQueue::take_block(std::size_t byte_limit, std::size_t datagram_byte_count,
+                                     bool may_split) {
+  const std::size_t shard_byte_limit = datagram_byte_count - shard_overhead_byte_count;
+  byte_limit = std::min(byte_limit, max_data_shard_count * shard_byte_limit);
   std::string block;
   block.reserve(std::min(
       byte_limit,
@@ -56,19 +57,23 @@ std::string MessageQueue::take_block(std::size_t byte_limit, bool may_split) {
       messages_.pop_front();
     }
   }
-  const std::size_t shard_count = get_data_shard_count(block.size());
+  const std::size_t shard_count = divide_rounding_up(block.size(), shard_byte_limit);
   block.resize(shard_count * divide_rounding_up(block.size(), shard_count));
-  return block;
+  return {std::move(block), shard_count};
 }
 
-void ControlSender::transmit_blocks(BlockTransmitter transmit_block) {
+void ControlSender::transmit_blocks(std::size_t datagram_byte_count,
+                                    BlockTransmitter transmit_block) {
   while (!queue_.is_empty()) {
-    const std::string block = queue_.take_block(max_block_byte_count, /*may_split=*/false);
-    transmit_block({.block_number = next_block_number_++, .bytes = block});
+    const PackedBlock block = queue_.take_block(SIZE_MAX, datagram_byte_count, /*may_split=*/false);
+    transmit_block({.block_number = next_block_number_++,
+                    .bytes = block.bytes,
+                    .data_shard_count = block.data_shard_count});
   }
 }
 
-void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmit_block) {
+void ReliableSender::transmit_blocks(MonotonicTime now, std::size_t datagram_byte_count,
+                                     BlockTransmitter transmit_block) {
   std::size_t lost_index = 0;
   for (std::size_t byte_count = 0; byte_count < max_byte_count_per_call && now >= get_deadline();) {
     const bool is_retransmission = lost_block_count_ > 0;
@@ -77,8 +82,8 @@ void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmi
         ++lost_index;
       }
     } else {
-      blocks_.push_back(
-          {.bytes = queue_.take_block(window_.get_max_block_byte_count(), /*may_split=*/true)});
+      blocks_.push_back({queue_.take_block(window_.get_max_block_byte_count(), datagram_byte_count,
+                                           /*may_split=*/true)});
       retained_byte_count_ += blocks_.back().bytes.size();
     }
     const std::size_t index = is_retransmission ? lost_index : blocks_.size() - 1;
@@ -90,6 +95,7 @@ void ReliableSender::transmit_blocks(MonotonicTime now, BlockTransmitter transmi
     transmit_block({.block_number = first_block_number_ + index,
                     .retained_block_count = static_cast<std::uint16_t>(index),
                     .bytes = block.bytes,
+                    .data_shard_count = block.data_shard_count,
                     .is_retransmission = is_retransmission});
   }
 }
@@ -101,6 +107,7 @@ void ReliableSender::handle_acknowledgement(const BlockAcknowledgement& acknowle
     set_state(blocks_.front(), BlockState::acknowledged);
     retained_byte_count_ -= blocks_.front().bytes.size();
     blocks_.pop_front();
+    reset_loss_count();
   }
   std::uint64_t block_number = first_block_number_;
   for (Block& block : blocks_) {
@@ -108,6 +115,9 @@ void ReliableSender::handle_acknowledgement(const BlockAcknowledgement& acknowle
       set_state(block, BlockState::acknowledged);
     } else if (block.send_time < loss_time && block.state != BlockState::lost) {
       window_.record_lost_block(block.send_time);
+      if (&block == &blocks_.front() && oldest_block_loss_count_++ == 0) {
+        oldest_block_loss_time_ = loss_time;
+      }
       set_state(block, BlockState::lost);
     }
   }
@@ -128,6 +138,25 @@ void ReliableSender::mark_in_flight_blocks_lost() {
 
 void ReliableSender::discard_messages() {
   queue_ = MessageQueue();
+  discard_outstanding_blocks();
+}
+
+void ReliableSender::discard_oversized_blocks(std::size_t datagram_byte_count) {
+  if (oldest_block_loss_count_ < persistent_loss_count) {
+    return;
+  }
+  const Block& block = blocks_.front();
+  if (block.bytes.size() / block.data_shard_count + shard_overhead_byte_count >
+      datagram_byte_count) {
+    discard_outstanding_blocks();
+  }
+}
+
+bool ReliableSender::is_stalled_since(MonotonicTime time) const {
+  return oldest_block_loss_count_ >= persistent_loss_count && oldest_block_loss_time_ < time;
+}
+
+void ReliableSender::discard_outstanding_blocks() {
   handle_acknowledgement({.next_block_number = first_block_number_ + blocks_.size()}, {});
 }
 

@@ -15,12 +15,16 @@ namespace quorate {
 struct OutboundBlock {
   std::uint64_t block_number = 0;
   std::uint16_t retained_block_count = 0;
-  std::string_view bytes;  // A whole number of shards.
+  std::string_view bytes;
+  std::size_t data_shard_count = 0;
   bool is_retransmission = false;
 };
 using BlockTransmitter = absl::FunctionRef<void(const OutboundBlock&)>;
 
-std::size_t get_data_shard_count(std::size_t block_byte_count);
+struct PackedBlock {
+  std::string bytes;  // A whole number of shards.
+  std::size_t data_shard_count = 0;
+};
 
 // Messages that wait to be packed into blocks.
 class MessageQueue {
@@ -31,7 +35,7 @@ class MessageQueue {
   // Returns false, dropping the message, if the queue is full.
   bool push_message(SharedBytes message);
   // Precondition: !is_empty(). Only with `may_split` does a message continue in the next block.
-  std::string take_block(std::size_t byte_limit, bool may_split);
+  PackedBlock take_block(std::size_t byte_limit, std::size_t datagram_byte_count, bool may_split);
 
   [[nodiscard]] bool is_empty() const { return messages_.empty(); }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -48,7 +52,7 @@ class MessageQueue {
 class ControlSender {
  public:
   MessageQueue& get_queue() { return queue_; }
-  void transmit_blocks(BlockTransmitter transmit_block);
+  void transmit_blocks(std::size_t datagram_byte_count, BlockTransmitter transmit_block);
 
  private:
   MessageQueue queue_;
@@ -65,13 +69,21 @@ class ReliableSender {
   CongestionWindow& get_window() { return window_; }
 
   // Sends lost blocks, then new ones, as far as the window allows and up to a bound per call.
-  void transmit_blocks(MonotonicTime now, BlockTransmitter transmit_block);
+  void transmit_blocks(MonotonicTime now, std::size_t datagram_byte_count,
+                       BlockTransmitter transmit_block);
   // Blocks that were sent before `loss_time` and are not acknowledged are lost.
   void handle_acknowledgement(const BlockAcknowledgement& acknowledgement, MonotonicTime loss_time);
   void handle_sample(const PathSample& sample, Duration round_trip_time, MonotonicTime now);
   void mark_in_flight_blocks_lost();
   // Drops everything queued or outstanding; the receiver skips it.
   void discard_messages();
+  // A block cannot be divided again, so one that the path no longer carries is dropped, together
+  // with the other outstanding blocks.
+  void discard_oversized_blocks(std::size_t datagram_byte_count);
+  // Call it when the route changes.
+  void reset_loss_count() { oldest_block_loss_count_ = 0; }
+  // True if the peer has kept reporting the oldest block as missing since before `time`.
+  [[nodiscard]] bool is_stalled_since(MonotonicTime time) const;
 
   [[nodiscard]] bool has_outstanding_blocks() const { return !blocks_.empty(); }
   // When transmit_blocks() can next send something without a further acknowledgement.
@@ -80,12 +92,12 @@ class ReliableSender {
  private:
   // An acknowledged block is retained until all earlier ones are: a receiver may forget it.
   enum class BlockState : std::uint8_t { in_flight, lost, acknowledged };
-  struct Block {
-    std::string bytes;
+  struct Block : PackedBlock {
     MonotonicTime send_time;
     BlockState state = BlockState::acknowledged;
   };
 
+  void discard_outstanding_blocks();
   void set_state(Block& block, BlockState state);
   [[nodiscard]] bool has_sendable_block() const;
 
@@ -96,6 +108,8 @@ class ReliableSender {
   std::size_t retained_byte_count_ = 0;
   std::size_t in_flight_byte_count_ = 0;
   std::size_t lost_block_count_ = 0;
+  int oldest_block_loss_count_ = 0;
+  MonotonicTime oldest_block_loss_time_;  // Of the first of those losses.
 };
 
 }  // namespace quorate

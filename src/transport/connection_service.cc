@@ -167,7 +167,8 @@ class AsioConnectionService final : public ConnectionService {
 
   static KeyAgreement export_agreement(TlsConnection& connection, const Hello& remote_hello) {
     return {connection.export_packet_key(), remote_hello.boot_id,
-            to_socket_address(connection.get_remote_endpoint())};
+            to_socket_address(connection.get_remote_endpoint()),
+            connection.get_common_cluster_version()};
   }
 
   asio::awaitable<void> accept_connections() {
@@ -252,6 +253,9 @@ class AsioConnectionService final : public ConnectionService {
     if (admission == PeerAdmission::starting) {
       return absl::UnavailableError(
           fmt::format(R"(node "{}" is starting)", credentials_->get_identity().name));
+    }
+    if (admission == PeerAdmission::outdated) {
+      return absl::FailedPreconditionError(describe_outdated_release(identity.name));
     }
     if (admission == PeerAdmission::not_configured) {
       return absl::PermissionDeniedError(

@@ -19,11 +19,14 @@ struct KeyAgreement {
   PacketKey key;
   BootId remote_boot_id;
   SocketAddress remote_address;
+  ClusterVersion remote_cluster_version = latest_cluster_version;
 };
 
 enum class PeerAdmission : std::uint8_t {
   accepted,
   not_configured,
+  // Its release does not support the cluster version.
+  outdated,
   // The local node has not read its configuration from its log yet.
   starting,
 };

@@ -32,7 +32,9 @@ void DatagramProtocol::set_peers(const std::vector<PeerAddress>& peers, Monotoni
 
 void DatagramProtocol::enqueue_message(NodeId destination, Channel channel, SharedBytes message,
                                        MonotonicTime now) {
-  if (const auto position = sessions_.find(destination); position != sessions_.end()) {
+  // Heartbeats must not make a peer appear reachable while blocks cannot reach it.
+  if (const auto position = sessions_.find(destination);
+      position != sessions_.end() && !routes_.has_only_stalled_routes(destination, now)) {
     position->second.enqueue_message(channel, std::move(message), now);
   }
 }
@@ -66,6 +68,11 @@ void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packe
 }
 
 MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
+  for (const auto& [peer, session] : sessions_) {
+    if (session.is_stalled(now)) {
+      routes_.record_stalled_route(peer, now);
+    }
+  }
   const bool has_topology_changed = routes_.update_routes(now);
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [peer, session] : sessions_) {

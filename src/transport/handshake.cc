@@ -18,6 +18,11 @@ absl::StatusOr<Hello> decode_hello(std::string_view frame) {
   }
 }
 
+std::string describe_outdated_release(std::string_view node_name) {
+  return fmt::format("node {:?} runs a release that is too old for the cluster version; upgrade it",
+                     node_name);
+}
+
 std::string encode_result(const absl::StatusOr<std::string>& result) {
   std::string frame(1, static_cast<char>(result.status().code()));
   if (result.ok()) {

@@ -27,6 +27,8 @@ struct Hello {
 // Fails, naming both versions, unless the frame has peer_protocol_version.
 absl::StatusOr<Hello> decode_hello(std::string_view frame);
 
+std::string describe_outdated_release(std::string_view node_name);
+
 // A result frame is a status code, followed by the value or the error message.
 std::string encode_result(const absl::StatusOr<std::string>& result);
 absl::StatusOr<std::string> decode_result(std::string_view frame);

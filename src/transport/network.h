@@ -8,6 +8,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include "common/cluster_version.h"
 #include "common/executor.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
@@ -68,6 +69,8 @@ class Network {
   virtual void post_send_task(Task task) = 0;
   // Replaces the set of nodes that may exchange messages with this one. May include the local node.
   virtual void set_peers(std::vector<PeerAddress> peers) = 0;
+  // Later handshakes with a release that does not support `version` fail, and tell it why.
+  virtual void set_cluster_version(ClusterVersion /*version*/) {}
   virtual void set_receiver(Receiver receiver) = 0;
   // Messages pass through `filter`, on the thread that receives, before they are delivered.
   // The filter may enlarge messages, so it is skipped while the queue of deliveries is full.

@@ -19,14 +19,16 @@ namespace quorate {
 
 // Fits an MTU of 1420, the usual one in a WireGuard tunnel, over IPv6.
 inline constexpr std::size_t max_datagram_byte_count = 1372;
+// Every path must carry this size.
+inline constexpr std::size_t min_datagram_byte_count = 976;
 inline constexpr std::size_t packet_header_byte_count = 33;
 inline constexpr std::size_t shard_header_byte_count = 13;
+inline constexpr std::size_t shard_overhead_byte_count =
+    cipher_overhead_byte_count + packet_header_byte_count + shard_header_byte_count;
 inline constexpr std::size_t max_shard_byte_count =
-    max_datagram_byte_count - cipher_overhead_byte_count - packet_header_byte_count -
-    shard_header_byte_count;
+    max_datagram_byte_count - shard_overhead_byte_count;
 inline constexpr std::size_t max_data_shard_count = 40;
 inline constexpr std::size_t max_parity_shard_count = 8;
-inline constexpr std::size_t max_block_byte_count = max_data_shard_count * max_shard_byte_count;
 // Limit on the span of unacknowledged block numbers in one channel.
 inline constexpr std::size_t max_outstanding_block_count = 2048;
 // With this many, a report still fits one datagram.

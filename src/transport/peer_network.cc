@@ -15,6 +15,7 @@
 #include "transport/cycle_limiter.h"
 #include "transport/datagram_protocol.h"
 #include "transport/delivery_queue.h"
+#include "transport/handshake.h"
 #include "transport/link_keys.h"
 
 namespace quorate {
@@ -116,6 +117,8 @@ class UdpPeerNetwork final : public PeerNetwork,
     loop_.post([this] { transmit_packets(); });
   }
 
+  void set_cluster_version(ClusterVersion version) override { cluster_version_ = version; }
+
   void set_receiver(Receiver receiver) override { deliveries_->set_receiver(std::move(receiver)); }
 
   void set_receive_filter(MessageFilter filter) override { receive_filter_ = filter; }
@@ -200,6 +203,9 @@ class UdpPeerNetwork final : public PeerNetwork,
     if (!shared_peers_.contains(peer)) {
       return has_peer_list_ ? PeerAdmission::not_configured : PeerAdmission::starting;
     }
+    if (agreement.remote_cluster_version < cluster_version_) {
+      return PeerAdmission::outdated;
+    }
     post_link_task(peer, [agreement](Link& link) {
       link.keys.add_receive_key(agreement, get_current_time());
     });
@@ -212,6 +218,10 @@ class UdpPeerNetwork final : public PeerNetwork,
   }
 
   void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) override {
+    if (agreement.remote_cluster_version < cluster_version_) {
+      handle_dial_failure(peer, describe_outdated_release(peer.name));
+      return;
+    }
     post_link_task(peer.id, [address = peer.address, agreement](Link& link) {
       if (address != link.address.address) {
         return;
@@ -361,7 +371,11 @@ class UdpPeerNetwork final : public PeerNetwork,
   void maintain_links(MonotonicTime now) {
     for (auto& [peer, link] : links_) {
       const bool is_neighbor = protocol_.get_routes().is_neighbor(peer);
-      if (is_neighbor) {
+      if (protocol_.get_routes().has_only_stalled_routes(peer, now)) {
+        record_error(link, fmt::format("the peer confirms small datagrams but no data; does the "
+                                       "path carry datagrams of {} bytes?",
+                                       min_datagram_byte_count));
+      } else if (is_neighbor) {
         link.unconfirmed_key_count = 0;
         link.last_error.clear();
       }
@@ -409,6 +423,7 @@ class UdpPeerNetwork final : public PeerNetwork,
             .is_connected = static_cast<bool>(next_hop),
             .relay_name = next_hop && next_hop != peer ? links_.at(next_hop).address.name : "",
             .round_trip_time = next_hop ? session.get_path().get_round_trip_time() : std::nullopt,
+            .datagram_byte_count = session.get_datagram_byte_count(),
             .sent_byte_count = counters.sent_byte_count,
             .received_byte_count = counters.received_byte_count,
             .dropped_message_count = counters.dropped_message_count,
@@ -432,6 +447,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
   std::unique_ptr<ConnectionService> connections_;
+  std::atomic<ClusterVersion> cluster_version_ = ClusterVersion::v1;
   std::atomic<MessageFilter> receive_filter_{nullptr};
 
   // Guarded by mutex_.

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr Duration idle_report_interval = 20ms;
 constexpr Duration active_report_interval = 5ms;
 constexpr Duration announcement_interval = 100ms;
+constexpr std::size_t probe_overhead_byte_count =
+    cipher_overhead_byte_count + packet_header_byte_count;
 // Control messages are cumulative, so at this rate the next block repairs a loss as well as parity.
 constexpr Duration frequent_control_interval = 3ms;
 // This many received bytes are acknowledged without waiting for the interval.
@@ -90,9 +92,20 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
 }
 
 void PeerSession::handle_probe(const PacketHeader& header, Decoder& body) {
-  // Later versions may append fields.
-  if (!body.is_at_end() && header.session_id == inbound_.feedback.session_id) {
-    body(inbound_.message_version);
+  if (body.is_at_end() || header.session_id != inbound_.feedback.session_id) {
+    return;
+  }
+  const std::size_t byte_count = probe_overhead_byte_count + body.get_remaining().size();
+  body(inbound_.message_version);
+  if (body.is_at_end()) {
+    return;
+  }
+  inbound_.path_mtu.record_confirmation(body.read_varint());
+  // Later versions may append fields, before the padding.
+  if (byte_count < min_datagram_byte_count) {
+    inbound_.path_mtu.record_announcement();
+  } else {
+    inbound_.path_mtu.record_probe(byte_count);
   }
 }
 
@@ -139,6 +152,7 @@ void PeerSession::set_next_hop(NodeId next_hop, MonotonicTime now) {
   if (next_hop && next_hop != peer_) {
     std::ranges::for_each(senders_, &ReliableSender::mark_in_flight_blocks_lost);
   }
+  std::ranges::for_each(senders_, &ReliableSender::reset_loss_count);
   next_hop_ = next_hop;
   discard_time_ = now + unreachable_timeout;
   path_.exclude_outage(now);
@@ -155,12 +169,17 @@ void PeerSession::restart_path(MonotonicTime now) {
 }
 
 void PeerSession::transmit_blocks(MonotonicTime now) {
-  control_sender_.transmit_blocks(
-      [&](const OutboundBlock& block) { transmit_block(Channel::control, block, now); });
+  const std::size_t datagram_byte_count = get_datagram_byte_count();
+  control_sender_.transmit_blocks(datagram_byte_count, [&](const OutboundBlock& block) {
+    transmit_block(Channel::control, block, now);
+  });
   if (next_hop_) {
     for (const Channel channel : reliable_channels) {
-      senders_[get_reliable_index(channel)].transmit_blocks(
-          now, [&](const OutboundBlock& block) { transmit_block(channel, block, now); });
+      ReliableSender& sender = senders_[get_reliable_index(channel)];
+      sender.discard_oversized_blocks(datagram_byte_count);
+      sender.transmit_blocks(now, datagram_byte_count, [&](const OutboundBlock& block) {
+        transmit_block(channel, block, now);
+      });
     }
   } else if (now >= discard_time_) {
     discard_time_ = now + unreachable_timeout;
@@ -172,7 +191,7 @@ void PeerSession::transmit_blocks(MonotonicTime now) {
 }
 
 void PeerSession::transmit_block(Channel channel, const OutboundBlock& block, MonotonicTime now) {
-  const std::size_t data_shard_count = get_data_shard_count(block.bytes.size());
+  const std::size_t data_shard_count = block.data_shard_count;
   const std::size_t shard_byte_count = block.bytes.size() / data_shard_count;
   const bool is_frequent_control_block =
       channel == Channel::control &&
@@ -216,12 +235,22 @@ void PeerSession::send_report(LinkState link_state, MonotonicTime now) {
     send_packet(peer_, {});
   }
   if (now >= next_announcement_time_) {
-    next_announcement_time_ = now + announcement_interval;
-    begin_header(PacketType::probe, now);
-    send_packet(next_hop_ ? next_hop_ : peer_, encode(latest_message_version));
+    send_announcement(now);
   }
   last_report_time_ = now;
   inbound_.unreported_byte_count = 0;
+}
+
+void PeerSession::send_announcement(MonotonicTime now) {
+  next_announcement_time_ = now + announcement_interval;
+  begin_header(PacketType::probe, now);
+  const NodeId next_hop = next_hop_ ? next_hop_ : peer_;
+  std::string body = encode(latest_message_version, inbound_.path_mtu.get_received_byte_count());
+  send_packet(next_hop, body);
+  for (const std::size_t byte_count : inbound_.path_mtu.list_probe_byte_counts()) {
+    body.resize(byte_count - probe_overhead_byte_count);
+    send_packet(next_hop, body);
+  }
 }
 
 Encoder PeerSession::begin_header(PacketType type, MonotonicTime now) {
@@ -234,6 +263,12 @@ Encoder PeerSession::begin_header(PacketType type, MonotonicTime now) {
 void PeerSession::send_packet(NodeId next_hop, std::string_view body) {
   counters_.sent_byte_count += cipher_overhead_byte_count + header_buffer_.size() + body.size();
   output_.send_packet(next_hop, header_buffer_, body);
+}
+
+bool PeerSession::is_stalled(MonotonicTime now) const {
+  return std::ranges::any_of(senders_, [&](const ReliableSender& sender) {
+    return sender.is_stalled_since(now - unreachable_timeout);
+  });
 }
 
 MonotonicTime PeerSession::get_report_deadline() const {

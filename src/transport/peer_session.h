@@ -8,6 +8,7 @@
 #include "transport/channel_receiver.h"
 #include "transport/channel_sender.h"
 #include "transport/path_estimator.h"
+#include "transport/path_mtu.h"
 
 namespace quorate {
 
@@ -43,7 +44,7 @@ class PeerSession {
   // Handles a shard or a report, and returns a current report's link state. Throws DecodeError.
   std::optional<LinkState> handle_packet(const PacketHeader& header, Decoder& body,
                                          MonotonicTime arrival_time, MonotonicTime now);
-  // Records the message version that the probe announces, if any. Throws DecodeError.
+  // Throws DecodeError.
   void handle_probe(const PacketHeader& header, Decoder& body);
   // `next_hop` is none while the peer is unreachable.
   void set_next_hop(NodeId next_hop, MonotonicTime now);
@@ -53,11 +54,16 @@ class PeerSession {
   void transmit_blocks(MonotonicTime now);
   void send_report(LinkState link_state, MonotonicTime now);
 
+  // True if reports pass on the current route, but blocks have not for unreachable_timeout.
+  [[nodiscard]] bool is_stalled(MonotonicTime now) const;
   [[nodiscard]] MonotonicTime get_report_deadline() const;
   [[nodiscard]] MonotonicTime get_transmit_deadline() const;
   [[nodiscard]] std::size_t get_queued_byte_count(Channel channel) const;
   [[nodiscard]] std::uint32_t get_message_version() const { return inbound_.message_version; }
   [[nodiscard]] const SessionCounters& get_counters() const { return counters_; }
+  [[nodiscard]] std::size_t get_datagram_byte_count() const {
+    return inbound_.path_mtu.get_datagram_byte_count();
+  }
   [[nodiscard]] const PathEstimator& get_path() const { return path_; }
 
  private:
@@ -71,6 +77,7 @@ class PeerSession {
     bool has_outstanding_blocks = false;
     MonotonicTime latest_report_time;
     std::uint32_t message_version = base_message_version;
+    PathMtu path_mtu;
   };
 
   void handle_shard(Decoder& body);
@@ -78,6 +85,7 @@ class PeerSession {
                        MonotonicTime arrival_time, MonotonicTime now);
   void restart_path(MonotonicTime now);
   void transmit_block(Channel channel, const OutboundBlock& block, MonotonicTime now);
+  void send_announcement(MonotonicTime now);
   Encoder begin_header(PacketType type, MonotonicTime now);
   void send_packet(NodeId next_hop, std::string_view body);
   [[nodiscard]] bool has_outstanding_blocks() const;

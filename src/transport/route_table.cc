@@ -29,6 +29,14 @@ void RouteTable::record_link_state(NodeId peer, LinkState link_state, MonotonicT
   link.advertisement_expiry_time = now + link_timeout;
 }
 
+void RouteTable::record_stalled_route(NodeId peer, MonotonicTime now) {
+  Link& link = links_.at(peer);
+  link.direct_stall_end_time = now + stalled_route_hold_down_time;
+  if (link.next_hop != peer) {
+    link.relay_stall_end_time = link.direct_stall_end_time;
+  }
+}
+
 bool RouteTable::update_routes(MonotonicTime now) {
   bool has_changed = false;
   const auto update_value = [&](auto& variable, auto value) {
@@ -72,13 +80,17 @@ bool RouteTable::can_relay(NodeId relay, NodeId peer) const {
 }
 
 NodeId RouteTable::choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const {
-  if (link.is_neighbor && now >= link.hold_down_end_time) {
+  if (now < link.relay_stall_end_time) {
+    return {};
+  }
+  const bool is_direct_usable = link.is_neighbor && now >= link.direct_stall_end_time;
+  if (is_direct_usable && now >= link.hold_down_end_time) {
     return peer;
   }
   if (can_relay(link.next_hop, peer)) {
     return link.next_hop;
   }
-  if (link.is_neighbor) {
+  if (is_direct_usable) {
     return peer;
   }
   // A node in either end's site probably shares the failed link and has not noticed yet.

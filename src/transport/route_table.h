@@ -15,12 +15,17 @@ class RouteTable {
  public:
   // A link or a report that is silent for this long is stale. It covers three idle reports.
   static constexpr Duration link_timeout = std::chrono::milliseconds(65);
+  // Longer than a node takes to notice that it has lost its quorum.
+  static constexpr Duration stalled_route_hold_down_time = std::chrono::seconds(3);
 
   explicit RouteTable(std::string local_site) : local_site_(std::move(local_site)) {}
 
   void set_peers(const std::vector<PeerAddress>& peers);
   void record_direct_packet(NodeId peer, MonotonicTime now);
   void record_link_state(NodeId peer, LinkState link_state, MonotonicTime now);
+  // The current route to `peer` carries reports but no blocks. A direct route is then replaced by a
+  // relay, and a relay by none, for stalled_route_hold_down_time.
+  void record_stalled_route(NodeId peer, MonotonicTime now);
   // Returns whether any peer's link state or next hop changed.
   bool update_routes(MonotonicTime now);
 
@@ -28,6 +33,11 @@ class RouteTable {
   [[nodiscard]] NodeId get_next_hop(NodeId peer) const { return links_.at(peer).next_hop; }
   // Whether the peer confirms that packets sent directly to it arrive.
   [[nodiscard]] bool is_neighbor(NodeId peer) const { return links_.at(peer).is_neighbor; }
+  // True if a stall is why `peer` has no next hop.
+  [[nodiscard]] bool has_only_stalled_routes(NodeId peer, MonotonicTime now) const {
+    const Link& link = links_.at(peer);
+    return !link.next_hop && now < link.direct_stall_end_time;
+  }
   [[nodiscard]] LinkState get_link_state(NodeId peer) const;
 
  private:
@@ -43,6 +53,8 @@ class RouteTable {
     MonotonicTime relay_start_time;
     // While relayed: when the route may become direct again, if the link stays up.
     MonotonicTime hold_down_end_time;
+    MonotonicTime direct_stall_end_time;
+    MonotonicTime relay_stall_end_time;
   };
 
   [[nodiscard]] bool can_relay(NodeId relay, NodeId peer) const;

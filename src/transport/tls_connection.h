@@ -11,6 +11,7 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "common/cluster_version.h"
 #include "transport/handshake.h"
 #include "transport/packet_cipher.h"
 #include "transport/tls_credentials.h"
@@ -61,6 +62,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
   // Both ends derive the same key, which protects the client's datagrams to the server.
   [[nodiscard]] PacketKey export_packet_key();
+  // The latest version that the releases of both ends support.
+  [[nodiscard]] ClusterVersion get_common_cluster_version();
   [[nodiscard]] const boost::asio::ip::tcp::endpoint& get_remote_endpoint() const {
     return remote_endpoint_;
   }

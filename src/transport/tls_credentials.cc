@@ -1,9 +1,11 @@
 #include "transport/tls_credentials.h"
 
+#include <algorithm>
 #include <ctime>
 
 #include <fmt/format.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include "transport/openssl.h"
 
@@ -31,26 +33,59 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> create_context(const CredentialFiles& f
   return context;
 }
 
-// Makes `context` require a certificate from an authority, and checks that `certificate` is one.
-absl::Status trust_authorities(SSL_CTX& context, const CredentialFiles& files, X509& certificate) {
+// The application protocol names the cluster version. Release 0.1 neither offers nor selects one.
+void negotiate_cluster_version(SSL_CTX& context) {
+  static constexpr unsigned char protocols[] = "\x09quorate/2";
+  SSL_CTX_set_alpn_protos(&context, protocols, sizeof(protocols) - 1);
+  const auto select_protocol = [](SSL*, const unsigned char** selected,
+                                  unsigned char* selected_size, const unsigned char* offered,
+                                  unsigned offered_size, void*) {
+    return SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size, protocols,
+                                 sizeof(protocols) - 1, offered,
+                                 offered_size) == OPENSSL_NPN_NEGOTIATED
+               ? SSL_TLSEXT_ERR_OK
+               : SSL_TLSEXT_ERR_NOACK;
+  };
+  SSL_CTX_set_alpn_select_cb(&context, select_protocol, nullptr);
+}
+
+// Makes `context` require a certificate from an authority.
+absl::Status trust_authorities(SSL_CTX& context, const CredentialFiles& files) {
   if (SSL_CTX_load_verify_file(&context, files.authority_certificate.c_str()) != 1) {
     return absl::FailedPreconditionError(fmt::format("cannot read certificate {}: {}",
                                                      files.authority_certificate.string(),
                                                      take_openssl_error()));
   }
   SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  return absl::OkStatus();
+}
+
+// Verifies `certificate` as the other end of a handshake would, for an X509_PURPOSE_* `purpose`.
+// Returns the earliest expiry in its chain.
+absl::StatusOr<WallTime> verify_chain(SSL_CTX& context, const CredentialFiles& files,
+                                      X509& certificate, int purpose) {
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
-  if (!verification || X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(&context),
-                                           &certificate, nullptr) != 1) {
+  if (!verification ||
+      X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(&context), &certificate,
+                          nullptr) != 1 ||
+      X509_STORE_CTX_set_purpose(verification.get(), purpose) != 1) {
     return absl::InternalError(take_openssl_error());
   }
   if (X509_verify_cert(verification.get()) != 1) {
     return absl::FailedPreconditionError(
-        fmt::format("certificate {} is not valid under authority {}: {}",
+        fmt::format("certificate {} is not valid under authority {} for key usage {}: {}",
                     files.certificate.string(), files.authority_certificate.string(),
+                    purpose == X509_PURPOSE_SSL_SERVER ? "serverAuth" : "clientAuth",
                     X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get()))));
   }
-  return absl::OkStatus();
+  WallTime expiry_time = WallTime::max();
+  const auto* chain = X509_STORE_CTX_get0_chain(verification.get());
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    std::tm expiry{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, index)), &expiry);
+    expiry_time = std::min(expiry_time, WallTime(std::chrono::seconds(::timegm(&expiry))));
+  }
+  return expiry_time;
 }
 
 }  // namespace
@@ -92,13 +127,19 @@ absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
   if (!peer_context.ok() || !sql_context.ok()) {
     return peer_context.ok() ? sql_context.status() : peer_context.status();
   }
-  if (auto status = trust_authorities(**peer_context, files, **certificate); !status.ok()) {
+  if (auto status = trust_authorities(**peer_context, files); !status.ok()) {
     return status;
   }
-  std::tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate->get()), &expiry);
+  negotiate_cluster_version(**peer_context);
+  auto expiry_time = verify_chain(**peer_context, files, **certificate, X509_PURPOSE_SSL_CLIENT);
+  if (expiry_time.ok() && identity->role == CertificateRole::node) {
+    expiry_time = verify_chain(**peer_context, files, **certificate, X509_PURPOSE_SSL_SERVER);
+  }
+  if (!expiry_time.ok()) {
+    return expiry_time.status();
+  }
   return Contents{.identity = *identity,
-                  .expiry_time = WallTime(std::chrono::seconds(::timegm(&expiry))),
+                  .expiry_time = *expiry_time,
                   .peer_context = *peer_context,
                   .sql_context = *sql_context};
 }

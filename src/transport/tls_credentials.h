@@ -37,6 +37,7 @@ class TlsCredentials {
   absl::Status reload();
 
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
+  // When the certificate or its authority expires, whichever is earlier.
   [[nodiscard]] WallTime get_expiry_time() const;
   // For both ends of the peer port: TLS 1.3, and the other end must present a certificate.
   [[nodiscard]] std::shared_ptr<ssl_ctx_st> get_peer_context() const;

@@ -69,6 +69,12 @@ absl::StatusOr<UdpSocket> UdpSocket::bind(const SocketAddress& address) {
       set_option(socket.get(), SOL_SOCKET, capped_option, socket_buffer_byte_count);
     }
   }
+  // Datagrams are never fragmented, and ICMP does not limit their size: probes find the path's MTU.
+  if (address.storage.ss_family == AF_INET6) {
+    set_option(socket.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+  } else {
+    set_option(socket.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  }
   // Both are optimizations, so a failure is ignored.
   set_option(socket.get(), SOL_SOCKET, SO_TIMESTAMP, 1);
   set_option(socket.get(), SOL_UDP, UDP_GRO, 1);

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include "test_environment.h"
@@ -26,6 +27,22 @@ class CertificatesTest : public testing::Test {
     ASSERT_THAT(
         create_certificates(directory_, "tevrano", {{"a", {"db.example", "10.0.0.1"}}}).value(),
         ElementsAre(directory_ / "ca.crt", directory_ / "admin.crt", files_.certificate));
+  }
+
+  // Applies `edit` to the certificate in `path`, and has the authority sign it again.
+  void reissue_certificate(const fs::path& path, const auto& edit) const {
+    const CertificatePointer certificate = read_certificate(path).value();
+    edit(certificate.get());
+    ASSERT_GT(X509_sign(certificate.get(), read_private_key(directory_ / "ca.key").value().get(),
+                        EVP_sha256()),
+              0);
+    const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(path.c_str(), "w"));
+    ASSERT_EQ(PEM_write_bio_X509(file.get(), certificate.get()), 1);
+  }
+  void set_authority_lifetime(std::chrono::seconds lifetime) const {
+    reissue_certificate(files_.authority_certificate, [&](X509* certificate) {
+      X509_gmtime_adj(X509_getm_notAfter(certificate), lifetime.count());
+    });
   }
 
   TemporaryDirectory parent_;
@@ -84,6 +101,33 @@ TEST_F(CertificatesTest, LoadNamesTheFileAtFault) {
   foreign_files.authority_certificate = parent_.get_path() / "ca.crt";
   EXPECT_THAT(get_message(TlsCredentials::load(foreign_files).status()),
               HasSubstr("node-a.crt is not valid under authority"));
+}
+
+TEST_F(CertificatesTest, ExpiryTimeCoversTheAuthority) {
+  set_authority_lifetime(std::chrono::hours(1));
+  EXPECT_LT(TlsCredentials::load(files_).value()->get_expiry_time(),
+            SystemClock().get_wall_time() + std::chrono::hours(2));
+}
+
+TEST_F(CertificatesTest, ExpiredAuthorityIssuesNoCertificate) {
+  set_authority_lifetime(std::chrono::hours(-1));
+  EXPECT_THAT(get_message(create_certificates(directory_, "tevrano", {{"b"}}).status()),
+              HasSubstr("ca.crt has expired"));
+}
+
+TEST_F(CertificatesTest, NodeCertificateNeedsBothKeyUsages) {
+  for (const auto& usages :
+       {std::pair("serverAuth", "clientAuth"), std::pair("clientAuth", "serverAuth")}) {
+    reissue_certificate(files_.certificate, [&](X509* certificate) {
+      X509_EXTENSION_free(
+          X509_delete_ext(certificate, X509_get_ext_by_NID(certificate, NID_ext_key_usage, -1)));
+      const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+          X509V3_EXT_conf_nid(nullptr, nullptr, NID_ext_key_usage, usages.first));
+      X509_add_ext(certificate, extension.get(), -1);
+    });
+    EXPECT_THAT(get_message(TlsCredentials::load(files_).status()),
+                HasSubstr(std::string("for key usage ") + usages.second));
+  }
 }
 
 TEST_F(CertificatesTest, ReloadReplacesContextsOnlyOnSuccess) {

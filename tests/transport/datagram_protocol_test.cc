@@ -302,6 +302,49 @@ TEST(DatagramProtocolTest, LargestMessageLeavesRoomForLaterOnes) {
   EXPECT_EQ(deliveries[1].message.get_view(), "next");
 }
 
+TEST(PathMtuTest, DatagramSizeFollowsThePathInBothDirections) {
+  Scenario scenario;
+  for (const auto& [limit, expected_byte_count] :
+       {std::pair(1252, 1232), {1000, 976}, {1350, 1312}, {1472, 1372}}) {
+    scenario.get_link(0, 1).datagram_byte_limit = limit;
+    scenario.run_stream(700ms, 10 * megabyte);
+    EXPECT_EQ(scenario.get_sender().get_datagram_byte_count(), expected_byte_count);
+    scenario.run_stream(300ms, 10 * megabyte);
+    scenario.advance_time(1s);
+    const auto numbers = scenario.get_delivered_numbers(Channel::stream);
+    ASSERT_GE(numbers.size(), 300U);
+    EXPECT_TRUE(std::ranges::is_sorted(numbers));
+    EXPECT_EQ(numbers[numbers.size() - 300], scenario.get_sent_count(Channel::stream) - 300);
+  }
+}
+
+TEST(PathMtuTest, LinkThatCarriesNoBlocksIsBypassed) {
+  Scenario scenario({"east", "west", "central"});
+  scenario.get_link(0, 1).datagram_byte_limit = 500;
+  scenario.advance_time(1s);
+  scenario.run_stream(1500ms, megabyte);
+  scenario.advance_time(500ms);
+  EXPECT_EQ(scenario.get_protocol(0).get_routes().get_next_hop(Scenario::get_id(1)),
+            Scenario::get_id(2));
+  EXPECT_TRUE(scenario.is_delivered_exactly_once_in_order(Channel::stream));
+}
+
+TEST(PathMtuTest, PeerThatNoBlockReachesGetsNoControlMessagesEither) {
+  Scenario scenario({"east", "west", "central"});
+  const auto set_limit = [&](std::size_t limit) {
+    scenario.get_link(0, 1).datagram_byte_limit = scenario.get_link(2, 1).datagram_byte_limit =
+        limit;
+  };
+  set_limit(500);
+  scenario.run_stream(3s, megabyte);
+  scenario.send_numbered(Channel::control, 10);
+  set_limit(max_datagram_byte_count);
+  scenario.advance_time(RouteTable::stalled_route_hold_down_time);
+  scenario.send_numbered(Channel::control, 10);
+  scenario.advance_time(50ms);
+  EXPECT_EQ(scenario.get_delivered_numbers(Channel::control), std::vector<std::uint64_t>{1});
+}
+
 TEST(CongestionTest, TransferFillsTheBottleneckAndYieldsToTheStream) {
   for (const double loss_probability : {0.0, 0.01}) {
     Scenario scenario;

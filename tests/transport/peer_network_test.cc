@@ -85,6 +85,9 @@ class TestNode {
   void set_receive_filter(Network::MessageFilter filter) {
     run_task([&] { network_->set_receive_filter(filter); });
   }
+  void set_cluster_version(ClusterVersion version) {
+    run_task([&] { network_->set_cluster_version(version); });
+  }
   void set_peers(std::vector<PeerAddress> peers) {
     run_task([&] { network_->set_peers(std::move(peers)); });
   }
@@ -282,6 +285,24 @@ TEST_F(PeerNetworkTest, RefusesAnotherVersionAndNamesBoth) {
   EXPECT_EQ(get_message(result.status()),
             fmt::format("peer protocol version 99 is incompatible with version {}",
                         peer_protocol_version));
+}
+
+TEST_F(PeerNetworkTest, EarlierReleaseIsRefusedOnceTheClusterVersionHasRisen) {
+  const auto a = start_node(a_, {b_});
+  a->set_cluster_version(ClusterVersion::v2);
+  const auto credentials =
+      TlsCredentials::load(get_node_credential_files(get_directory(), "b")).value();
+  SSL_CTX_set_alpn_protos(credentials->get_peer_context().get(), nullptr, 0);
+  SSL_CTX_set_alpn_select_cb(credentials->get_peer_context().get(), nullptr, nullptr);
+  WorkerThread thread("test-protocol");
+  const auto b = PeerNetwork::start({"tevrano", b_, credentials}, thread).value();
+  thread.post([&] { b->set_peers({a_}); });
+  EXPECT_TRUE(a->wait_for_error(b_, describe_outdated_release("b")));
+  EXPECT_TRUE(wait_until([&] {
+    const std::vector<LinkStatistics> links = b->get_link_statistics();
+    return !links.empty() && links[0].last_error == describe_outdated_release("b");
+  }));
+  thread.stop();
 }
 
 TEST_F(PeerNetworkTest, StartFailsOnAnotherNodesCertificateOrAnAddressInUse) {

@@ -19,6 +19,7 @@ class SimulatedLinks {
     Duration max_jitter{};  // Reorders packets.
     double loss_probability = 0;
     double duplication_probability = 0;
+    std::size_t datagram_byte_limit = max_datagram_byte_count;
     double bytes_per_second = 0;  // Zero means unlimited.
     Duration max_queue_delay = std::chrono::seconds(1);
     std::chrono::duration<double, std::micro> queue_end{};  // Since the clock's epoch.
@@ -132,7 +133,9 @@ class SimulatedLinks {
                    "oversized packet: byte_count={}", packet.bytes.size());
     Link& link = get_link(packet.source, packet.destination);
     const Duration queue_delay = get_queue_delay(packet.source, packet.destination);
-    if (queue_delay > link.max_queue_delay || draw_event(link.loss_probability)) {
+    if (queue_delay > link.max_queue_delay ||
+        packet.bytes.size() + cipher_overhead_byte_count > link.datagram_byte_limit ||
+        draw_event(link.loss_probability)) {
       return;
     }
     if (link.bytes_per_second > 0) {
