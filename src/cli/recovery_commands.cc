@@ -133,7 +133,7 @@ void restore_backup(const Configuration& configuration, const std::string& node_
   }
   data_directory.set_flag(DirectoryFlag::recovery_incomplete);
   data_directory.quarantine_stores();
-  data_directory.open_stores(compute_offline_resources(configuration, node), false);
+  data_directory.open_stores(compute_offline_resources(configuration, node), DamagePolicy::refuse);
   Storage& storage = data_directory.get_storage();
 
   const CheckpointManifest& manifest = backup.get_description().manifest;
@@ -186,7 +186,8 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   if (!data_directory.has_stores()) {
     throw OperationError("data_directory={} holds no data", node.data_directory.string());
   }
-  data_directory.open_stores(compute_offline_resources(configuration, node), false);
+  data_directory.open_stores(compute_offline_resources(configuration, node),
+                             DamagePolicy::repair_log);
   const LogPosition position = std::max(data_directory.get_log().get_state().last_position,
                                         data_directory.get_storage().get_applied_state().position);
   if (!position.sequence_number) {

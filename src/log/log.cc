@@ -157,6 +157,21 @@ class Log::Implementation {
     return remove_segment_files(removed);
   }
 
+  absl::Status prepare_repair(std::string damage, std::optional<SequenceNumber> last_kept) const {
+    LogRepair repair{std::move(damage)};
+    std::unique_lock lock(state_mutex_);
+    for (const Segment& segment : segments_) {
+      std::string name = format_segment_name(segment.descriptor.id);
+      if (last_kept && segment.descriptor.base_position.sequence_number <= *last_kept) {
+        repair.shortened_file_name = std::move(name);
+      } else {
+        repair.removed_file_names.push_back(std::move(name));
+      }
+    }
+    lock.unlock();
+    return options_.prepare_repair ? options_.prepare_repair(repair) : absl::OkStatus();
+  }
+
   absl::Status write_metadata(std::string_view metadata) {
     QUORATE_ASSERT(metadata.size() <= max_metadata_size, "metadata size={}", metadata.size());
     const std::lock_guard manifest_lock(manifest_mutex_);
@@ -518,6 +533,11 @@ absl::Status Log::truncate_after(SequenceNumber sequence_number) {
 absl::Status Log::reset(LogPosition base_position) {
   return implementation_->run_writer_operation(
       [&] { return implementation_->reset(base_position); });
+}
+
+absl::Status Log::prepare_repair(std::string damage,
+                                 std::optional<SequenceNumber> last_kept_sequence_number) const {
+  return implementation_->prepare_repair(std::move(damage), last_kept_sequence_number);
 }
 
 absl::Status Log::write_metadata(std::string_view metadata) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,6 +17,14 @@
 
 namespace quorate {
 
+// What the repair of a damaged log is about to destroy.
+struct LogRepair {
+  std::string damage;
+  std::vector<std::string> removed_file_names;
+  // Loses its end. May be empty.
+  std::string shortened_file_name;
+};
+
 struct LogOptions {
   // A segment is closed once it holds this many bytes. Bounds the time that open() takes.
   std::uint64_t segment_size = std::uint64_t{64} << 20U;
@@ -24,6 +33,8 @@ struct LogOptions {
   bool keeps_entries_before_gap = false;
   // With read_only, open() repairs nothing on disk, and only the const methods may be called.
   AccessMode access_mode = AccessMode::read_write;
+  // Optional. Invoked before a repair, to preserve the files. An error prevents the repair.
+  std::function<absl::Status(const LogRepair&)> prepare_repair;
 };
 
 enum class LogCondition : std::uint8_t {
@@ -66,7 +77,7 @@ class Log {
 
   // Recovers the log in `file_system`, which must outlive it. Reads only the manifest
   // and the last segment. Everything that it finds is durable on return. Fails only for an I/O
-  // error or an unsupported format version; damage is reported by get_recovery().
+  // error, an unsupported format version or a refused repair; damage is reported by get_recovery().
   static absl::StatusOr<std::unique_ptr<Log>> open(FileSystem& file_system,
                                                    const LogOptions& options = {});
   ~Log();
@@ -88,6 +99,10 @@ class Log {
   absl::Status truncate_after(SequenceNumber sequence_number);
   // Atomically and durably discards all batches. Keeps the metadata.
   absl::Status reset(LogPosition base_position);
+  // Invokes LogOptions::prepare_repair. Call it before `damage` makes the writer remove the entries
+  // after last_kept_sequence_number, or without that number all entries.
+  absl::Status prepare_repair(std::string damage,
+                              std::optional<SequenceNumber> last_kept_sequence_number) const;
   // Atomic and durable. Does not sync batches. Precondition: at most max_metadata_size bytes.
   absl::Status write_metadata(std::string_view metadata);
 

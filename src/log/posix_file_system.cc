@@ -14,6 +14,7 @@
 #include <unistd.h>
 
 #include "common/file_descriptor.h"
+#include "common/read_error.h"
 #include "log/file_system.h"
 #include "log/status_macros.h"
 
@@ -53,6 +54,8 @@ class PosixFile final : public File {
       }
       if (count > 0) {
         size += count;
+      } else if (is_media_error(errno)) {
+        return absl::DataLossError(make_system_error(errno, "read", path_).message());
       } else if (errno != EINTR) {
         return make_system_error(errno, "read", path_);
       }

@@ -9,6 +9,8 @@
 namespace quorate::log_format {
 namespace {
 
+constexpr SequenceNumber max_sequence_number{std::numeric_limits<std::uint64_t>::max()};
+
 // File sizes by segment identifier.
 using SegmentSizes = std::map<std::uint64_t, std::uint64_t>;
 
@@ -58,8 +60,7 @@ absl::StatusOr<std::vector<SegmentDescriptor>> rebuild_segment_list(FileSystem& 
 absl::StatusOr<std::optional<RecoveredSegment>> scan_active_segment(FileSystem& file_system,
                                                                     Manifest& manifest) {
   for (; !manifest.segments.empty(); manifest.segments.pop_back()) {
-    auto segment = scan_segment(file_system, manifest.segments.back().id,
-                                {std::numeric_limits<std::uint64_t>::max()});
+    auto segment = scan_segment(file_system, manifest.segments.back().id, max_sequence_number);
     if (absl::IsDataLoss(segment.status())) {
       record_damage(manifest, std::string(segment.status().message()));
       continue;
@@ -111,6 +112,21 @@ void drop_segments_after_gap(const FileSystem& file_system, const SegmentSizes& 
   }
 }
 
+// A segment is listed before it receives a batch, so such a segment proves an outdated manifest.
+absl::Status check_unlisted_segments(FileSystem& file_system, const SegmentSizes& sizes,
+                                     Manifest& manifest) {
+  for (auto file = sizes.lower_bound(manifest.next_segment_id); file != sizes.end(); ++file) {
+    const auto segment = scan_segment(file_system, file->first, max_sequence_number);
+    if (segment.ok() && segment->descriptor.end_offset > segment->descriptor.data_offset) {
+      record_damage(manifest, fmt::format("\"{}\" is newer than the manifest",
+                                          file_system.get_path(format_segment_name(file->first))));
+    } else if (!absl::IsDataLoss(segment.status())) {
+      QUORATE_LOG_RETURN_IF_ERROR(segment.status());
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store,
@@ -127,6 +143,7 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
     manifest.condition = LogCondition::copied;
     manifest.description = loaded.description;
   }
+  QUORATE_LOG_RETURN_IF_ERROR(check_unlisted_segments(file_system, sizes, manifest));
 
   if (options.keeps_entries_before_gap) {
     drop_segments_after_gap(file_system, sizes, manifest);
@@ -137,16 +154,24 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
     return RecoveredLog{std::move(manifest), std::move(active_segment)};
   }
 
+  LogRepair repair{manifest.description};
+  for (const SegmentDescriptor& segment : manifest.segments) {
+    sizes.erase(segment.id);
+    repair.shortened_file_name = format_segment_name(segment.id);
+  }
+  for (const auto& [id, size] : sizes) {
+    repair.removed_file_names.push_back(format_segment_name(id));
+  }
+  if (manifest.condition == LogCondition::damaged && options.prepare_repair) {
+    QUORATE_LOG_RETURN_IF_ERROR(options.prepare_repair(repair));
+  }
   // The condition is durable before the repairs below remove the evidence for it.
   QUORATE_LOG_RETURN_IF_ERROR(manifest_store.store(manifest));
   if (active_segment) {
     QUORATE_LOG_RETURN_IF_ERROR(remove_segment_tail(*active_segment));
   }
-  for (const SegmentDescriptor& segment : manifest.segments) {
-    sizes.erase(segment.id);
-  }
-  for (const auto& [id, size] : sizes) {
-    QUORATE_LOG_RETURN_IF_ERROR(file_system.remove_file(format_segment_name(id)));
+  for (const std::string& name : repair.removed_file_names) {
+    QUORATE_LOG_RETURN_IF_ERROR(file_system.remove_file(name));
   }
   QUORATE_LOG_RETURN_IF_ERROR(file_system.sync_directory());
   return RecoveredLog{std::move(manifest), std::move(active_segment)};

@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "log/log.h"
+#include "log/status_macros.h"
 #include "replication/batch_replay.h"
 
 namespace quorate {
@@ -80,6 +81,17 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
                            applied.position, log_state.base_position);
     }
     index.reset(applied.position, decode_applied_view(applied));
+  }
+
+  // Entries that a snapshot supersedes are dropped freely. Any others may be the last copy.
+  if (!is_log_usable && (!damage.empty() || log_state.last_position > applied.position)) {
+    QUORATE_LOG_RETURN_IF_ERROR(log.prepare_repair(
+        damage.empty() ? fmt::format("the log lacks the storage's position {}", applied.position)
+                       : damage,
+        std::nullopt));
+  } else if (is_log_usable && index.get_last_position() != log_state.last_position) {
+    QUORATE_LOG_RETURN_IF_ERROR(
+        log.prepare_repair(damage, index.get_last_position().sequence_number));
   }
 
   const DurableState stored_state = *state;

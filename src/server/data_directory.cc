@@ -3,9 +3,11 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include "common/read_error.h"
 #include "server/allocator.h"
 #include "server/errors.h"
 #include "sql/table/row_codec.h"
+#include "storage/checkpoint_files.h"
 #include "storage/disk_storage.h"
 
 namespace quorate {
@@ -14,7 +16,15 @@ namespace {
 constexpr const char* identity_file_name = "identity";
 
 const char* get_flag_file_name(DirectoryFlag flag) {
-  return flag == DirectoryFlag::diverged ? "diverged" : "recovery-incomplete";
+  constexpr const char* names[] = {"recovery-incomplete", "diverged", "discarded"};
+  return names[static_cast<std::size_t>(flag)];
+}
+
+absl::Status make_refusal(std::string_view damage, std::string_view alternative = {}) {
+  return absl::DataLossError(fmt::format(
+      "the data is damaged, and no file has been deleted: {}. Put back the original files, or move "
+      "the data directory away and run `quorate restore`{}",
+      damage, alternative));
 }
 
 std::size_t get_table_prefix_size(std::string_view key) {
@@ -54,9 +64,18 @@ void DataDirectory::check_identity(const std::string& expected_identity) {
   }
 }
 
-void DataDirectory::open_stores(const NodeResources& resources, bool replaces_damaged_storage) {
+void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy policy,
+                                std::function<void()> handle_damage) {
+  const auto prepare_repair = [this, policy](const LogRepair& repair) {
+    return policy == DamagePolicy::refuse
+               ? make_refusal(repair.damage, ", or run `quorate recover` to keep what is readable")
+               : quarantine_log_files(repair);
+  };
   log_files_ = require_value(open_posix_file_system(path_ / "log"));
-  log_ = require_value(Log::open(*log_files_));
+  log_ = require_value(Log::open(*log_files_, {.prepare_repair = prepare_repair}));
+  const LogState log_state = log_->get_state();
+  const RetainedEntries retained_entries{log_state.base_position.sequence_number,
+                                         log_state.last_position.sequence_number};
   const DiskStorageOptions options{
       .directory = path_ / "storage",
       .memory_budget = resources.get_storage_memory(),
@@ -64,11 +83,15 @@ void DataDirectory::open_stores(const NodeResources& resources, bool replaces_da
       .background_thread_count = static_cast<int>(resources.storage_thread_count),
       .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size,
                           get_table_prefix_size},
-      .measure_free_memory = [budget = resources.memory_budget] {
-        return measure_free_memory(budget);
-      }};
+      .measure_free_memory = [budget =
+                                  resources.memory_budget] { return measure_free_memory(budget); },
+      .retained_entries = has_flag(DirectoryFlag::discarded) ? RetainedEntries{} : retained_entries,
+      .handle_damage = std::move(handle_damage)};
   auto storage = open_disk_storage(options);
-  if (absl::IsDataLoss(storage.status()) && replaces_damaged_storage) {
+  if (absl::IsDataLoss(storage.status())) {
+    if (policy != DamagePolicy::rebuild) {
+      require_ok(make_refusal(get_message(storage.status())));
+    }
     spdlog::error("storage is damaged and will be rebuilt: error={:?}",
                   get_message(storage.status()));
     quarantine_subdirectory("storage");
@@ -87,14 +110,45 @@ void DataDirectory::quarantine_stores() {
   quarantine_subdirectory("storage");
 }
 
+std::filesystem::path DataDirectory::make_quarantine_path(std::string_view name) const {
+  return path_ / fmt::format("quarantine-{}-{}",
+                             SystemClock().get_wall_time().time_since_epoch().count(), name);
+}
+
+absl::Status DataDirectory::quarantine_log_files(const LogRepair& repair) {
+  if (has_flag(DirectoryFlag::discarded)) {
+    return absl::OkStatus();
+  }
+  const std::filesystem::path destination = make_quarantine_path("log");
+  absl::Status status;
+  try {
+    std::filesystem::create_directory(destination);
+    for (const std::string& name : repair.removed_file_names) {
+      std::filesystem::create_hard_link(log_files_->get_path(name), destination / name);
+    }
+    if (const std::string& name = repair.shortened_file_name; !name.empty()) {
+      std::filesystem::copy_file(log_files_->get_path(name), destination / name);
+      status = sync_path(destination / name);
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    // The copy ends at a bad sector, like the repaired file.
+    if (!is_media_error(error.code().value())) {
+      return absl::InternalError(error.what());
+    }
+  }
+  spdlog::warn("kept log files in quarantine: directory={} damage={:?}", destination.string(),
+               repair.damage);
+  status.Update(sync_path(destination));
+  status.Update(root_files_->sync_directory());
+  return status;
+}
+
 // Nothing is deleted: if the other nodes are lost too, this may be the last copy.
 void DataDirectory::quarantine_subdirectory(std::string_view name) {
   if (!std::filesystem::exists(path_ / name)) {
     return;
   }
-  const std::filesystem::path destination =
-      path_ / fmt::format("quarantine-{}-{}",
-                          SystemClock().get_wall_time().time_since_epoch().count(), name);
+  const std::filesystem::path destination = make_quarantine_path(name);
   std::filesystem::rename(path_ / name, destination);
   require_ok(root_files_->sync_directory());
   spdlog::warn("moved data to quarantine: directory={}", destination.string());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -16,6 +17,18 @@ enum class DirectoryFlag : std::uint8_t {
   recovery_incomplete,
   // The data differs from that of the majority.
   diverged,
+  // The storage was emptied to make room for a snapshot, so the log is of no use either.
+  discarded,
+};
+
+// What opening the stores does about damage. No choice deletes anything.
+enum class DamagePolicy : std::uint8_t {
+  // Fails, and leaves the files as they are.
+  refuse,
+  // Continues with the log's readable entries, and keeps the affected files in quarantine.
+  repair_log,
+  // Also moves a damaged storage to quarantine, and replaces it by an empty one.
+  rebuild,
 };
 
 // A node's locked data directory; docs/formats/data-directory.md has the layout. Methods throw
@@ -26,9 +39,9 @@ class DataDirectory {
   // another node or cluster name.
   DataDirectory(const Configuration& configuration, const NodeConfiguration& node);
 
-  // Opens the log and the storage. With `replaces_damaged_storage`, damaged storage is moved to
-  // quarantine and replaced by an empty one.
-  void open_stores(const NodeResources& resources, bool replaces_damaged_storage);
+  // Opens the log and the storage. See DiskStorageOptions for `handle_damage`.
+  void open_stores(const NodeResources& resources, DamagePolicy policy,
+                   std::function<void()> handle_damage = nullptr);
   [[nodiscard]] Log& get_log() const { return *log_; }
   [[nodiscard]] Storage& get_storage() const { return *storage_; }
 
@@ -45,6 +58,8 @@ class DataDirectory {
 
  private:
   void check_identity(const std::string& expected_identity);
+  [[nodiscard]] std::filesystem::path make_quarantine_path(std::string_view name) const;
+  absl::Status quarantine_log_files(const LogRepair& repair);
   void quarantine_subdirectory(std::string_view name);
 
   std::filesystem::path path_;

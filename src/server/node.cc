@@ -31,6 +31,7 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
   try {
     open_data_directory();
     open_replica();
+    data_directory_.clear_flag(DirectoryFlag::discarded);
     start_services();
   } catch (...) {
     stop_threads();
@@ -64,7 +65,24 @@ void Node::open_data_directory() {
     data_directory_.quarantine_stores();
     data_directory_.clear_flag(DirectoryFlag::diverged);
   }
-  data_directory_.open_stores(resources_, configuration_.nodes.size() > 1);
+  data_directory_.open_stores(
+      resources_, configuration_.nodes.size() > 1 ? DamagePolicy::rebuild : DamagePolicy::refuse,
+      [this] { handle_storage_damage(); });
+}
+
+// A node that is being rebuilt counts in no quorum, so it keeps its data while another node is
+// away.
+void Node::handle_storage_damage() {
+  if (!is_started_) {
+    return;
+  }
+  const std::vector<PeerSummary> peers = replica_->get_status().peers;
+  const auto is_synced = [](const PeerSummary& peer) {
+    return peer.is_reachable && peer.state == NodeState::synced;
+  };
+  if (!peers.empty() && std::ranges::all_of(peers, is_synced) && !is_damaged_.exchange(true)) {
+    request_restart_();
+  }
 }
 
 ReplicaOptions Node::make_replica_options() const {
@@ -168,8 +186,8 @@ void Node::reload_certificates() {
 
 void Node::drain_and_leave() {
   is_draining_ = true;
-  // A diverged node leaves first, so that it answers nothing more.
-  if (!has_diverged_) {
+  // A diverged or damaged node leaves first, so that it answers nothing more.
+  if (!has_diverged_ && !is_damaged_) {
     sql_server_->drain(node_.settings.drain_timeout);
   }
   std::promise<void> left;
@@ -177,6 +195,9 @@ void Node::drain_and_leave() {
   left.get_future().wait();
   if (has_diverged_) {
     data_directory_.set_flag(DirectoryFlag::diverged);
+  }
+  if (must_discard_data_) {
+    data_directory_.set_flag(DirectoryFlag::discarded);
   }
   sql_server_->drain(Duration::zero());
 }

@@ -27,6 +27,7 @@ class Node {
 
  private:
   void open_data_directory();
+  void handle_storage_damage();
   void open_replica();
   void start_services();
   void stop_threads();
@@ -41,6 +42,7 @@ class Node {
   std::atomic<bool> is_started_ = false;
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> has_diverged_ = false;
+  std::atomic<bool> is_damaged_ = false;
   std::atomic<bool> must_discard_data_ = false;
 
   // Members depend only on those above them.

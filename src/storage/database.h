@@ -10,6 +10,7 @@
 #include "storage/discarded_ranges.h"
 #include "storage/expiry_history.h"
 #include "storage/storage.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 
@@ -45,12 +46,6 @@ class Database {
   virtual void mark_obsolete() = 0;
 };
 
-enum class DatabaseMode : std::uint8_t {
-  // Changes no file.
-  read_only,
-  read_write,
-};
-
 // Thread-safe. DataLoss means that a file is damaged or missing.
 class DatabaseEngine {
  public:
@@ -58,8 +53,12 @@ class DatabaseEngine {
 
   // Creates an empty database in a directory that does not exist.
   virtual absl::Status create_database(const std::filesystem::path& directory) = 0;
+  // Changes no file. DataLoss: opening would fail, or delete rows that `entries` cannot restore.
+  virtual absl::StatusOr<StorageState> validate_database(const std::filesystem::path& directory,
+                                                         const RetainedEntries& entries) = 0;
+  // Deletes the files that a crash has left behind.
   virtual absl::StatusOr<std::shared_ptr<Database>> open_database(
-      const std::filesystem::path& directory, DatabaseMode mode) = 0;
+      const std::filesystem::path& directory) = 0;
   // Checks those bytes of one file of a checkpoint that opening it would not.
   virtual absl::Status verify_file(const std::filesystem::path& path) = 0;
 };

@@ -7,6 +7,8 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "storage/damage_marker.h"
+
 namespace quorate {
 namespace {
 
@@ -28,7 +30,25 @@ fs::path DatabaseDirectory::get_database_path() const {
   return path_ / fmt::format("{}{}", database_prefix, database_number_);
 }
 
-absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current() {
+absl::Status DatabaseDirectory::validate_current(const RetainedEntries& entries,
+                                                 bool has_other_databases) {
+  const absl::StatusOr<StorageState> state =
+      engine_->validate_database(get_database_path(), entries);
+  if (!state.ok()) {
+    return state.status();
+  }
+  // If the log does not continue the current database, it may continue one of the others.
+  if (has_other_databases && state->position.sequence_number < entries.after) {
+    return absl::DataLossError(fmt::format("{} ends at position {}, but the log starts after {}",
+                                           get_database_path().string(), state->position,
+                                           entries.after));
+  }
+  return check_damage_marker(get_database_path(),
+                             [this](const fs::path& path) { return engine_->verify_file(path); });
+}
+
+absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current(
+    const RetainedEntries& entries) {
   std::vector<fs::path> paths;
   try {
     fs::create_directories(path_);
@@ -48,6 +68,9 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current() {
   // The previous process may have ended between a rename and its sync.
   absl::Status status = sync_path(path_);
   status.Update(sync_path(path_ / ".."));
+  if (status.ok() && database_number_ > 0) {
+    status = validate_current(entries, paths.size() > 1);
+  }
   for (const fs::path& path : paths) {
     if (status.ok() && path != get_database_path()) {
       status = remove_tree(path);
@@ -56,9 +79,7 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current() {
   if (!status.ok()) {
     return status;
   }
-  return database_number_ == 0
-             ? replace_with_empty()
-             : engine_->open_database(get_database_path(), DatabaseMode::read_write);
+  return database_number_ == 0 ? replace_with_empty() : engine_->open_database(get_database_path());
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_empty() {
@@ -74,13 +95,13 @@ absl::Status DatabaseDirectory::verify_staged() {
   if (!expected_state.ok()) {
     return expected_state.status();
   }
-  const auto database = engine_->open_database(staging_.get_path(), DatabaseMode::read_only);
-  if (!database.ok()) {
-    return database.status();
+  const absl::StatusOr<StorageState> state = engine_->validate_database(staging_.get_path(), {});
+  if (!state.ok()) {
+    return state.status();
   }
-  if (const StorageState state = (*database)->get_state(); state != *expected_state) {
-    return absl::DataLossError(
-        fmt::format("it holds position {}, expected {}", state.position, expected_state->position));
+  if (*state != *expected_state) {
+    return absl::DataLossError(fmt::format("it holds position {}, expected {}", state->position,
+                                           expected_state->position));
   }
   return absl::OkStatus();
 }
@@ -100,8 +121,7 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const 
   const absl::Status status =
       error ? absl::ErrnoToStatus(error.value(), "cannot rename " + source.string())
             : sync_path(path_);
-  auto database =
-      status.ok() ? engine_->open_database(get_database_path(), DatabaseMode::read_write) : status;
+  auto database = status.ok() ? engine_->open_database(get_database_path()) : status;
   if (!database.ok()) {
     // Not DataLoss, which would tell the caller that the previous database is still current.
     return absl::InternalError(database.status().message());

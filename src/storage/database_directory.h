@@ -19,8 +19,9 @@ class DatabaseDirectory {
   DatabaseDirectory(std::filesystem::path path, std::shared_ptr<DatabaseEngine> engine,
                     std::shared_ptr<BackgroundIo> io);
 
-  // One thread at a time calls these three. The first also removes what a crash left behind.
-  absl::StatusOr<std::shared_ptr<Database>> open_current();
+  // One thread at a time calls these three. The first also removes what a crash left behind, once
+  // it has validated the current database.
+  absl::StatusOr<std::shared_ptr<Database>> open_current(const RetainedEntries& entries);
   absl::StatusOr<std::shared_ptr<Database>> replace_with_empty();
   // DataLoss: the staged checkpoint is damaged and has been removed; nothing else changed.
   absl::StatusOr<std::shared_ptr<Database>> replace_with_staged();
@@ -34,6 +35,7 @@ class DatabaseDirectory {
 
  private:
   [[nodiscard]] std::filesystem::path get_database_path() const;
+  absl::Status validate_current(const RetainedEntries& entries, bool has_other_databases);
   absl::Status verify_staged();
   absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
 

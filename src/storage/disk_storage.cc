@@ -75,7 +75,8 @@ class DiskStorage final : public Storage {
 };
 
 absl::Status DiskStorage::open() {
-  if (absl::Status status = switch_database(directory_.open_current()); !status.ok()) {
+  if (absl::Status status = switch_database(directory_.open_current(options_.retained_entries));
+      !status.ok()) {
     return status;
   }
   maintenance_thread_ =

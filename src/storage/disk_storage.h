@@ -7,7 +7,8 @@
 
 namespace quorate {
 
-// Opens the storage at its last flushed state. DataLoss: the files are damaged.
+// Opens the storage at its last flushed state. DataLoss: the files are damaged, and none has been
+// changed.
 absl::StatusOr<std::unique_ptr<Storage>> open_disk_storage(const DiskStorageOptions& options);
 
 }  // namespace quorate

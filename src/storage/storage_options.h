@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/identifiers.h"
 #include "common/time.h"
 
 namespace quorate {
@@ -21,6 +22,17 @@ struct KeyPrefixRule {
   std::size_t (*get_prefix_size)(std::string_view key) = nullptr;
   // The same for the shorter prefix that all keys of one table or index share.
   std::size_t (*get_table_prefix_size)(std::string_view key) = nullptr;
+};
+
+// The entries that the node's log holds.
+struct RetainedEntries {
+  SequenceNumber after;
+  SequenceNumber through{std::numeric_limits<std::uint64_t>::max()};
+
+  // Whether replaying them brings a storage from the entry `applied` to the entry `target`.
+  [[nodiscard]] bool can_replay(SequenceNumber applied, SequenceNumber target) const {
+    return target <= applied || (after <= applied && target <= through);
+  }
 };
 
 struct DiskStorageOptions {
@@ -43,6 +55,11 @@ struct DiskStorageOptions {
   // Optional, and called from a thread of the storage: the bytes by which the process may still
   // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
   std::function<std::int64_t()> measure_free_memory;
+  // Opening deletes no file whose rows these entries cannot restore.
+  RetainedEntries retained_entries;
+  // Optional, and called on the thread of every read that meets a damaged or unreadable block. The
+  // next opening fails with DataLoss, unless the block has become readable.
+  std::function<void()> handle_damage;
 };
 
 // The shares of DiskStorageOptions::memory_budget.

@@ -697,6 +697,41 @@ TEST_F(DiskStorageTest, DamagedBlockFailsReadsThenFlushesThenTheNextStart) {
   EXPECT_TRUE(absl::IsDataLoss(open_disk_storage(make_options("node")).status()));
 }
 
+TEST_F(DiskStorageTest, ReadErrorIsReportedAsDamageAndVerifiedByTheNextStart) {
+  std::string mutations;
+  for (int index = 0; index < 4000; ++index) {
+    std::string value(1000, '\0');
+    std::ranges::generate(value, [&] { return static_cast<char>(random()); });
+    append_mutation(mutations, {MutationKind::put, fmt::format("a{:06}", index), value});
+  }
+  apply({mutations});
+  ASSERT_OK(storage->flush());
+  storage.reset();
+  std::atomic<bool> is_reported = false;
+  DiskStorageOptions options = make_options("node");
+  options.handle_damage = [&] { is_reported = true; };
+  storage = open_disk_storage(options).value();
+  // Reading an unmapped address gives EIO.
+  const FileDescriptor unreadable(open("/proc/self/mem", O_RDONLY));
+  absl::Status status;
+  while ((status = compute_checksum(*storage->get_snapshot()).status()).ok()) {
+    for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
+      const int descriptor = std::stoi(entry.path().filename());
+      if (std::error_code ignored; fs::read_symlink(entry, ignored).extension() == ".sst" &&
+                                   (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+        dup2(unreadable.get(), descriptor);
+      }
+    }
+  }
+  EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+  EXPECT_TRUE(is_reported);
+  storage.reset();
+  EXPECT_TRUE(fs::exists(root / "node/database-1/DAMAGED"));
+  storage = open_storage("node");
+  EXPECT_FALSE(fs::exists(root / "node/database-1/DAMAGED"));
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
 // RocksDB before 8.7 skips the rest of a level if a scan enters a file at a damaged block.
 TEST_F(DiskStorageTest, ScanFailsAtADamagedFirstOrLastBlockOfAFile) {
   load_rows(no_expiry);

@@ -21,9 +21,11 @@ constexpr std::uint64_t max_read_ahead_size = std::uint64_t{512} << 10U;
 class DatabaseIterator final : public RowIterator {
  public:
   DatabaseIterator(rocksdb::DB& database, const rocksdb::Snapshot& snapshot,
-                   const KeyPrefixRule& prefix_rule, KeyRange range, ScanDirection direction)
+                   DamageMarker& damage_marker, const KeyPrefixRule& prefix_rule, KeyRange range,
+                   ScanDirection direction)
       : database_(database),
         snapshot_(snapshot),
+        damage_marker_(damage_marker),
         prefix_rule_(prefix_rule),
         begin_(range.begin),
         end_(std::min(range.end, key_space_end)),
@@ -67,7 +69,7 @@ class DatabaseIterator final : public RowIterator {
       status_ = absl::DataLossError(
           fmt::format("a table file in {} has an unreadable block", database_.GetName()));
     }
-    is_at_end_ = status_.ok();
+    is_at_end_ = damage_marker_.record_if_damaged(status_).ok();
     iterator_.reset();
     return false;
   }
@@ -96,6 +98,7 @@ class DatabaseIterator final : public RowIterator {
 
   rocksdb::DB& database_;
   const rocksdb::Snapshot& snapshot_;
+  DamageMarker& damage_marker_;
   const KeyPrefixRule& prefix_rule_;
   std::string begin_;
   std::string end_;
@@ -115,9 +118,11 @@ class DatabaseIterator final : public RowIterator {
 
 std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
                                                     const rocksdb::Snapshot& snapshot,
+                                                    DamageMarker& damage_marker,
                                                     const KeyPrefixRule& prefix_rule,
                                                     KeyRange range, ScanDirection direction) {
-  return std::make_unique<DatabaseIterator>(database, snapshot, prefix_rule, range, direction);
+  return std::make_unique<DatabaseIterator>(database, snapshot, damage_marker, prefix_rule, range,
+                                            direction);
 }
 
 }  // namespace quorate

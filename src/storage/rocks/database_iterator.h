@@ -4,6 +4,7 @@
 
 #include <rocksdb/db.h>
 
+#include "storage/damage_marker.h"
 #include "storage/snapshot.h"
 #include "storage/storage_options.h"
 
@@ -12,6 +13,7 @@ namespace quorate {
 // The rows of `snapshot` in `range` as they are stored. Obeys NonblockingScope.
 std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
                                                     const rocksdb::Snapshot& snapshot,
+                                                    DamageMarker& damage_marker,
                                                     const KeyPrefixRule& prefix_rule,
                                                     KeyRange range, ScanDirection direction);
 

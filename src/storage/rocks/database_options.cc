@@ -110,6 +110,7 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options,
   const MemoryPlan plan(storage_options);
   DatabaseOptions options;
   options.key_prefix_rule = storage_options.key_prefix_rule;
+  options.handle_damage = storage_options.handle_damage;
   options.reclamation_interval = storage_options.reclamation_interval;
   options.background_io = std::move(io);
   options.environment = make_database_environment(options.background_io);

@@ -9,6 +9,7 @@ namespace quorate {
 
 struct DatabaseOptions : rocksdb::Options {
   KeyPrefixRule key_prefix_rule;
+  std::function<void()> handle_damage;
   std::shared_ptr<BackgroundIo> background_io;
   Duration reclamation_interval{};
   // Owns `env`.

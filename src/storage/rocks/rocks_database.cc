@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
+#include <set>
 #include <tuple>
 #include <utility>
 
 #include <rocksdb/convenience.h>
 #include <rocksdb/sst_file_manager.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/version.h>
@@ -24,13 +25,42 @@ namespace {
 
 constexpr std::string_view state_key = "\xFFstate";
 constexpr std::uint32_t storage_format_version = 1;
-// Present once a checksum has failed, so that the next start does not run into the same block.
-constexpr const char* damage_file_name = "DAMAGED";
 // Ingestion bypasses RocksDB's own write stalls.
 constexpr std::size_t max_level_zero_file_count = 36;
 constexpr std::uint64_t min_background_bytes_per_second = std::uint64_t{48} << 20U;
 constexpr std::uint64_t deletion_chunk_size = std::uint64_t{2} << 20U;
 constexpr Duration poll_interval = std::chrono::milliseconds(200);
+
+absl::StatusOr<StorageState> decode_state(std::string_view encoded,
+                                          const std::filesystem::path& path) {
+  try {
+    Decoder decoder(encoded);
+    if (const std::uint64_t version = decoder.read_varint(); version != storage_format_version) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} has storage format version {}, expected {}", path.string(), version,
+                      storage_format_version));
+    }
+    return decode<StorageState>(decoder.get_remaining());
+  } catch (const DecodeError& error) {
+    return absl::DataLossError(
+        fmt::format("{} has a malformed state: {}", path.string(), error.what()));
+  }
+}
+
+// Zero unless the table file is complete and holds a state.
+SequenceNumber read_last_sequence_number(const std::filesystem::path& path) {
+  rocksdb::SstFileReader reader{rocksdb::Options()};
+  if (!reader.Open(path).ok()) {
+    return {};
+  }
+  const rocksdb::ReadOptions options;
+  const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator(options));
+  iterator->Seek(state_key);
+  return iterator->Valid() ? decode_state(iterator->value().ToStringView(), path)
+                                 .value_or(StorageState{})
+                                 .position.sequence_number
+                           : SequenceNumber{};
+}
 
 }  // namespace
 
@@ -88,7 +118,7 @@ class RocksDatabase::DatabaseSnapshot final : public Snapshot {
       return RowVersion{};
     }
     if (!status.ok()) {
-      return convert_status(status);
+      return database_->damage_marker_.record_if_damaged(convert_status(status));
     }
     const StoredRow row = decode_stored_value(key, stored_value.ToStringView());
     if (value != nullptr) {
@@ -99,7 +129,8 @@ class RocksDatabase::DatabaseSnapshot final : public Snapshot {
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
     return make_database_iterator(*database_->rocksdb_, *options_.snapshot,
-                                  database_->options_.key_prefix_rule, range, direction);
+                                  database_->damage_marker_, database_->options_.key_prefix_rule,
+                                  range, direction);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
     const rocksdb::Range bounds(range.begin, std::max(range.begin, range.end));
@@ -143,12 +174,40 @@ absl::Status RocksDatabase::create(const std::filesystem::path& directory,
   return open(directory, std::move(options), DatabaseMode::read_write).status();
 }
 
+// RocksDB takes a truncated MANIFEST, or one with a damaged record length, for a torn tail, and
+// deletes every table file that the remaining records do not list.
+absl::StatusOr<StorageState> RocksDatabase::validate(const std::filesystem::path& directory,
+                                                     DatabaseOptions options,
+                                                     const RetainedEntries& entries) {
+  // Leaves the table files closed. Their sizes are still checked.
+  options.max_open_files = 20;
+  const auto database = open(directory, std::move(options), DatabaseMode::read_only);
+  if (!database.ok()) {
+    return database.status();
+  }
+  StorageState state = (*database)->get_state();
+  const std::vector<std::string> names = (*database)->list_files_by_expected_lifetime();
+  const std::set<std::string> listed_names(names.begin(), names.end());
+  std::error_code error;
+  for (const std::filesystem::directory_entry& entry :
+       std::filesystem::directory_iterator(directory, error)) {
+    const std::filesystem::path& path = entry.path();
+    if (path.extension() == ".sst" && !listed_names.contains(path.filename()) &&
+        !entries.can_replay(state.position.sequence_number, read_last_sequence_number(path))) {
+      return absl::DataLossError(
+          fmt::format("the MANIFEST ends at position {} and does not list {}, whose rows the log "
+                      "cannot restore",
+                      state.position, path.string()));
+    }
+  }
+  if (error) {
+    return absl::ErrnoToStatus(error.value(), "cannot list " + directory.string());
+  }
+  return state;
+}
+
 absl::StatusOr<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
     const std::filesystem::path& directory, DatabaseOptions options, DatabaseMode mode) {
-  if (std::error_code ignored; std::filesystem::exists(directory / damage_file_name, ignored)) {
-    return absl::DataLossError(fmt::format("{} records an earlier checksum failure",
-                                           (directory / damage_file_name).string()));
-  }
   std::shared_ptr<RocksDatabase> database(new RocksDatabase(directory, std::move(options)));
   const rocksdb::Status status = open_rocksdb(database->options_, directory, database->rocksdb_);
   if (status.IsInvalidArgument()) {  // The file CURRENT is missing.
@@ -205,20 +264,14 @@ rocksdb::Status RocksDatabase::write_sorted_file(const std::string& path, RowIte
 }
 
 // RocksDB refuses ingestion with the error of a compaction that has met a damaged block.
-absl::Status RocksDatabase::record_damage(const rocksdb::Status& status) const {
-  if (status.IsCorruption()) {
-    std::ofstream(directory_ / damage_file_name) << status.ToString() << '\n';
-  }
-  return convert_status(status);
-}
-
 absl::Status RocksDatabase::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
                                    const StorageState& state) {
   adjust_background_rates();
   if (count_level_zero_files(*rocksdb_) >= max_level_zero_file_count) {
     const rocksdb::Status status = rocksdb_->Resume();
-    return status.ok() || status.IsBusy() ? absl::UnavailableError("level 0 is full")
-                                          : record_damage(status);
+    return status.ok() || status.IsBusy()
+               ? absl::UnavailableError("level 0 is full")
+               : damage_marker_.record_if_damaged(convert_status(status));
   }
   // A crash during ingestion can leave this name as a second link to a live file, which writing
   // to it would destroy.
@@ -240,7 +293,7 @@ absl::Status RocksDatabase::ingest(RowIterator& rows, const DiscardedRanges& dis
     std::filesystem::remove(path, error);
     rocksdb_->Resume().PermitUncheckedError();
   }
-  return record_damage(status);
+  return damage_marker_.record_if_damaged(convert_status(status));
 }
 
 absl::StatusOr<StorageState> RocksDatabase::read_state() const {
@@ -252,18 +305,7 @@ absl::StatusOr<StorageState> RocksDatabase::read_state() const {
   if (!status.ok()) {
     return convert_status(status);
   }
-  try {
-    Decoder decoder{std::string_view(encoded)};
-    if (const std::uint64_t version = decoder.read_varint(); version != storage_format_version) {
-      return absl::FailedPreconditionError(
-          fmt::format("{} has storage format version {}, expected {}", directory_.string(), version,
-                      storage_format_version));
-    }
-    return decode<StorageState>(decoder.get_remaining());
-  } catch (const DecodeError& error) {
-    return absl::DataLossError(
-        fmt::format("{} has a malformed state: {}", directory_.string(), error.what()));
-  }
+  return decode_state(encoded, directory_);
 }
 
 std::shared_ptr<const Snapshot> RocksDatabase::take_snapshot(ExpiryState expiry) {

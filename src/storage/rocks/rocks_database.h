@@ -8,12 +8,19 @@
 
 #include <rocksdb/db.h>
 
+#include "storage/damage_marker.h"
 #include "storage/database.h"
 #include "storage/rocks/database_options.h"
 #include "storage/rocks/level_zero_compaction.h"
 #include "storage/rocks/reclamation.h"
 
 namespace quorate {
+
+enum class DatabaseMode : std::uint8_t {
+  // Changes no file.
+  read_only,
+  read_write,
+};
 
 // rocksdb::DB::Open(), whose signature differs between releases.
 rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
@@ -28,6 +35,10 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   static absl::StatusOr<std::shared_ptr<RocksDatabase>> open(const std::filesystem::path& directory,
                                                              DatabaseOptions options,
                                                              DatabaseMode mode);
+  // See DatabaseEngine::validate_database().
+  static absl::StatusOr<StorageState> validate(const std::filesystem::path& directory,
+                                               DatabaseOptions options,
+                                               const RetainedEntries& entries);
   ~RocksDatabase() override;
 
   absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
@@ -51,13 +62,13 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   void run_due_compactions();
   [[nodiscard]] bool is_disk_nearly_full() const;
   void adjust_background_rates();
-  absl::Status record_damage(const rocksdb::Status& status) const;
   rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
                                     const DiscardedRanges& discarded_ranges,
                                     const StorageState& state);
 
   std::filesystem::path directory_;
   DatabaseOptions options_;
+  DamageMarker damage_marker_{directory_, options_.handle_damage};
   std::shared_ptr<ExpiryHorizon> expiry_horizon_ = std::make_shared<ExpiryHorizon>();
   LevelZeroCompactor level_zero_compactor_;
   std::atomic<std::uint64_t> previous_trash_size_ = 0;

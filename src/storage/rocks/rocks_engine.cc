@@ -17,9 +17,13 @@ class RocksEngine final : public DatabaseEngine {
   absl::Status create_database(const std::filesystem::path& directory) override {
     return RocksDatabase::create(directory, options_);
   }
-  absl::StatusOr<std::shared_ptr<Database>> open_database(const std::filesystem::path& directory,
-                                                          DatabaseMode mode) override {
-    return RocksDatabase::open(directory, options_, mode);
+  absl::StatusOr<StorageState> validate_database(const std::filesystem::path& directory,
+                                                 const RetainedEntries& entries) override {
+    return RocksDatabase::validate(directory, options_, entries);
+  }
+  absl::StatusOr<std::shared_ptr<Database>> open_database(
+      const std::filesystem::path& directory) override {
+    return RocksDatabase::open(directory, options_, DatabaseMode::read_write);
   }
   absl::Status verify_file(const std::filesystem::path& path) override {
     if (path.extension() != ".sst") {

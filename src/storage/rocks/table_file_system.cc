@@ -11,6 +11,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "common/read_error.h"
 #include "storage/nonblocking_scope.h"
 
 namespace quorate {
@@ -24,6 +25,9 @@ constinit thread_local bool is_compacting_below_level_zero = false;
 constexpr std::size_t min_direct_read_size = std::size_t{64} << 10U;
 
 rocksdb::IOStatus make_io_error(const std::string& path) {
+  if (is_media_error(errno)) {
+    return rocksdb::IOStatus::Corruption(path, std::strerror(errno));
+  }
   return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path, std::strerror(errno))
                          : rocksdb::IOStatus::IOError(path, std::strerror(errno));
 }
