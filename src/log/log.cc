@@ -9,11 +9,11 @@
 
 #include "common/assert.h"
 #include "common/removed_files.h"
+#include "common/status_macros.h"
 #include "log/manifest.h"
 #include "log/recovery.h"
 #include "log/segment.h"
 #include "log/spare_segment.h"
-#include "log/status_macros.h"
 
 namespace quorate {
 
@@ -31,7 +31,7 @@ class Log::Implementation {
       : file_system_(file_system), options_(options), spare_(file_system, options.segment_size) {}
 
   absl::Status recover() {
-    QUORATE_LOG_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_, options_));
+    QUORATE_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_, options_));
     manifest_ = std::move(recovered.manifest);
     recovery_ = {manifest_.condition, manifest_.description, manifest_.metadata};
     if (!recovered.active_segment && options_.access_mode == AccessMode::read_only) {
@@ -78,7 +78,7 @@ class Log::Implementation {
   absl::Status append(std::span<const Batch> batches) {
     while (!batches.empty()) {
       if (is_active_segment_full(write_offset_)) {
-        QUORATE_LOG_RETURN_IF_ERROR(roll_segment());
+        QUORATE_RETURN_IF_ERROR(roll_segment());
       }
       absl::InlinedVector<std::string_view, 16> parts;
       std::uint64_t end_offset = write_offset_;
@@ -86,7 +86,7 @@ class Log::Implementation {
         parts.push_back(batches[parts.size()].get_bytes().get_view());
         end_offset += parts.back().size();
       }
-      QUORATE_LOG_RETURN_IF_ERROR(active_file_->write(write_offset_, parts));
+      QUORATE_RETURN_IF_ERROR(active_file_->write(write_offset_, parts));
       publish_batches(batches.first(parts.size()));
       batches = batches.subspan(parts.size());
     }
@@ -97,7 +97,7 @@ class Log::Implementation {
     if (synced_offset_ == write_offset_) {
       return absl::OkStatus();
     }
-    QUORATE_LOG_RETURN_IF_ERROR(active_file_->sync());
+    QUORATE_RETURN_IF_ERROR(active_file_->sync());
     synced_offset_ = write_offset_;
     return log_format::write_sync_marker(*active_file_, synced_offset_);
   }
@@ -121,9 +121,9 @@ class Log::Implementation {
       descriptors.erase(first_removed, descriptors.end());
       manifest_.condition = LogCondition::damaged;
       manifest_.description = std::string(scan_status.message());
-      QUORATE_LOG_RETURN_IF_ERROR(manifest_store_.store(manifest_));
+      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
     }
-    QUORATE_LOG_RETURN_IF_ERROR(scan_status);
+    QUORATE_RETURN_IF_ERROR(scan_status);
     log_format::RecoveredSegment& segment = *scanned;
     QUORATE_ASSERT(segment.summary.last_position.sequence_number == sequence_number,
                    "sequence_number={} is not a batch boundary; found {}", sequence_number,
@@ -133,10 +133,10 @@ class Log::Implementation {
     const std::vector<SegmentDescriptor> removed(first_removed, descriptors.end());
     if (!removed.empty()) {
       descriptors.erase(first_removed, descriptors.end());
-      QUORATE_LOG_RETURN_IF_ERROR(manifest_store_.store(manifest_));
-      QUORATE_LOG_RETURN_IF_ERROR(remove_segment_files(removed));
+      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
+      QUORATE_RETURN_IF_ERROR(remove_segment_files(removed));
     }
-    QUORATE_LOG_RETURN_IF_ERROR(remove_segment_tail(segment));
+    QUORATE_RETURN_IF_ERROR(remove_segment_tail(segment));
     const std::lock_guard lock(state_mutex_);
     segments_.erase(segments_.end() - std::ssize(removed), segments_.end());
     activate_segment(std::move(segment));
@@ -148,7 +148,7 @@ class Log::Implementation {
     const RewriteGuard rewrite_guard(*this);
     const SegmentHeader header{.id = manifest_.next_segment_id, .summary = {base_position}};
     const std::vector<SegmentDescriptor> removed = std::exchange(manifest_.segments, {});
-    QUORATE_LOG_DECLARE_OR_RETURN(segment, create_segment(header));
+    QUORATE_DECLARE_OR_RETURN(segment, create_segment(header));
     {
       const std::lock_guard lock(state_mutex_);
       segments_.assign(1, {segment.descriptor, segment.index});
@@ -184,7 +184,7 @@ class Log::Implementation {
   absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number, std::size_t max_bytes) {
     std::unique_lock lock(state_mutex_);
     const std::uint64_t rewrite_count = rewrite_count_;
-    QUORATE_LOG_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
+    QUORATE_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
     const Segment& segment = find_segment(first_sequence_number);
     ReadCursor cursor{segment.descriptor,
                       segment.index.find_preceding_entry(first_sequence_number)};
@@ -196,7 +196,7 @@ class Log::Implementation {
 
     lock.lock();
     if (!bytes.ok() || rewrite_count != rewrite_count_) {
-      QUORATE_LOG_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
+      QUORATE_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
       // Still retained, so NotFound does not mean eviction.
       return absl::IsNotFound(bytes.status()) ? absl::DataLossError(bytes.status().message())
                                               : bytes.status();
@@ -211,8 +211,8 @@ class Log::Implementation {
   }
 
   absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required) {
-    QUORATE_LOG_DECLARE_OR_RETURN(evicted, unlist_old_segments(retention_bytes, first_required));
-    QUORATE_LOG_RETURN_IF_ERROR(remove_segment_files_gradually(evicted));
+    QUORATE_DECLARE_OR_RETURN(evicted, unlist_old_segments(retention_bytes, first_required));
+    QUORATE_RETURN_IF_ERROR(remove_segment_files_gradually(evicted));
     std::unique_lock lock(state_mutex_);
     const SegmentDescriptor active = segments_.back().descriptor;
     const std::uint64_t first_id = segments_.front().descriptor.id;
@@ -273,11 +273,11 @@ class Log::Implementation {
   }
 
   absl::Status roll_segment() {
-    QUORATE_LOG_RETURN_IF_ERROR(sync());
+    QUORATE_RETURN_IF_ERROR(sync());
     const std::lock_guard manifest_lock(manifest_mutex_);
     SegmentDescriptor& closed = manifest_.segments.back();
     closed.end_offset = write_offset_;
-    QUORATE_LOG_DECLARE_OR_RETURN(
+    QUORATE_DECLARE_OR_RETURN(
         segment, create_segment({manifest_.next_segment_id, closed.id, write_offset_, summary_}));
     const std::lock_guard lock(state_mutex_);
     segments_.push_back({segment.descriptor, segment.index});
@@ -289,12 +289,12 @@ class Log::Implementation {
   absl::StatusOr<log_format::RecoveredSegment> create_segment(const SegmentHeader& header) {
     const SegmentDescriptor descriptor = header.describe_empty_segment();
     absl::Cleanup block_manifest = [this] { is_manifest_stale_ = true; };
-    QUORATE_LOG_DECLARE_OR_RETURN(file, spare_.create_segment_file(format_segment_name(header.id)));
-    QUORATE_LOG_RETURN_IF_ERROR(write_segment_header(*file, header));
-    QUORATE_LOG_RETURN_IF_ERROR(file->sync());
+    QUORATE_DECLARE_OR_RETURN(file, spare_.create_segment_file(format_segment_name(header.id)));
+    QUORATE_RETURN_IF_ERROR(write_segment_header(*file, header));
+    QUORATE_RETURN_IF_ERROR(file->sync());
     manifest_.next_segment_id = header.id + 1;
     manifest_.segments.push_back(descriptor);
-    QUORATE_LOG_RETURN_IF_ERROR(manifest_store_.store(manifest_));
+    QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
     std::move(block_manifest).Cancel();
     return log_format::RecoveredSegment{file, descriptor, SparseIndex(descriptor), header.summary};
   }
@@ -333,7 +333,7 @@ class Log::Implementation {
   absl::Status remove_segment_files_gradually(std::span<const SegmentDescriptor> descriptors) {
     for (const SegmentDescriptor& descriptor : descriptors) {
       auto file = file_system_.open_file(format_segment_name(descriptor.id), OpenMode::existing);
-      QUORATE_LOG_RETURN_IF_ERROR(remove_segment_files({&descriptor, 1}));
+      QUORATE_RETURN_IF_ERROR(remove_segment_files({&descriptor, 1}));
       if (file.ok()) {
         evicted_files_.add_file(*std::move(file));
       }
@@ -363,7 +363,7 @@ class Log::Implementation {
     if (!evicted.empty()) {
       manifest_.segments.erase(manifest_.segments.begin(),
                                manifest_.segments.begin() + std::ssize(evicted));
-      QUORATE_LOG_RETURN_IF_ERROR(manifest_store_.store(manifest_));
+      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
     }
     return evicted;
   }
@@ -421,12 +421,12 @@ class Log::Implementation {
           "\"{}\" has no valid batch for entry {} at offset {}", file_system_.get_path(name),
           cursor.next_batch.sequence_number, cursor.next_batch.offset));
     };
-    QUORATE_LOG_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::existing));
+    QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::existing));
     const std::uint64_t end_offset = cursor.segment.end_offset;
 
     BatchScanner seek_scanner(*file, cursor.next_batch.offset, end_offset, SparseIndex::stride);
     while (cursor.next_batch.sequence_number < first_sequence_number) {
-      QUORATE_LOG_DECLARE_OR_RETURN(batch, seek_scanner.read_next_batch());
+      QUORATE_DECLARE_OR_RETURN(batch, seek_scanner.read_next_batch());
       if (!cursor.advance(batch)) {
         return make_corruption_error();
       }
@@ -438,7 +438,7 @@ class Log::Implementation {
 
     const std::uint64_t start_offset = cursor.next_batch.offset;
     BatchScanner scanner(*file, start_offset, end_offset, max_bytes);
-    QUORATE_LOG_DECLARE_OR_RETURN(first_batch, scanner.read_next_batch());
+    QUORATE_DECLARE_OR_RETURN(first_batch, scanner.read_next_batch());
     if (!cursor.advance(first_batch)) {
       return make_corruption_error();
     }
@@ -488,7 +488,7 @@ class Log::Implementation {
 
 absl::StatusOr<std::unique_ptr<Log>> Log::open(FileSystem& file_system, const LogOptions& options) {
   auto implementation = std::make_unique<Implementation>(file_system, options);
-  QUORATE_LOG_RETURN_IF_ERROR(implementation->recover());
+  QUORATE_RETURN_IF_ERROR(implementation->recover());
   return std::unique_ptr<Log>(new Log(std::move(implementation)));
 }
 

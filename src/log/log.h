@@ -13,7 +13,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/batch.h"
-#include "log/file_system.h"
+#include "common/file_system.h"
 
 namespace quorate {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "log/record.h"
+#include "common/framed_record.h"
 
 namespace quorate::log_format {
 namespace {
@@ -33,15 +33,15 @@ absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_s
       errors.push_back(fmt::format("\"{}\" is missing", path));
       continue;
     }
-    QUORATE_LOG_DECLARE_OR_RETURN(file, std::move(opened));
-    QUORATE_LOG_DECLARE_OR_RETURN(identity, file->get_identity());
+    QUORATE_DECLARE_OR_RETURN(file, std::move(opened));
+    QUORATE_DECLARE_OR_RETURN(identity, file->get_identity());
     files_[index] = {file, identity};
     auto record = read_record<ManifestRecord>(*file, 0, path);
     if (absl::IsDataLoss(record.status())) {
       errors.emplace_back(record.status().message());
       continue;
     }
-    QUORATE_LOG_RETURN_IF_ERROR(record.status());
+    QUORATE_RETURN_IF_ERROR(record.status());
     if (record->generation > generation_) {
       generation_ = record->generation;
       newest_index = index;
@@ -61,8 +61,8 @@ absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_s
   }
   // After a process crash, the newest manifest may exist only in the page cache.
   std::swap(files_[newest_index], files_.back());
-  QUORATE_LOG_RETURN_IF_ERROR(files_.back().file->sync());
-  QUORATE_LOG_RETURN_IF_ERROR(file_system.sync_directory());
+  QUORATE_RETURN_IF_ERROR(files_.back().file->sync());
+  QUORATE_RETURN_IF_ERROR(file_system.sync_directory());
   return result;
 }
 

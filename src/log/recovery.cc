@@ -4,7 +4,7 @@
 #include <limits>
 #include <map>
 
-#include "log/status_macros.h"
+#include "common/status_macros.h"
 
 namespace quorate::log_format {
 namespace {
@@ -15,7 +15,7 @@ constexpr SequenceNumber max_sequence_number{std::numeric_limits<std::uint64_t>:
 using SegmentSizes = std::map<std::uint64_t, std::uint64_t>;
 
 absl::StatusOr<SegmentSizes> list_segment_files(FileSystem& file_system) {
-  QUORATE_LOG_DECLARE_OR_RETURN(entries, file_system.list_files());
+  QUORATE_DECLARE_OR_RETURN(entries, file_system.list_files());
   SegmentSizes sizes;
   for (const DirectoryEntry& entry : entries) {
     if (const auto id = parse_segment_name(entry.name)) {
@@ -45,7 +45,7 @@ absl::StatusOr<std::vector<SegmentDescriptor>> rebuild_segment_list(FileSystem& 
     if (absl::IsDataLoss(header.status())) {
       continue;
     }
-    QUORATE_LOG_RETURN_IF_ERROR(header.status());
+    QUORATE_RETURN_IF_ERROR(header.status());
     segments.push_back(header->describe_empty_segment());
     if (successor) {
       segments.back().end_offset = successor->previous_size;
@@ -65,7 +65,7 @@ absl::StatusOr<std::optional<RecoveredSegment>> scan_active_segment(FileSystem& 
       record_damage(manifest, std::string(segment.status().message()));
       continue;
     }
-    QUORATE_LOG_RETURN_IF_ERROR(segment.status());
+    QUORATE_RETURN_IF_ERROR(segment.status());
     if (!segment->damage.ok()) {
       record_damage(manifest, std::string(segment->damage.message()));
     }
@@ -121,7 +121,7 @@ absl::Status check_unlisted_segments(FileSystem& file_system, const SegmentSizes
       record_damage(manifest, fmt::format("\"{}\" is newer than the manifest",
                                           file_system.get_path(format_segment_name(file->first))));
     } else if (!absl::IsDataLoss(segment.status())) {
-      QUORATE_LOG_RETURN_IF_ERROR(segment.status());
+      QUORATE_RETURN_IF_ERROR(segment.status());
     }
   }
   return absl::OkStatus();
@@ -131,24 +131,24 @@ absl::Status check_unlisted_segments(FileSystem& file_system, const SegmentSizes
 
 absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store,
                                          const LogOptions& options) {
-  QUORATE_LOG_DECLARE_OR_RETURN(loaded, manifest_store.load(file_system, options.access_mode));
-  QUORATE_LOG_DECLARE_OR_RETURN(sizes, list_segment_files(file_system));
+  QUORATE_DECLARE_OR_RETURN(loaded, manifest_store.load(file_system, options.access_mode));
+  QUORATE_DECLARE_OR_RETURN(sizes, list_segment_files(file_system));
   Manifest manifest = loaded.manifest.value_or(Manifest{});
   if (!loaded.manifest && !sizes.empty()) {
     record_damage(manifest, loaded.description);
-    QUORATE_LOG_DECLARE_OR_RETURN(segments, rebuild_segment_list(file_system, sizes));
+    QUORATE_DECLARE_OR_RETURN(segments, rebuild_segment_list(file_system, sizes));
     manifest.segments = std::move(segments);
     manifest.next_segment_id = sizes.rbegin()->first + 1;
   } else if (loaded.is_copy && manifest.condition == LogCondition::intact) {
     manifest.condition = LogCondition::copied;
     manifest.description = loaded.description;
   }
-  QUORATE_LOG_RETURN_IF_ERROR(check_unlisted_segments(file_system, sizes, manifest));
+  QUORATE_RETURN_IF_ERROR(check_unlisted_segments(file_system, sizes, manifest));
 
   if (options.keeps_entries_before_gap) {
     drop_segments_after_gap(file_system, sizes, manifest);
   }
-  QUORATE_LOG_DECLARE_OR_RETURN(active_segment, scan_active_segment(file_system, manifest));
+  QUORATE_DECLARE_OR_RETURN(active_segment, scan_active_segment(file_system, manifest));
   drop_segments_before_gap(file_system, sizes, manifest);
   if (options.access_mode == AccessMode::read_only) {
     return RecoveredLog{std::move(manifest), std::move(active_segment)};
@@ -163,17 +163,17 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
     repair.removed_file_names.push_back(format_segment_name(id));
   }
   if (manifest.condition == LogCondition::damaged && options.prepare_repair) {
-    QUORATE_LOG_RETURN_IF_ERROR(options.prepare_repair(repair));
+    QUORATE_RETURN_IF_ERROR(options.prepare_repair(repair));
   }
   // The condition is durable before the repairs below remove the evidence for it.
-  QUORATE_LOG_RETURN_IF_ERROR(manifest_store.store(manifest));
+  QUORATE_RETURN_IF_ERROR(manifest_store.store(manifest));
   if (active_segment) {
-    QUORATE_LOG_RETURN_IF_ERROR(remove_segment_tail(*active_segment));
+    QUORATE_RETURN_IF_ERROR(remove_segment_tail(*active_segment));
   }
   for (const std::string& name : repair.removed_file_names) {
-    QUORATE_LOG_RETURN_IF_ERROR(file_system.remove_file(name));
+    QUORATE_RETURN_IF_ERROR(file_system.remove_file(name));
   }
-  QUORATE_LOG_RETURN_IF_ERROR(file_system.sync_directory());
+  QUORATE_RETURN_IF_ERROR(file_system.sync_directory());
   return RecoveredLog{std::move(manifest), std::move(active_segment)};
 }
 

@@ -4,7 +4,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "log/record.h"
+#include "common/framed_record.h"
 
 namespace quorate::log_format {
 namespace {
@@ -63,7 +63,7 @@ SparseIndex::Entry SparseIndex::find_preceding_entry(SequenceNumber sequence_num
 absl::Status BatchScanner::buffer_at_least(std::size_t byte_count) {
   const std::uint64_t remaining_size = end_offset_ - std::min(offset_, end_offset_);
   if (buffer_.size() < byte_count && byte_count <= remaining_size) {
-    QUORATE_LOG_DECLARE_OR_RETURN(
+    QUORATE_DECLARE_OR_RETURN(
         bytes, file_.read(offset_, std::min(remaining_size, std::max(byte_count, chunk_size_))));
     buffer_ = SharedBytes(std::move(bytes));
   }
@@ -71,7 +71,7 @@ absl::Status BatchScanner::buffer_at_least(std::size_t byte_count) {
 }
 
 absl::StatusOr<std::optional<Batch>> BatchScanner::read_next_batch() {
-  QUORATE_LOG_RETURN_IF_ERROR(buffer_at_least(Batch::header_size));
+  QUORATE_RETURN_IF_ERROR(buffer_at_least(Batch::header_size));
   if (buffer_.size() < Batch::header_size) {
     return std::nullopt;
   }
@@ -79,7 +79,7 @@ absl::StatusOr<std::optional<Batch>> BatchScanner::read_next_batch() {
   if (size > Batch::max_size) {
     return std::nullopt;
   }
-  QUORATE_LOG_RETURN_IF_ERROR(buffer_at_least(size));
+  QUORATE_RETURN_IF_ERROR(buffer_at_least(size));
   return take_buffered_batch();
 }
 
@@ -112,7 +112,7 @@ SegmentDescriptor SegmentHeader::describe_empty_segment() const {
 }
 
 absl::Status write_segment_header(File& file, const SegmentHeader& header) {
-  QUORATE_LOG_RETURN_IF_ERROR(write_sync_marker(file, 0));
+  QUORATE_RETURN_IF_ERROR(write_sync_marker(file, 0));
   return file.write_bytes(header_offset, frame_record(encode(header)));
 }
 
@@ -123,7 +123,7 @@ absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::
   if (absl::IsNotFound(file.status())) {
     return absl::DataLossError(fmt::format("\"{}\" is missing", path));
   }
-  QUORATE_LOG_RETURN_IF_ERROR(file.status());
+  QUORATE_RETURN_IF_ERROR(file.status());
   auto header = read_record<SegmentHeader>(**file, header_offset, path);
   if (header.ok() && header->id != id) {
     return absl::DataLossError(fmt::format("\"{}\" holds segment {}", path, header->id));
@@ -139,15 +139,15 @@ absl::StatusOr<RecoveredSegment> scan_segment(FileSystem& file_system, std::uint
                                               SequenceNumber last_sequence_number) {
   const std::string name = format_segment_name(id);
   const std::string path = file_system.get_path(name);
-  QUORATE_LOG_DECLARE_OR_RETURN(header, read_segment_header(file_system, id));
-  QUORATE_LOG_DECLARE_OR_RETURN(file, file_system.open_file(name, OpenMode::existing));
-  QUORATE_LOG_DECLARE_OR_RETURN(file_size, file->get_size());
+  QUORATE_DECLARE_OR_RETURN(header, read_segment_header(file_system, id));
+  QUORATE_DECLARE_OR_RETURN(file, file_system.open_file(name, OpenMode::existing));
+  QUORATE_DECLARE_OR_RETURN(file_size, file->get_size());
   const SegmentDescriptor descriptor = header.describe_empty_segment();
   RecoveredSegment segment{file, descriptor, SparseIndex(descriptor), std::move(header.summary)};
 
   BatchScanner scanner(*file, descriptor.data_offset, file_size, scan_chunk_size);
   while (segment.summary.last_position.sequence_number < last_sequence_number) {
-    QUORATE_LOG_DECLARE_OR_RETURN(batch, scanner.read_next_batch());
+    QUORATE_DECLARE_OR_RETURN(batch, scanner.read_next_batch());
     if (!batch || !segment.summary.is_continued_by(*batch)) {
       break;
     }
@@ -179,16 +179,16 @@ absl::Status remove_segment_tail(const RecoveredSegment& segment) {
   std::uint64_t offset =
       std::max(segment.descriptor.data_offset, read_record<std::uint64_t>(file, 0, "").value_or(0));
   for (; offset < end_offset; offset += scan_chunk_size) {
-    QUORATE_LOG_DECLARE_OR_RETURN(
+    QUORATE_DECLARE_OR_RETURN(
         bytes, file.read(offset, std::min<std::uint64_t>(scan_chunk_size, end_offset - offset)));
-    QUORATE_LOG_RETURN_IF_ERROR(file.write_bytes(offset, bytes));
+    QUORATE_RETURN_IF_ERROR(file.write_bytes(offset, bytes));
   }
-  QUORATE_LOG_RETURN_IF_ERROR(file.sync());
+  QUORATE_RETURN_IF_ERROR(file.sync());
   // The marker must not point past the end of the file at any time.
-  QUORATE_LOG_RETURN_IF_ERROR(write_sync_marker(file, end_offset));
-  QUORATE_LOG_RETURN_IF_ERROR(file.sync());
+  QUORATE_RETURN_IF_ERROR(write_sync_marker(file, end_offset));
+  QUORATE_RETURN_IF_ERROR(file.sync());
   // Left in place, an old batch could follow a new one of the same size and be recovered.
-  QUORATE_LOG_RETURN_IF_ERROR(file.resize(end_offset));
+  QUORATE_RETURN_IF_ERROR(file.resize(end_offset));
   return file.sync();
 }
 

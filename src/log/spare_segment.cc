@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/status_macros.h"
+#include "common/status_macros.h"
 
 namespace quorate::log_format {
 namespace {
@@ -21,19 +21,19 @@ absl::Status SpareSegment::fill(std::uint64_t target_size) {
     return absl::OkStatus();
   }
   if (!incomplete_file_) {
-    QUORATE_LOG_DECLARE_OR_RETURN(file,
-                                  file_system_.open_file(spare_name, OpenMode::create_if_missing));
-    QUORATE_LOG_RETURN_IF_ERROR(file->resize(0));
+    QUORATE_DECLARE_OR_RETURN(file,
+                              file_system_.open_file(spare_name, OpenMode::create_if_missing));
+    QUORATE_RETURN_IF_ERROR(file->resize(0));
     incomplete_file_ = file;
   }
   const std::string zeros(std::min(chunk_size, segment_size_), '\0');
   while (filled_size_ < target_size) {
     const std::string_view chunk = std::string_view(zeros).substr(0, segment_size_ - filled_size_);
     for (std::size_t offset = 0; offset < chunk.size(); offset += write_size) {
-      QUORATE_LOG_RETURN_IF_ERROR(
+      QUORATE_RETURN_IF_ERROR(
           incomplete_file_->write_bytes(filled_size_ + offset, chunk.substr(offset, write_size)));
     }
-    QUORATE_LOG_RETURN_IF_ERROR(incomplete_file_->sync());
+    QUORATE_RETURN_IF_ERROR(incomplete_file_->sync());
     filled_size_ += chunk.size();
   }
   if (filled_size_ == segment_size_) {
@@ -47,11 +47,11 @@ absl::Status SpareSegment::fill(std::uint64_t target_size) {
 absl::StatusOr<std::shared_ptr<File>> SpareSegment::create_segment_file(std::string_view name) {
   if (is_complete_) {
     // The rename is durable before the file holds a header, so the spare is always all zeros.
-    QUORATE_LOG_RETURN_IF_ERROR(file_system_.rename_file(spare_name, name));
+    QUORATE_RETURN_IF_ERROR(file_system_.rename_file(spare_name, name));
     is_complete_ = false;
   }
-  QUORATE_LOG_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::create_if_missing));
-  QUORATE_LOG_RETURN_IF_ERROR(file_system_.sync_directory());
+  QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::create_if_missing));
+  QUORATE_RETURN_IF_ERROR(file_system_.sync_directory());
   return file;
 }
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "log/file_system.h"
+#include "common/file_system.h"
 
 namespace quorate::log_format {
 

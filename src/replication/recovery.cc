@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "common/status_macros.h"
 #include "log/log.h"
-#include "log/status_macros.h"
 #include "replication/batch_replay.h"
 
 namespace quorate {
@@ -85,13 +85,12 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
 
   // Entries that a snapshot supersedes are dropped freely. Any others may be the last copy.
   if (!is_log_usable && (!damage.empty() || log_state.last_position > applied.position)) {
-    QUORATE_LOG_RETURN_IF_ERROR(log.prepare_repair(
+    QUORATE_RETURN_IF_ERROR(log.prepare_repair(
         damage.empty() ? fmt::format("the log lacks the storage's position {}", applied.position)
                        : damage,
         std::nullopt));
   } else if (is_log_usable && index.get_last_position() != log_state.last_position) {
-    QUORATE_LOG_RETURN_IF_ERROR(
-        log.prepare_repair(damage, index.get_last_position().sequence_number));
+    QUORATE_RETURN_IF_ERROR(log.prepare_repair(damage, index.get_last_position().sequence_number));
   }
 
   const DurableState stored_state = *state;

@@ -99,7 +99,8 @@ def test_read_of_a_damaged_block_rebuilds_the_node(cluster):
     load_rows(node, 5000)
     node.stop_process()
     path = max(node.data_directory.glob(TABLE_FILES), key=lambda path: path.stat().st_size)
-    flip_bit(path, path.stat().st_size // 2)
+    for offset in (0, 2000):
+        flip_bit(path, path.stat().st_size // 2 + offset)
     cluster.start_nodes([node])
 
     def is_quarantined():

@@ -3,14 +3,14 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "log/record.h"
+#include "common/framed_record.h"
 #include "log_test_support.h"
 #include "simulated_file_system.h"
 
 namespace quorate::simulation {
 namespace {
 
-constexpr LogOptions options{.segment_size = 900};
+const LogOptions options{.segment_size = 900};
 constexpr std::uint64_t batch_count = 20;
 
 Batch make_expected_batch(std::uint64_t sequence_number) {
@@ -51,7 +51,7 @@ bool damage_file(FuzzedDataProvider& input, SimulatedFileSystem::Contents& files
     }
     default: {
       // A valid checksum lets the input reach the decoders of manifests, markers and headers.
-      const std::string record = log_format::frame_record(input.ConsumeRandomLengthString(200));
+      const std::string record = frame_record(input.ConsumeRandomLengthString(200));
       contents.replace(offset >= 512 ? 512 : 0, record.size(), record);
       return true;
     }

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "log/file_system.h"
+#include "common/file_system.h"
 #include "seeded_random.h"
 
 namespace quorate::simulation {

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "log/file_system.h"
+#include "common/file_system.h"
 #include "model.h"
 #include "storage/memory_storage.h"
 

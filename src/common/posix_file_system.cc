@@ -14,9 +14,9 @@
 #include <unistd.h>
 
 #include "common/file_descriptor.h"
+#include "common/file_system.h"
 #include "common/read_error.h"
-#include "log/file_system.h"
-#include "log/status_macros.h"
+#include "common/status_macros.h"
 
 namespace quorate {
 namespace {
@@ -103,19 +103,19 @@ class PosixFile final : public File {
   }
 
   absl::StatusOr<std::uint64_t> get_size() override {
-    QUORATE_LOG_DECLARE_OR_RETURN(attributes, get_attributes());
+    QUORATE_DECLARE_OR_RETURN(attributes, get_attributes());
     return attributes.stx_size;
   }
 
   absl::StatusOr<std::uint64_t> get_link_count() override {
-    QUORATE_LOG_DECLARE_OR_RETURN(attributes, get_attributes());
+    QUORATE_DECLARE_OR_RETURN(attributes, get_attributes());
     return attributes.stx_nlink;
   }
 
   // Inode numbers are reused at once, so the birth time is included where the file system has one.
   // The device number is not: it can change across reboots.
   absl::StatusOr<std::uint64_t> get_identity() override {
-    QUORATE_LOG_DECLARE_OR_RETURN(attributes, get_attributes());
+    QUORATE_DECLARE_OR_RETURN(attributes, get_attributes());
     std::uint64_t identity = attributes.stx_ino;
     if ((attributes.stx_mask & STATX_BTIME) != 0) {
       const std::uint64_t birth_nanoseconds =
@@ -134,7 +134,7 @@ class PosixFile final : public File {
  private:
   absl::StatusOr<struct statx> get_attributes() const {
     struct statx attributes{};
-    QUORATE_LOG_RETURN_IF_ERROR(
+    QUORATE_RETURN_IF_ERROR(
         check_result(::statx(descriptor_.get(), "", AT_EMPTY_PATH,
                              STATX_SIZE | STATX_NLINK | STATX_INO | STATX_BTIME, &attributes),
                      "stat", path_));
@@ -155,7 +155,7 @@ class PosixFileSystem final : public FileSystem {
   absl::StatusOr<std::shared_ptr<File>> open_file(std::string_view name, OpenMode mode) override {
     std::string path = get_path(name);
     const int write_flags = mode == OpenMode::existing ? O_RDWR : O_RDWR | O_CREAT;
-    QUORATE_LOG_DECLARE_OR_RETURN(
+    QUORATE_DECLARE_OR_RETURN(
         descriptor,
         open_descriptor(path, access_mode_ == AccessMode::read_only ? O_RDONLY : write_flags));
     return std::make_shared<PosixFile>(std::move(descriptor), std::move(path));
@@ -193,7 +193,7 @@ class PosixFileSystem final : public FileSystem {
 
   absl::StatusOr<DiskSpace> get_disk_space() override {
     struct statvfs usage{};
-    QUORATE_LOG_RETURN_IF_ERROR(
+    QUORATE_RETURN_IF_ERROR(
         check_result(::fstatvfs(descriptor_.get(), &usage), "statvfs", directory_));
     return DiskSpace{usage.f_blocks * usage.f_frsize, usage.f_bavail * usage.f_frsize};
   }
@@ -215,12 +215,12 @@ absl::Status create_directories_durably(const std::filesystem::path& path) {
   }
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   if (parent != path) {
-    QUORATE_LOG_RETURN_IF_ERROR(create_directories_durably(parent));
+    QUORATE_RETURN_IF_ERROR(create_directories_durably(parent));
   }
   if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
     return make_system_error(errno, "create directory", path.native());
   }
-  QUORATE_LOG_DECLARE_OR_RETURN(descriptor, open_descriptor(parent, O_RDONLY | O_DIRECTORY));
+  QUORATE_DECLARE_OR_RETURN(descriptor, open_descriptor(parent, O_RDONLY | O_DIRECTORY));
   return check_result(::fsync(descriptor.get()), "sync", parent.native());
 }
 
@@ -230,9 +230,9 @@ absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::st
                                                                    AccessMode access_mode) {
   const bool is_read_only = access_mode == AccessMode::read_only;
   if (!is_read_only) {
-    QUORATE_LOG_RETURN_IF_ERROR(create_directories_durably(directory));
+    QUORATE_RETURN_IF_ERROR(create_directories_durably(directory));
   }
-  QUORATE_LOG_DECLARE_OR_RETURN(descriptor, open_descriptor(directory, O_RDONLY | O_DIRECTORY));
+  QUORATE_DECLARE_OR_RETURN(descriptor, open_descriptor(directory, O_RDONLY | O_DIRECTORY));
   if (::flock(descriptor.get(), (is_read_only ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) {
       return absl::FailedPreconditionError(

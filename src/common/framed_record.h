@@ -6,10 +6,10 @@
 #include <string_view>
 
 #include "common/codec.h"
-#include "log/file_system.h"
-#include "log/status_macros.h"
+#include "common/file_system.h"
+#include "common/status_macros.h"
 
-namespace quorate::log_format {
+namespace quorate {
 
 std::string frame_record(std::string_view body);
 
@@ -20,7 +20,7 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
 
 template <typename T>
 absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view path) {
-  QUORATE_LOG_DECLARE_OR_RETURN(body, read_record_body(file, offset, path));
+  QUORATE_DECLARE_OR_RETURN(body, read_record_body(file, offset, path));
   try {
     return decode<T>(body);
   } catch (const DecodeError& error) {
@@ -29,4 +29,4 @@ absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view
   }
 }
 
-}  // namespace quorate::log_format
+}  // namespace quorate

@@ -1,8 +1,8 @@
-#include "log/record.h"
+#include "common/framed_record.h"
 
 #include <xxhash.h>
 
-namespace quorate::log_format {
+namespace quorate {
 namespace {
 
 // Layout, little-endian: checksum:8 body_size:4 version:4 body. The checksum is XXH3 of the body,
@@ -28,7 +28,7 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
     return absl::DataLossError(
         fmt::format("\"{}\" has a {} record at offset {}", path, problem, offset));
   };
-  QUORATE_LOG_DECLARE_OR_RETURN(prefix, file.read(offset, prefix_size));
+  QUORATE_DECLARE_OR_RETURN(prefix, file.read(offset, prefix_size));
   if (prefix.size() < prefix_size) {
     return make_error("truncated");
   }
@@ -36,20 +36,20 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
   const auto checksum = decoder.read_fixed<std::uint64_t>();
   const auto body_size = decoder.read_fixed<std::uint32_t>();
   const auto version = decoder.read_fixed<std::uint32_t>();
-  QUORATE_LOG_DECLARE_OR_RETURN(file_size, file.get_size());
+  QUORATE_DECLARE_OR_RETURN(file_size, file.get_size());
   if (offset + prefix_size + body_size > file_size) {
     return make_error("truncated");
   }
-  QUORATE_LOG_DECLARE_OR_RETURN(body, file.read(offset + prefix_size, body_size));
+  QUORATE_DECLARE_OR_RETURN(body, file.read(offset + prefix_size, body_size));
   if (checksum != XXH3_64bits_withSeed(body.data(), body.size(), version)) {
     return make_error("corrupt");
   }
   if (version != format_version) {
     return absl::FailedPreconditionError(
-        fmt::format("\"{}\" has log format version {}; this release supports version {}", path,
-                    version, format_version));
+        fmt::format("\"{}\" has format version {}; this release supports version {}", path, version,
+                    format_version));
   }
   return std::move(body);
 }
 
-}  // namespace quorate::log_format
+}  // namespace quorate
