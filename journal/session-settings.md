@@ -10,6 +10,7 @@ reader of a setting found more of the kind:
 |---|---|
 | `age(timestamptz, timestamptz)` is labelled immutable and reads `TimeZone` | The same dangling entries, and duplicates in a unique index |
 | Both were folded into plans, which sessions share | `SELECT pi()::text` printed the digits of whichever session planned it first |
+| A quoted literal in a `DEFAULT` was stored as the session printed it | `'1.23456789'` became 1.23 with a low `extra_float_digits` |
 | A `CHECK` may call stable functions | A row that one session accepted failed every update by another, and an online validation that another node took over used other settings |
 | Literals of `regtype` and `regclass[]`, and `_color` as a type name, were stored unqualified | Writes failed or checked another object under another `search_path` |
 

@@ -20,6 +20,7 @@ from postgres_server import (
     POSTGRES_BINARY_DIRECTORY,
     UNPRIVILEGED_USER,
     create_unprivileged_directory,
+    run_postgres,
 )
 
 CLIENT_DIRECTORY = Path(__file__).parent / "clients"
@@ -38,10 +39,12 @@ def node(shared_cluster: Cluster) -> Node:
     return shared_cluster.find_follower()
 
 
-def run_client(node: Node, *command: object, **options: Any) -> str:
-    """Runs a program whose PG* variables name `node`, and returns its output."""
-    environment = {"PGHOST": node.host, "PGPORT": str(node.sql_port), "PGDATABASE": "quorate"}
-    environment |= {"PGUSER": "admin", "PGPASSWORD": ADMIN_PASSWORD}
+def run_client(server: Node | str, *command: object, **options: Any) -> str:
+    """Runs a program whose PG* variables name a node or a connection string. Returns its output."""
+    address = server if isinstance(server, str) else server.get_connection_string()
+    parameters = psycopg.conninfo.conninfo_to_dict(address)
+    environment = {"PGHOST": parameters["host"], "PGPORT": parameters["port"]}
+    environment |= {"PGDATABASE": "quorate", "PGUSER": "admin", "PGPASSWORD": ADMIN_PASSWORD}
     environment["PATH"] = f"{POSTGRES_BINARY_DIRECTORY}:{os.environ['PATH']}"
     result = subprocess.run(
         [str(argument) for argument in command],
@@ -109,13 +112,41 @@ def test_jdbc(node: Node) -> None:
     )
 
 
-@pytest.mark.skipif(not shutil.which("npm"), reason="npm is not installed")
-def test_node_postgres(node: Node, tmp_path: Path) -> None:
-    directory = shutil.copytree(CLIENT_DIRECTORY, tmp_path / "clients")
-    run_client(
-        node, "npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit", cwd=directory
+@pytest.fixture(scope="module")
+def npm_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """A copy of the client programs, with their npm packages."""
+    if not shutil.which("npm"):
+        pytest.skip("npm is not installed")
+    directory = tmp_path_factory.mktemp("clients")
+    shutil.copytree(CLIENT_DIRECTORY, directory, dirs_exist_ok=True)
+    command = ["npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit"]
+    subprocess.run(command, cwd=directory, check=True, timeout=3 * DEFAULT_TIMEOUT)
+    return directory
+
+
+def compare_with_postgres(create_cluster: Any, *command: object, **options: Any) -> None:
+    """Runs a program on an empty database of each server, and requires the same output."""
+    output = run_client(
+        create_cluster(node_count=1).initialize_cluster().nodes[0], *command, **options
     )
-    assert "passed" in run_client(node, "node", "node_postgres_check.js", cwd=directory)
+    assert "passed" in output
+    with run_postgres() as postgres:
+        assert output == run_client(postgres, *command, **options)
+
+
+def test_node_postgres(node: Node, npm_directory: Path) -> None:
+    assert "passed" in run_client(node, "node", "node_postgres_check.js", cwd=npm_directory)
+
+
+@pytest.mark.parametrize("extension", ["uuid-ossp", "pgcrypto"])
+def test_typeorm(create_cluster: Any, npm_directory: Path, extension: str) -> None:
+    compare_with_postgres(create_cluster, "node", "typeorm_check.js", extension, cwd=npm_directory)
+
+
+def test_active_record(create_cluster: Any) -> None:
+    compare_with_postgres(
+        create_cluster, "/usr/bin/ruby", CLIENT_DIRECTORY / "active_record_check.rb"
+    )
 
 
 @pytest.mark.sanitizer

@@ -8,13 +8,15 @@ from typing import Any
 import psycopg
 import pytest
 import sqlalchemy
-from cluster import DEFAULT_TIMEOUT, Cluster
+from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, Cluster
 from postgres_server import POSTGRES_BINARY_DIRECTORY, run_postgres
 
 SCHEMA_TEXT = (Path(__file__).parent / "data" / "carrier_schema.sql").read_text()
 BINARY_HEADER = b"PGCOPY\n\xff\r\n" + bytes(9)
 BINARY_ROW = bytes.fromhex("0002 00000004 00000007 00000002 6869")
 OUTPUT_OPTIONS = ("", "BINARY", "CSV HEADER", "(format csv, force_quote *, escape '!')")
+# Debian 12 does not package it. .ci/run installs it from conda-forge.
+PG_DUMP_17 = REPOSITORY_DIRECTORY / "build/postgresql-17/bin/pg_dump"
 Servers = tuple[str, str]
 
 
@@ -126,15 +128,32 @@ def test_dump_restores_into_postgres(servers: Servers) -> None:
         assert dump_database(target) == dump_database(servers[1])
 
 
+@pytest.mark.parametrize("program", ["pg_dump", str(PG_DUMP_17)], ids=["15", "17"])
 @pytest.mark.parametrize("source_index", [0, 1], ids=["quorate", "postgres"])
 def test_dump_restores_into_quorate(
-    servers: Servers, create_cluster: Callable[..., Cluster], source_index: int
+    servers: Servers, create_cluster: Callable[..., Cluster], source_index: int, program: str
 ) -> None:
+    if not (POSTGRES_BINARY_DIRECTORY / program).exists():
+        pytest.skip(f"{program} is not installed")
     target = create_cluster(node_count=1).initialize_cluster().nodes[0].get_connection_string()
-    run_script(target, "CREATE ROLE auditor;" + run_tool("pg_dump", servers[source_index]))
+    run_script(target, "CREATE ROLE auditor;" + run_tool(program, servers[source_index]))
     with run_postgres() as second_target:
         run_script(second_target, "CREATE ROLE auditor;" + run_tool("pg_dump", target))
         assert dump_database(second_target) == dump_database(servers[1])
+
+
+def test_dump_with_uuid_extension(create_cluster: Callable[..., Cluster]) -> None:
+    quorate = create_cluster(node_count=1).initialize_cluster().nodes[0].get_connection_string()
+    with run_postgres() as source, run_postgres() as target:
+        run_script(source, 'CREATE EXTENSION "uuid-ossp"')
+        run_script(source, "CREATE TABLE labels (id uuid DEFAULT uuid_generate_v4())")
+        run_script(
+            quorate, run_tool("pg_dump", source) + "INSERT INTO public.labels DEFAULT VALUES"
+        )
+        run_script(
+            target, run_tool("pg_dump", quorate) + "INSERT INTO public.labels DEFAULT VALUES"
+        )
+        assert "(2 rows)" in run_script(target, "SELECT DISTINCT id FROM labels")
 
 
 @pytest.mark.sanitizer

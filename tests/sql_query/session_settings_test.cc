@@ -81,6 +81,11 @@ TEST_P(SessionSettingsTest, GeneratedValueIsTheSameForAllSessions) {
   EXPECT_THAT(run_sql("SELECT online, offline FROM t"), ElementsAre("t|t", "t|t"));
 }
 
+TEST_P(SessionSettingsTest, LiteralDefaultKeepsAllDigits) {
+  run_sql("ALTER TABLE t ALTER x SET DEFAULT '1.23456789'");
+  EXPECT_THAT(run_sql("INSERT INTO t VALUES (1) RETURNING x = 1.23456789"), ElementsAre("t"));
+}
+
 TEST_P(SessionSettingsTest, CachedPlanFollowsTheSettings) {
   const std::string query =
       "SELECT pi()::text, age('2024-03-30 20:00Z'::timestamptz, '2024-02-29 20:00Z')";

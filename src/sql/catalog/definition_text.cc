@@ -105,6 +105,18 @@ std::string quote_column_names(const Relation& table, std::span<const ColumnInde
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::string get_typed_default(const Column& column, const StatementContext& context) {
+  static const RE2 literal_pattern("'(?:[^']|'')*'");
+  if (!RE2::FullMatch(column.default_expression, literal_pattern)) {
+    return column.default_expression;
+  }
+  // "character" alone would mean a length of 1.
+  std::string type_name =
+      format_type(get_literal_input_type(column.type), context.evaluation->catalog);
+  RE2::Replace(&type_name, R"(^character(\[\]|)$)", R"(bpchar\1)");
+  return fmt::format("{}::{}", column.default_expression, type_name);
+}
+
 std::string format_expression(std::string_view stored_text, const StatementContext& context,
                               bool is_pretty) {
   std::string compact_text;

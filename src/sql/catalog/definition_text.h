@@ -23,6 +23,10 @@ namespace quorate::sql {
 [[nodiscard]] std::string quote_column_names(const Relation& table,
                                              std::span<const ColumnIndex> columns);
 
+// The column's default or generation expression. A string literal gets the cast by which ORMs
+// recognize a constant.
+[[nodiscard]] std::string get_typed_default(const Column& column, const StatementContext& context);
+
 // Stored text with names in place of OIDs. `is_pretty` omits redundant parentheses.
 [[nodiscard]] std::string format_expression(std::string_view stored_text,
                                             const StatementContext& context,

@@ -195,7 +195,8 @@ std::string make_default_text(DdlContext& ddl, const Column& column, const Node&
     }
     // A literal such as 'now' is converted once, and is shown with its type.
     if (expression.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL) {
-      const EvaluationContext& evaluation = *ddl.context.evaluation;
+      EvaluationContext evaluation = *ddl.context.evaluation;
+      evaluation.settings = {.time_zone = evaluation.settings.time_zone};
       const Type type = get_literal_input_type(column.type);
       const std::string literal = quote_literal(format_value(
           parse_text_value(expression.a_const->sval->sval, type, evaluation), type, evaluation));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/extensions.h"
 #include "sql/planner/plan.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/types/value_io.h"
@@ -41,6 +42,11 @@ class NameQualifier {
       // An expression has one table, which may be renamed.
       if (tree_.get_root().node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
         reference->fields += std::exchange(reference->n_fields, 1) - 1;
+      }
+    } else if (auto* call =
+                   cast_message<PgQuery__FuncCall>(message, pg_query__func_call__descriptor)) {
+      if (is_extension_function(get_string(*QUORATE_NODES(*call, funcname).back()))) {
+        call->funcname += std::exchange(call->n_funcname, 1) - 1;
       }
     } else if (auto* node = cast_message<Node>(message, pg_query__node__descriptor)) {
       resolve_time_literal(*node);

@@ -6,6 +6,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/copy.h"
@@ -136,6 +137,29 @@ void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
   }
 }
 
+// Returns the command tag, or nullopt if `node` is not a statement about extensions.
+std::optional<std::string> try_run_extension_statement(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT) {
+    require_builtin_extension(node.create_extension_stmt->extname);
+    return "CREATE EXTENSION";
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_COMMENT_STMT &&
+      node.comment_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION) {
+    require_builtin_extension(get_string(*node.comment_stmt->object));
+    return "COMMENT";
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
+      node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION) {
+    for (const Node* name : QUORATE_NODES(*node.drop_stmt, objects)) {
+      if (node.drop_stmt->missing_ok == 0) {
+        require_builtin_extension(get_string(*name));
+      }
+    }
+    return "DROP EXTENSION";
+  }
+  return std::nullopt;
+}
+
 class StatementRunner {
  public:
   StatementRunner(const ParsedStatement& statement, StatementContext& context,
@@ -144,6 +168,9 @@ class StatementRunner {
 
   std::string run_statement() {
     const Node& node = *statement_.node;
+    if (std::optional<std::string> tag = try_run_extension_statement(node)) {
+      return *tag;
+    }
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_COPY_STMT:
         return fmt::format(

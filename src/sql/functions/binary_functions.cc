@@ -1,9 +1,8 @@
-// Hashes, encodings, byte access and UUID generation.
+// Hashes, encodings and byte access.
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
 
 #include "sql/functions/builtins.h"
 #include "sql/types/binary_string.h"
@@ -144,17 +143,6 @@ Value set_bit(const FunctionCall& call) {
   return Value::from_string(bytes);
 }
 
-Value generate_random_uuid(const FunctionCall&) {
-  unsigned char bytes[uuid_size];
-  if (RAND_bytes(bytes, sizeof(bytes)) != 1) {
-    throw_sql_error(SqlState::internal_error, "could not generate random values");
-  }
-  // The version and variant fields of RFC 4122.
-  bytes[6] = (bytes[6] & 0x0F) | 0x40;
-  bytes[8] = (bytes[8] & 0x3F) | 0x80;
-  return Value::from_string({reinterpret_cast<const char*>(bytes), sizeof(bytes)});
-}
-
 }  // namespace
 
 void register_binary_functions(FunctionRegistry& registry) {
@@ -180,7 +168,6 @@ void register_binary_functions(FunctionRegistry& registry) {
   registry.add_function("get_bit", {bytea, int8}, int4, get_bit);
   registry.add_function("set_byte", {bytea, int4, int4}, bytea, set_byte);
   registry.add_function("set_bit", {bytea, int8, int4}, bytea, set_bit);
-  registry.add_function("gen_random_uuid", {}, uuid, generate_random_uuid, volatile_options);
 }
 
 }  // namespace quorate::sql

@@ -28,6 +28,7 @@ void register_aggregates(FunctionRegistry& registry);
 void register_arithmetic_operators(FunctionRegistry& registry);
 void register_array_functions(FunctionRegistry& registry);
 void register_binary_functions(FunctionRegistry& registry);
+void register_uuid_functions(FunctionRegistry& registry);
 void register_comparison_operators(FunctionRegistry& registry);
 void register_datetime_fields(FunctionRegistry& registry);
 void register_datetime_formatting(FunctionRegistry& registry);

@@ -160,6 +160,7 @@ FunctionRegistry make_builtin_registry() {
   register_aggregates(registry);
   register_array_functions(registry);
   register_binary_functions(registry);
+  register_uuid_functions(registry);
   register_datetime_fields(registry);
   register_datetime_formatting(registry);
   register_datetime_parsing(registry);

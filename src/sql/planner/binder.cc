@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
 #include "sql/parser/parser.h"
 
 namespace quorate::sql {
@@ -139,7 +140,7 @@ std::string_view get_unqualified_name(NodeList name, const Catalog& catalog) {
   if (name.size() > 1) {
     const Schema& schema = catalog.resolve_schema(get_string(*name[name.size() - 2]));
     if (schema.oid != pg_catalog_schema_oid && schema.oid != information_schema_oid &&
-        schema.oid != quorate_schema_oid) {
+        schema.oid != quorate_schema_oid && !is_extension_function(last_part)) {
       throw_sql_error(SqlState::undefined_function, "function or operator {}.{} does not exist",
                       schema.name, last_part);
     }

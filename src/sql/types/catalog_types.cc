@@ -9,6 +9,10 @@
 namespace quorate::sql {
 namespace {
 
+bool is_function_reference(Type type) {
+  return type.is(types::regproc) || type.is(types::regprocedure);
+}
+
 std::optional<Oid> find_catalog_oid(std::string_view name, Type reference_type,
                                     const EvaluationContext& context) {
   const std::vector<std::string> parts = split_identifiers(name);
@@ -89,6 +93,12 @@ std::string_view get_enum_label(std::int64_t sort_key, Type enum_type,
 
 std::optional<Oid> find_referenced_oid(std::string_view name, Type reference_type,
                                        const EvaluationContext& context) {
+  if (is_function_reference(reference_type)) {
+    const std::string_view function_name = trim_whitespace(name.substr(0, name.find('(')));
+    if (function_name == "array_in" || function_name == "pg_catalog.array_in") {
+      return array_input_function_oid;
+    }
+  }
   return reference_type.is(types::regtype) ? find_type_oid(name, context)
                                            : find_catalog_oid(name, reference_type, context);
 }
@@ -124,6 +134,9 @@ std::string format_object_reference(Oid oid, Type reference_type,
                                     const EvaluationContext& context) {
   if (oid == 0) {
     return "-";
+  }
+  if (oid == array_input_function_oid && is_function_reference(reference_type)) {
+    return reference_type.is(types::regproc) ? "array_in" : "array_in(cstring,oid,integer)";
   }
   const bool is_type = reference_type.is(types::regtype);
   if (is_type && find_builtin_type(oid) != nullptr) {

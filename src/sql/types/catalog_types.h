@@ -11,6 +11,9 @@
 
 namespace quorate::sql {
 
+// The only function that has an OID. Clients recognize array types by it, in pg_type.typinput.
+inline constexpr Oid array_input_function_oid = 750;
+
 [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Type enum_type,
                                                          const EvaluationContext& context);
 // Returns the sort key. Throws 22P02.

@@ -74,8 +74,8 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
     const bool is_array = is_array_type(column.type);
     const EnumDescriptor* enumeration = scan.catalog.find_enum(column.type.oid & ~1U);
     const TypeDimensions dimensions = get_type_dimensions(column.type);
-    const Value expression =
-        make_nullable_text(format_expression(column.default_expression, scan.context));
+    const Value expression = make_nullable_text(
+        format_expression(get_typed_default(column, scan.context), scan.context));
     const bool is_generated = column.generation == ColumnGeneration::stored;
     const char* identity =
         column.generation == ColumnGeneration::identity_always ? "ALWAYS" : "BY DEFAULT";

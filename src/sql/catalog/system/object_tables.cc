@@ -1,7 +1,9 @@
 // The tables of pg_catalog that describe everything but relations.
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/system/system_tables.h"
+#include "sql/types/catalog_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -88,6 +90,23 @@ void scan_memberships(SystemScan& scan) {
   }
 }
 
+// uuid-ossp is listed, with an OID that pg_dump exports, while a definition needs it. The dump
+// then restores into PostgreSQL.
+void scan_extensions(SystemScan& scan) {
+  constexpr Oid uuid_extension_oid = INT32_MAX;
+  const auto needs_extension = [](std::string_view text) {
+    return text.find("uuid_generate_v") != std::string_view::npos;
+  };
+  scan.emit_row({quorate_schema_oid, "quorate", "1"});
+  for (const auto& [oid, relation] : scan.catalog.get_relations()) {
+    if (needs_extension(relation->view_query) ||
+        std::ranges::any_of(relation->columns, needs_extension, &Column::default_expression)) {
+      scan.emit_row({uuid_extension_oid, uuid_extension.name, uuid_extension.version});
+      return;
+    }
+  }
+}
+
 void scan_comments(SystemScan& scan) {
   visit_comments(scan.catalog,
                  [&](Oid oid, Oid class_oid, int column_number, const std::string& comment) {
@@ -155,9 +174,16 @@ std::vector<SystemTable> list_object_tables() {
       {0, "pg_timezone_abbrevs", "abbrev text, utc_offset interval, is_dst bool",
        [](SystemScan&) { throw_unsupported("pg_timezone_abbrevs"); }},
       {pg_extension_oid, "pg_extension",
-       "oid oid, extname name=quorate, extowner oid=10, extnamespace oid=11, "
-       "extrelocatable bool=f, extversion text=1, extconfig _oid=, extcondition _text=",
-       [](SystemScan& scan) { scan.emit_row({quorate_schema_oid}); }},
+       "oid oid, extname name, extowner oid=10, extnamespace oid=11, "
+       "extrelocatable bool=f, extversion text, extconfig _oid=, extcondition _text=",
+       scan_extensions},
+      {0, "pg_available_extensions",
+       "name name, default_version text, installed_version text, comment text",
+       [](SystemScan& scan) {
+         for (const Extension& extension : builtin_extensions) {
+           scan.emit_row({extension.name, extension.version, extension.version, extension.comment});
+         }
+       }},
   };
 }
 

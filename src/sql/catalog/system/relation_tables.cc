@@ -118,7 +118,7 @@ void scan_defaults(SystemScan& scan, const Relation& relation) {
   for (const ColumnIndex column : list_all_columns(relation)) {
     if (has_shown_default(relation.columns[column])) {
       scan.emit_row({make_default_oid(relation, column), relation.oid, column + 1,
-                     relation.columns[column].default_expression});
+                     get_typed_default(relation.columns[column], scan.context)});
     }
   }
 }

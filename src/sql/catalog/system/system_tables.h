@@ -23,7 +23,6 @@ inline constexpr Oid pg_constraint_oid = 2606;
 inline constexpr Oid pg_namespace_oid = 2615;
 inline constexpr Oid pg_rewrite_oid = 2618;
 inline constexpr Oid pg_extension_oid = 3079;
-inline constexpr Oid array_input_function_oid = 750;
 
 // Converts the C++ form of a system column's value.
 // NOLINTBEGIN(google-explicit-constructor)

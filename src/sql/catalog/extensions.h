@@ -1,0 +1,38 @@
+#pragma once
+
+// The extensions of PostgreSQL that frameworks create by default. Those of their functions that
+// exist are built in, so an extension is always installed and has no stored state.
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "sql/types/sql_error.h"
+
+namespace quorate::sql {
+
+struct Extension {
+  std::string_view name;
+  std::string_view version;
+  std::string_view comment;
+};
+
+inline constexpr Extension uuid_extension{"uuid-ossp", "1.1", "UUID generation"};
+inline constexpr std::array builtin_extensions = {
+    Extension{"pgcrypto", "1.3", "only gen_random_uuid()"},
+    Extension{"plpgsql", "1.0", "accepted by name; stored functions are not supported"},
+    Extension{"quorate", "1", "the schema quorate"}, uuid_extension};
+
+// Throws 0A000.
+inline void require_builtin_extension(std::string_view name) {
+  if (std::ranges::count(builtin_extensions, name, &Extension::name) == 0) {
+    throw_unsupported(fmt::format("extension \"{}\"", name));
+  }
+}
+
+// Such a function may be qualified with any schema, because an extension can be created in any.
+[[nodiscard]] inline bool is_extension_function(std::string_view name) {
+  return name.starts_with("uuid_") || name == "gen_random_uuid";
+}
+
+}  // namespace quorate::sql
