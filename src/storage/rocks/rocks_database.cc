@@ -209,8 +209,9 @@ absl::StatusOr<StorageState> RocksDatabase::validate(const std::filesystem::path
 absl::StatusOr<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
     const std::filesystem::path& directory, DatabaseOptions options, DatabaseMode mode) {
   std::shared_ptr<RocksDatabase> database(new RocksDatabase(directory, std::move(options)));
-  const rocksdb::Status status = open_rocksdb(database->options_, directory, database->rocksdb_);
-  if (status.IsInvalidArgument()) {  // The file CURRENT is missing.
+  const rocksdb::Status status =
+      open_rocksdb(database->options_, directory, database->rocksdb_, mode);
+  if (status.IsInvalidArgument() || status.IsNotFound()) {  // The file CURRENT is missing.
     return absl::DataLossError(convert_status(status).message());
   }
   if (!status.ok()) {
