@@ -6,6 +6,7 @@
 
 #include "log/log.h"
 #include "replication/message_codec.h"
+#include "transport/compression.h"
 #include "transport/network.h"
 
 namespace quorate {
@@ -41,6 +42,14 @@ absl::StatusOr<SharedBytes> read_log_range(const Log& log, SequenceNumber first_
   return bytes.ok() ? truncate_batches(*bytes, last_sequence_number) : bytes;
 }
 
+bool is_in_local_site(const GroupMember& group, NodeId node) {
+  const View& view = group.get_log().get_latest_view();
+  const ViewNode* local_node = view.find_node(group.get_identity().node);
+  const ViewNode* other_node = view.find_node(node);
+  return local_node != nullptr && other_node != nullptr &&
+         local_node->descriptor.site == other_node->descriptor.site;
+}
+
 // Precondition: `batches` is not empty.
 SequenceNumber find_last_sequence_number(const SharedBytes& batches) {
   std::string_view remaining = batches.get_view();
@@ -58,7 +67,8 @@ bool Donor::is_verified_in(Epoch epoch) const {
 
 void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
   context_.counters.donated_byte_count += batches.size();
-  if (!batches.empty() && context_.has_latest_message_version(joiner)) {
+  const std::uint32_t message_version = context_.environment.network.get_message_version(joiner);
+  if (!batches.empty() && message_version >= fetch_notice_message_version) {
     context_.send(joiner, FetchNotice{request, find_last_sequence_number(batches)});
   }
   const auto pin = pins_.find(joiner);
@@ -70,10 +80,11 @@ void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes
   };
   SharedBytes bytes = encode_message(context_.group.get_identity().boot,
                                      FetchReply{.request = request, .batches = std::move(batches)});
+  // Compressing a whole chunk on the network's thread would delay commits.
   // The background thread also works on the disk, and a donor with a stalled disk must still be
   // able to supply the entries that it has in memory.
-  if (bytes.size() < context_.options.min_compressed_message_size ||
-      !context_.should_compress({&joiner, 1}) || context_.group.is_disk_stalled()) {
+  if (bytes.size() < min_compressed_message_size || message_version < compressed_message_version ||
+      is_in_local_site(context_.group, joiner) || context_.group.is_disk_stalled()) {
     send_reply(std::move(bytes));
   } else {
     context_.run_async(

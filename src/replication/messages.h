@@ -51,7 +51,8 @@ struct SubmissionGap {
   void serialize(auto& archive) { archive(epoch, boot, expected_counter); }
 };
 
-// Since message version 2. A LiveBatch that passes through another node.
+// A LiveBatch that passes through another node. Only a sequencer of message version 2 originates
+// it.
 struct RelayedBatch {
   NodeId sequencer;
   // The receiver passes it on to these nodes, with none.

@@ -28,15 +28,6 @@ struct ReplicaOptions {
   Duration idle_entry_interval = std::chrono::seconds(1);
   Duration resend_timeout = std::chrono::milliseconds(250);
   std::size_t target_batch_size = std::size_t{512} << 10U;
-  // Log entries and submissions for another site are compressed from this message size on. A
-  // smaller message fits one packet anyway.
-  std::size_t min_compressed_message_size = 1280;
-  // From this rate of the log on, or half of it after a burst of loss, other nodes relay the
-  // sequencer's batches. That halves its packets, and adds a hop within a site to the relayed
-  // nodes' latency.
-  std::uint64_t min_relayed_bytes_per_second = std::uint64_t{18} << 20U;
-  // A relay that is silent for this long is bypassed.
-  Duration relay_timeout = std::chrono::milliseconds(50);
   std::size_t max_apply_byte_count = std::size_t{4} << 20U;
 
   // An origin sends no more while this much awaits its outcome.

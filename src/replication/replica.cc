@@ -6,6 +6,7 @@
 #include "common/codec.h"
 #include "replication/message_codec.h"
 #include "replication/replica_implementation.h"
+#include "transport/compression.h"
 
 namespace quorate {
 namespace {
@@ -58,7 +59,6 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
 
 void Replica::Implementation::start() {
   update_peers();
-  context_.environment.network.set_receive_filter(decompress_message);
   context_.environment.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
     run_event([&] { handle_message(sender, bytes); });
   });
@@ -85,7 +85,6 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
 
 void Replica::Implementation::handle_tick() {
   context_.group.handle_tick();
-  broadcaster_.handle_tick();
   std::optional<SequenceNumber> pin = donor_.update_pins();
   if (archive_pin_) {
     pin = std::min(pin.value_or(archive_pin_), archive_pin_);
@@ -97,7 +96,6 @@ void Replica::Implementation::handle_tick() {
 
 void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& bytes) {
   GroupMember& group = context_.group;
-  broadcaster_.record_message(sender);
   try {
     Envelope envelope = decode_message(bytes);
     if (const auto* group_message = std::get_if<GroupMessage>(&envelope.message)) {
@@ -123,7 +121,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                        context_.send(sender, *gap);
                      }
                    },
-                   [&](RelayedBatch& batch) { broadcaster_.handle_relayed_batch(batch); },
+                   [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
                    [&](SubmissionGap& gap) { origin_.handle_gap(gap); },
                    [&](FetchRequest& request) {
                      if (is_configured) {
@@ -146,6 +144,14 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
   } catch (const DecodeError& error) {
     spdlog::error("dropping a malformed message: sender={} error=\"{}\"",
                   context_.group.get_node_name(sender), error.what());
+  }
+}
+
+void Replica::Implementation::handle_relayed_batch(const RelayedBatch& batch) {
+  context_.send(batch.destinations, RelayedBatch{batch.sequencer, {}, batch.message});
+  const Envelope envelope = decode_message(decompress_message(batch.message));
+  if (const auto* message = std::get_if<GroupMessage>(&envelope.message)) {
+    context_.group.handle_message(batch.sequencer, envelope.sender_boot, *message);
   }
 }
 
@@ -252,11 +258,7 @@ void Replica::Implementation::perform_group_effects() {
           context_.environment.network.get_message_version(outbound.destinations.front()) >=
           heartbeat_extension_message_version;
     }
-    if (const auto* batch = std::get_if<LiveBatch>(&outbound.message)) {
-      broadcaster_.send_batch(std::move(outbound.destinations), *batch);
-    } else {
-      context_.send(outbound.destinations, std::move(outbound.message));
-    }
+    context_.send(outbound.destinations, std::move(outbound.message));
   }
   for (const std::string& notice : effects.notices) {
     spdlog::info("{}", notice);

@@ -42,17 +42,6 @@ struct ReplicaContext {
   [[nodiscard]] Duration compute_lag(SequenceNumber applied_sequence_number) const {
     return lag_meter.compute_lag(applied_sequence_number, current_time);
   }
-  // True if the peer understands message version 2.
-  [[nodiscard]] bool has_latest_message_version(NodeId peer) const;
-  // Empty for a node outside the configuration. Valid until the log changes.
-  [[nodiscard]] std::string_view find_site(NodeId node) const;
-  // Within a site, bandwidth costs less than the processor time to save it.
-  [[nodiscard]] bool should_compress(std::span<const NodeId> destinations) const;
-  // The same for a LiveBatch or a SubmissionBatch of `size` bytes, which commits wait for.
-  [[nodiscard]] bool should_compress_stream_message(std::span<const NodeId> destinations,
-                                                    std::size_t size) const;
-
-  // A LiveBatch goes through the BatchBroadcaster instead.
   void send(std::span<const NodeId> destinations, PeerMessage message) const;
   void send(NodeId destination, PeerMessage message) const {
     send({&destination, 1}, std::move(message));

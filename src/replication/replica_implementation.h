@@ -6,7 +6,6 @@
 
 #include "replication/administration.h"
 #include "replication/applier.h"
-#include "replication/batch_broadcaster.h"
 #include "replication/donor.h"
 #include "replication/joiner.h"
 #include "replication/log_writer.h"
@@ -35,6 +34,7 @@ class Replica::Implementation {
   void read_clock();
   void handle_tick();
   void handle_message(NodeId sender, const SharedBytes& bytes);
+  void handle_relayed_batch(const RelayedBatch& batch);
   void run_step();
   void schedule_step_at(MonotonicTime time);
   void update_sequencer();
@@ -58,7 +58,6 @@ class Replica::Implementation {
   NodeStateTracker node_state_;
   Administration administration_;
   PeerDirectory peer_directory_{context_};
-  BatchBroadcaster broadcaster_{context_};
   std::optional<Sequencer> sequencer_;
 
   bool is_step_posted_ = false;

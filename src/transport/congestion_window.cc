@@ -126,7 +126,7 @@ void CongestionWindow::finish_round() {
        static_cast<double>(round_.lost_shard_count) >
            congestion_loss_fraction * static_cast<double>(round_.sent_shard_count));
   const bool has_long_queue = queue_delay > options_.max_queue_delay;
-  if (detect_foreign_delay(has_long_queue)) {
+  if (reset_base_delay_if_persistent(has_long_queue)) {
     return;
   }
   if (has_heavy_loss || has_long_queue) {
@@ -136,7 +136,7 @@ void CongestionWindow::finish_round() {
   }
 }
 
-bool CongestionWindow::detect_foreign_delay(bool has_long_queue) {
+bool CongestionWindow::reset_base_delay_if_persistent(bool has_long_queue) {
   if (!has_long_queue) {
     ineffective_reduction_count_ = 0;
   } else if (ineffective_reduction_count_ == 0 ||

@@ -61,7 +61,7 @@ class CongestionWindow {
   void finish_round();
   // Returns true if it has concluded that the queue is not this flow's, and has reset the base
   // delay.
-  bool detect_foreign_delay(bool has_long_queue);
+  bool reset_base_delay_if_persistent(bool has_long_queue);
   void reduce_window(Duration queue_delay, bool has_heavy_loss);
   void increase_window(Duration queue_delay);
   [[nodiscard]] double get_pacing_bytes_per_microsecond() const;

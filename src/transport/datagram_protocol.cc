@@ -86,6 +86,14 @@ MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
   return deadline;
 }
 
+std::uint64_t DatagramProtocol::count_retransmitted_packets() const {
+  std::uint64_t packet_count = 0;
+  for (const auto& [peer, session] : sessions_) {
+    packet_count += session.get_counters().retransmitted_packet_count;
+  }
+  return packet_count;
+}
+
 Duration DatagramProtocol::get_majority_round_trip_time() const {
   std::vector<Duration> round_trip_times{Duration::zero()};
   for (const auto& [peer, session] : sessions_) {

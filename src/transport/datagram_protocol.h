@@ -29,6 +29,8 @@ class DatagramProtocol {
 
   // The round trip within which a majority of the nodes, this one included, can be reached.
   [[nodiscard]] Duration get_majority_round_trip_time() const;
+  [[nodiscard]] std::uint64_t count_retransmitted_packets() const;
+  [[nodiscard]] NodeId get_local_node() const { return local_node_.id; }
   [[nodiscard]] const PeerSession& get_session(NodeId peer) const { return sessions_.at(peer); }
   [[nodiscard]] const RouteTable& get_routes() const { return routes_; }
 

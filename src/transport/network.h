@@ -38,6 +38,8 @@ inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} <<
 // Every release understands the messages of version 1. Nodes announce their latest version to each
 // other, so that the releases in a rolling upgrade can be mixed.
 inline constexpr std::uint32_t base_message_version = 1;
+inline constexpr std::uint32_t compressed_message_version = 2;
+inline constexpr std::uint32_t forwarded_message_version = 3;
 inline constexpr std::uint32_t latest_message_version = 3;
 
 struct PeerAddress {
@@ -56,30 +58,19 @@ struct PeerAddress {
 class Network {
  public:
   using Receiver = absl::AnyInvocable<void(NodeId sender, SharedBytes message)>;
-  using MessageFilter = SharedBytes (*)(SharedBytes message);
 
   virtual ~Network() = default;
 
   // Never blocks and never invokes the receiver. Ignores unknown destinations and the local node.
-  // One call with several destinations is cheaper than several calls.
+  // One call with several destinations is cheaper than several calls, but its messages can be
+  // reordered or repeated when a route changes. On the stream and transfer channels, the first
+  // bytes 2 and 3 are reserved, except that a result of compress_message() arrives decompressed.
   virtual void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) = 0;
-  // Runs `task` on the thread that transmits, in the order of these calls and before its next
-  // transmission, so that preparing a message costs the protocol thread nothing. The task may call
-  // send(), and no other method.
-  virtual void post_send_task(Task task) = 0;
   // Replaces the set of nodes that may exchange messages with this one. May include the local node.
   virtual void set_peers(std::vector<PeerAddress> peers) = 0;
   // Later handshakes with a release that does not support `version` fail, and tell it why.
   virtual void set_cluster_version(ClusterVersion /*version*/) {}
   virtual void set_receiver(Receiver receiver) = 0;
-  // Messages pass through `filter`, on the thread that receives, before they are delivered.
-  // The filter may enlarge messages, so it is skipped while the queue of deliveries is full.
-  virtual void set_receive_filter(MessageFilter filter) = 0;
-  // Bytes that send() accepted for `destination` and that have not been transmitted yet.
-  [[nodiscard]] virtual std::size_t get_queued_byte_count(NodeId destination,
-                                                          Channel channel) const = 0;
-  // Packets that were sent again because parity did not repair their block, over all current peers.
-  [[nodiscard]] virtual std::uint64_t count_retransmitted_packets() const = 0;
   // The latest message version that `peer` has announced, or base_message_version. After the peer
   // restarts, the value can briefly be that of its previous process.
   [[nodiscard]] virtual std::uint32_t get_message_version(NodeId peer) const = 0;

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
@@ -17,6 +18,7 @@
 #include "transport/delivery_queue.h"
 #include "transport/handshake.h"
 #include "transport/link_keys.h"
+#include "transport/message_router.h"
 
 namespace quorate {
 namespace {
@@ -84,19 +86,11 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override {
     std::unique_lock lock(mutex_);
-    for (const NodeId destination : destinations) {
-      if (const auto position = shared_peers_.find(destination); position != shared_peers_.end()) {
-        position->second.outbox_byte_counts[get_channel_index(channel)] += message.size();
-        outbox_.push_back({destination, channel, message});
-      }
+    outbox_.push_back({{destinations.begin(), destinations.end()}, channel, std::move(message)});
+    if (!std::exchange(is_cycle_posted_, true)) {
+      lock.unlock();
+      loop_.post([this] { run_posted_cycle(); });
     }
-    request_cycle(lock);
-  }
-
-  void post_send_task(Task task) override {
-    std::unique_lock lock(mutex_);
-    send_tasks_.push_back(std::move(task));
-    request_cycle(lock);
   }
 
   void set_peers(std::vector<PeerAddress> peers) override {
@@ -121,26 +115,6 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void set_receiver(Receiver receiver) override { deliveries_->set_receiver(std::move(receiver)); }
 
-  void set_receive_filter(MessageFilter filter) override { receive_filter_ = filter; }
-
-  std::size_t get_queued_byte_count(NodeId destination, Channel channel) const override {
-    const std::lock_guard lock(mutex_);
-    const auto position = shared_peers_.find(destination);
-    const std::size_t index = get_channel_index(channel);
-    return position == shared_peers_.end() ? 0
-                                           : position->second.outbox_byte_counts[index] +
-                                                 position->second.queued_byte_counts[index];
-  }
-
-  std::uint64_t count_retransmitted_packets() const override {
-    const std::lock_guard lock(mutex_);
-    std::uint64_t packet_count = 0;
-    for (const auto& [id, peer] : shared_peers_) {
-      packet_count += peer.statistics.retransmitted_packet_count;
-    }
-    return packet_count;
-  }
-
   std::uint32_t get_message_version(NodeId peer) const override {
     const std::lock_guard lock(mutex_);
     const auto position = shared_peers_.find(peer);
@@ -161,14 +135,12 @@ class UdpPeerNetwork final : public PeerNetwork,
 
  private:
   struct OutboundMessage {
-    NodeId destination;
+    absl::InlinedVector<NodeId, 4> destinations;
     Channel channel;
     SharedBytes message;
   };
   // What other threads may know about a peer.
   struct SharedPeer {
-    std::array<std::size_t, channel_count> outbox_byte_counts{};
-    std::array<std::size_t, channel_count> queued_byte_counts{};
     std::uint32_t message_version = base_message_version;
     LinkStatistics statistics;
   };
@@ -185,15 +157,6 @@ class UdpPeerNetwork final : public PeerNetwork,
     std::erase_if(entries_by_id, [&](const auto& entry) {
       return std::ranges::find(peers, entry.first, &PeerAddress::id) == peers.end();
     });
-  }
-
-  // Precondition for both: mutex_ is held.
-  bool has_outbound_work() const { return !outbox_.empty() || !send_tasks_.empty(); }
-  void request_cycle(std::unique_lock<std::mutex>& lock) {
-    if (has_outbound_work() && !std::exchange(is_cycle_posted_, true)) {
-      lock.unlock();
-      loop_.post([this] { run_posted_cycle(); });
-    }
   }
 
   // ConnectionService::Listener, on the connection thread.
@@ -259,9 +222,11 @@ class UdpPeerNetwork final : public PeerNetwork,
   }
   bool can_accept_messages(Channel channel) override { return !deliveries_->is_full(channel); }
   void deliver_message(NodeId sender, Channel channel, SharedBytes message) override {
-    const MessageFilter filter = deliveries_->is_full(channel) ? nullptr : receive_filter_.load();
-    deliveries_->push_message(sender, channel,
-                              filter != nullptr ? filter(std::move(message)) : std::move(message));
+    // Decompression could enlarge a full queue many times over.
+    if (!deliveries_->is_full(channel)) {
+      auto [origin, bytes] = router_.unwrap_message(sender, channel, std::move(message));
+      deliveries_->push_message(origin, channel, std::move(bytes));
+    }
   }
 
   // DescriptorHandler.
@@ -271,7 +236,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   void run_posted_cycle() {
     run_cycle();
     const std::lock_guard lock(mutex_);
-    is_cycle_posted_ = has_outbound_work();
+    is_cycle_posted_ = !outbox_.empty();
     if (is_cycle_posted_) {
       loop_.post([this] { run_posted_cycle(); });
     }
@@ -312,21 +277,10 @@ class UdpPeerNetwork final : public PeerNetwork,
     }
   }
 
-  void run_send_tasks() {
-    {
-      const std::lock_guard lock(mutex_);
-      taken_tasks_.swap(send_tasks_);
-    }
-    for (Task& task : taken_tasks_) {
-      task();
-    }
-    taken_tasks_.clear();
-  }
-
   void transmit_packets() {
-    run_send_tasks();
+    take_outbox(get_current_time());
     const MonotonicTime now = get_current_time();
-    take_outbox(now);
+    router_.forward_messages(now);
     const MonotonicTime deadline = protocol_.transmit_packets(now);
     socket_->flush();
     maintain_links(now);
@@ -348,11 +302,6 @@ class UdpPeerNetwork final : public PeerNetwork,
       const std::lock_guard lock(mutex_);
       peers.swap(new_peers_);
       taken_messages_.swap(outbox_);
-      for (auto& [id, peer] : shared_peers_) {
-        for (std::size_t index = 0; index < channel_count; ++index) {
-          peer.queued_byte_counts[index] += std::exchange(peer.outbox_byte_counts[index], 0);
-        }
-      }
     }
     if (peers) {
       retain_peers(links_, *peers);
@@ -362,8 +311,8 @@ class UdpPeerNetwork final : public PeerNetwork,
       protocol_.set_peers(*peers, now);
     }
     for (OutboundMessage& outbound : taken_messages_) {
-      protocol_.enqueue_message(outbound.destination, outbound.channel, std::move(outbound.message),
-                                now);
+      router_.send_message(outbound.destinations, outbound.channel, std::move(outbound.message),
+                           now);
     }
     taken_messages_.clear();
   }
@@ -401,10 +350,6 @@ class UdpPeerNetwork final : public PeerNetwork,
       const auto position = shared_peers_.find(peer);
       if (position == shared_peers_.end()) {
         continue;
-      }
-      for (const Channel channel : {Channel::control, Channel::stream, Channel::transfer}) {
-        position->second.queued_byte_counts[get_channel_index(channel)] =
-            protocol_.get_session(peer).get_queued_byte_count(channel);
       }
       position->second.message_version = protocol_.get_session(peer).get_message_version();
       if (is_statistics_due) {
@@ -448,7 +393,6 @@ class UdpPeerNetwork final : public PeerNetwork,
   const std::shared_ptr<DeliveryQueue> deliveries_;
   std::unique_ptr<ConnectionService> connections_;
   std::atomic<ClusterVersion> cluster_version_ = ClusterVersion::v1;
-  std::atomic<MessageFilter> receive_filter_{nullptr};
 
   // Guarded by mutex_.
   mutable std::mutex mutex_;
@@ -456,15 +400,14 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::optional<std::vector<PeerAddress>> new_peers_;
   bool has_peer_list_ = false;
   std::vector<OutboundMessage> outbox_;
-  std::vector<Task> send_tasks_;
   bool is_cycle_posted_ = false;
 
   std::optional<UdpSocket> socket_;
   DatagramProtocol protocol_;
+  MessageRouter router_{protocol_};
   std::map<NodeId, Link> links_;
   CycleLimiter cycle_limiter_;
   std::vector<OutboundMessage> taken_messages_;
-  std::vector<Task> taken_tasks_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   MonotonicTime next_statistics_time_;
   EpollLoop loop_{"peer-udp"};

@@ -48,6 +48,9 @@ bool RouteTable::update_routes(MonotonicTime now) {
                  now < link.advertisement_expiry_time && link.advertisement.is_receiving_directly);
   }
   for (auto& [peer, link] : links_) {
+    if (!link.next_hop) {
+      link.reachable_time = now;
+    }
     if (!link.next_hop || link.next_hop == peer) {
       link.relay_start_time = now;
     }
@@ -70,13 +73,15 @@ LinkState RouteTable::get_link_state(NodeId peer) const {
   return link_state;
 }
 
-bool RouteTable::can_relay(NodeId relay, NodeId peer) const {
-  const auto position = links_.find(relay);
-  if (relay == peer || position == links_.end() || !position->second.is_neighbor) {
-    return false;
-  }
-  const std::vector<NodeId>& neighbors = position->second.advertisement.neighbors;
-  return std::ranges::find(neighbors, peer) != neighbors.end();
+bool RouteTable::has_advertised_neighbor(NodeId peer, NodeId node, MonotonicTime now) const {
+  const Link& link = links_.at(peer);
+  return now < link.advertisement_expiry_time &&
+         std::ranges::count(link.advertisement.neighbors, node) > 0;
+}
+
+bool RouteTable::can_relay(NodeId relay, NodeId peer, MonotonicTime now) const {
+  return relay != peer && has_peer(relay) && is_neighbor(relay) &&
+         has_advertised_neighbor(relay, peer, now);
 }
 
 NodeId RouteTable::choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const {
@@ -87,7 +92,7 @@ NodeId RouteTable::choose_next_hop(NodeId peer, const Link& link, MonotonicTime 
   if (is_direct_usable && now >= link.hold_down_end_time) {
     return peer;
   }
-  if (can_relay(link.next_hop, peer)) {
+  if (can_relay(link.next_hop, peer, now)) {
     return link.next_hop;
   }
   if (is_direct_usable) {
@@ -97,7 +102,8 @@ NodeId RouteTable::choose_next_hop(NodeId peer, const Link& link, MonotonicTime 
   NodeId relay;
   for (const auto& [candidate, candidate_link] : links_) {
     // When this node's own links come back, near peers confirm them before distant ones do.
-    if (now >= candidate_link.neighbor_start_time + link_timeout && can_relay(candidate, peer)) {
+    if (now >= candidate_link.neighbor_start_time + link_timeout &&
+        can_relay(candidate, peer, now)) {
       relay = candidate;
       if (candidate_link.site != local_site_ && candidate_link.site != link.site) {
         break;

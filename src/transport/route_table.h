@@ -29,6 +29,15 @@ class RouteTable {
   // Returns whether any peer's link state or next hop changed.
   bool update_routes(MonotonicTime now);
 
+  [[nodiscard]] bool has_peer(NodeId node) const { return links_.contains(node); }
+  [[nodiscard]] const std::string& get_local_site() const { return local_site_; }
+  [[nodiscard]] const std::string& get_site(NodeId peer) const { return links_.at(peer).site; }
+  // Since when the peer has had a next hop without interruption.
+  [[nodiscard]] MonotonicTime get_reachable_time(NodeId peer) const {
+    return links_.at(peer).reachable_time;
+  }
+  // Whether `peer` currently reports that it can send directly to `node`.
+  [[nodiscard]] bool has_advertised_neighbor(NodeId peer, NodeId node, MonotonicTime now) const;
   // The peer itself, a relay, or none if the peer is unreachable.
   [[nodiscard]] NodeId get_next_hop(NodeId peer) const { return links_.at(peer).next_hop; }
   // Whether the peer confirms that packets sent directly to it arrive.
@@ -50,6 +59,7 @@ class RouteTable {
     bool is_neighbor = false;
     MonotonicTime neighbor_start_time;
     NodeId next_hop;
+    MonotonicTime reachable_time;
     MonotonicTime relay_start_time;
     // While relayed: when the route may become direct again, if the link stays up.
     MonotonicTime hold_down_end_time;
@@ -57,7 +67,7 @@ class RouteTable {
     MonotonicTime relay_stall_end_time;
   };
 
-  [[nodiscard]] bool can_relay(NodeId relay, NodeId peer) const;
+  [[nodiscard]] bool can_relay(NodeId relay, NodeId peer, MonotonicTime now) const;
   [[nodiscard]] NodeId choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const;
 
   std::string local_site_;

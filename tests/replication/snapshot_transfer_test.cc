@@ -30,15 +30,11 @@ struct ManualExecutor final : Executor {
 };
 
 struct RecordingNetwork final : Network {
-  void post_send_task(Task task) override { task(); }
-  void set_receive_filter(MessageFilter /*filter*/) override {}
-  [[nodiscard]] std::uint64_t count_retransmitted_packets() const override { return 0; }
   void send(std::span<const NodeId>, Channel, SharedBytes message) override {
     messages.push_back(decode<Envelope>(message).message);
   }
   void set_peers(std::vector<PeerAddress>) override {}
   void set_receiver(Receiver) override {}
-  [[nodiscard]] std::size_t get_queued_byte_count(NodeId, Channel) const override { return 0; }
   [[nodiscard]] std::uint32_t get_message_version(NodeId) const override { return 1; }
 
   std::vector<PeerMessage> messages;

@@ -46,9 +46,6 @@ ReplicaOptions draw_replica_options(Random& random) {
   group.max_buffered_byte_count = draw_one_of<std::size_t>(random, {6000, 1 << 20});
   options.min_batch_interval = draw_one_of<Duration>(random, {400us, 10ms});
   options.target_batch_size = draw_one_of<std::size_t>(random, {200, 1 << 19});
-  options.min_compressed_message_size = draw_one_of<std::size_t>(random, {200, 1280, 1280});
-  options.min_relayed_bytes_per_second = draw_one_of<std::uint64_t>(random, {0, 3000, 1 << 20});
-  options.relay_timeout = draw_one_of<Duration>(random, {50ms, 200ms});
   options.max_apply_byte_count = draw_one_of<std::size_t>(random, {200, 1 << 20});
   options.max_outstanding_byte_count = draw_one_of<std::size_t>(random, {1000, 1 << 20});
   options.max_unstable_byte_count = draw_one_of<std::size_t>(random, {2000, 1 << 20});

@@ -7,6 +7,7 @@
 #include "common/assert.h"
 #include "common/codec.h"
 #include "replication/message_codec.h"
+#include "transport/compression.h"
 
 namespace quorate::simulation {
 namespace {
@@ -122,7 +123,7 @@ void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
   }
   endpoint->executor_.dispatch(
       [endpoint, sender_id = node_ids_[sender], message = std::move(message)]() mutable {
-        endpoint->receiver_(sender_id, endpoint->receive_filter_(std::move(message)));
+        endpoint->receiver_(sender_id, decompress_message(std::move(message)));
       });
 }
 

@@ -30,15 +30,8 @@ class SimulatedNetwork {
     ~Endpoint() override;
 
     void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override;
-    void post_send_task(Task task) override { task(); }
     void set_peers(std::vector<PeerAddress> peers) override;
     void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
-    void set_receive_filter(MessageFilter filter) override { receive_filter_ = filter; }
-    [[nodiscard]] std::size_t get_queued_byte_count(NodeId /*destination*/,
-                                                    Channel /*channel*/) const override {
-      return 0;
-    }
-    [[nodiscard]] std::uint64_t count_retransmitted_packets() const override { return 0; }
     [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const override;
 
    private:
@@ -52,7 +45,6 @@ class SimulatedNetwork {
     std::map<NodeId, std::uint32_t> peer_message_versions_;
     NodeSet peers_;
     Receiver receiver_;
-    MessageFilter receive_filter_ = nullptr;
   };
 
   using MessageObserver = absl::AnyInvocable<void(const SharedBytes&)>;

@@ -75,16 +75,6 @@ class TestNode {
   void send_message(NodeId destination, Channel channel, std::string message) {
     run_task([&] { network_->send({&destination, 1}, channel, SharedBytes(std::move(message))); });
   }
-  void send_message_from_task(NodeId destination, std::string message) {
-    run_task([&] {
-      network_->post_send_task([this, destination, bytes = SharedBytes(std::move(message))] {
-        network_->send({&destination, 1}, Channel::stream, bytes);
-      });
-    });
-  }
-  void set_receive_filter(Network::MessageFilter filter) {
-    run_task([&] { network_->set_receive_filter(filter); });
-  }
   void set_cluster_version(ClusterVersion version) {
     run_task([&] { network_->set_cluster_version(version); });
   }
@@ -202,20 +192,16 @@ TEST_F(PeerNetworkTest, ReconnectsToARestartedPeer) {
   }
 }
 
-TEST_F(PeerNetworkTest, SendTasksKeepTheirOrderAndMessagesPassTheFilter) {
+TEST_F(PeerNetworkTest, StreamMessagesCrossSitesCompressed) {
   const auto a = start_node(a_, {b_});
   const auto b = start_node(b_, {a_});
-  b->set_receive_filter([](SharedBytes message) {
-    message = SharedBytes(std::string(message.get_view()) + "!");
-    return message;
-  });
-  ASSERT_TRUE(a->wait_until_connected(b_));
-  std::vector<std::pair<NodeId, std::string>> expected_messages;
-  for (int index = 0; index < 100; ++index) {
-    a->send_message_from_task(b_.id, std::to_string(index));
-    expected_messages.emplace_back(a_.id, std::to_string(index) + "!");
+  ASSERT_TRUE(wait_until([&] { return a->get_message_version(b_) == latest_message_version; }));
+  const std::vector expected_messages(50, std::pair(a_.id, std::string(1 << 20, 'x')));
+  for (const auto& [sender, message] : expected_messages) {
+    a->send_message(b_.id, Channel::stream, message);
   }
-  EXPECT_EQ(b->wait_for_messages(expected_messages.size()), expected_messages);
+  EXPECT_TRUE(b->wait_for_messages(expected_messages.size()) == expected_messages);
+  EXPECT_LT(a->get_link(b_).sent_byte_count, 10U << 20U);
 }
 
 TEST_F(PeerNetworkTest, RelaysToAPeerThatCannotBeDialed) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <deque>
 #include <fstream>
 #include <future>
@@ -33,6 +34,7 @@ constexpr std::size_t joiner_index = 4;
 constexpr std::array<const char*, node_count> site_names{"east", "east", "central", "central",
                                                          "west"};
 constexpr std::size_t chunk_byte_count = std::size_t{1} << 20U;
+constexpr int max_outstanding_chunk_count = 16;
 constexpr Duration connection_time = 2s;
 constexpr Duration warm_up_time = 1s;
 constexpr Duration drain_time = 1s;
@@ -46,7 +48,8 @@ struct Options {
   bool has_transfer = false;
 };
 
-enum class MessageType : std::uint8_t { submission, batch, acknowledgement, chunk };
+// The first bytes 2 and 3 are reserved on the reliable channels.
+enum class MessageType : std::uint8_t { submission, batch, acknowledgement, chunk = 4 };
 
 struct Message {
   MessageType type = MessageType::submission;
@@ -60,6 +63,9 @@ struct Message {
 MonotonicTime get_current_time() {
   return SystemClock().get_monotonic_time();
 }
+
+// The donor and the joiner share this process.
+std::atomic<int> outstanding_chunk_count = 0;
 
 class Node {
  public:
@@ -94,8 +100,8 @@ class Node {
         send_batch();
       }
       while (options_.has_transfer && index_ == donor_index &&
-             network_->get_queued_byte_count(node_ids_[joiner_index], Channel::transfer) <
-                 2 * chunk_byte_count) {
+             outstanding_chunk_count < max_outstanding_chunk_count) {
+        ++outstanding_chunk_count;
         network_->send({&node_ids_[joiner_index], 1}, Channel::transfer, chunk_);
       }
     });
@@ -119,7 +125,10 @@ class Node {
 
  private:
   SharedBytes encode_message(Message message, std::size_t payload_byte_count) {
-    payload_.resize(std::max(payload_.size(), payload_byte_count), 'x');
+    // Random, so that the transport cannot compress it.
+    while (payload_.size() < payload_byte_count) {
+      payload_.push_back(static_cast<char>(generator_()));
+    }
     message.payload = std::string_view(payload_).substr(0, payload_byte_count);
     return SharedBytes(encode(message));
   }
@@ -163,6 +172,7 @@ class Node {
         unordered_byte_count_ += message.payload.size();
         return;
       case MessageType::chunk:
+        --outstanding_chunk_count;
         chunk_count_ += get_current_time() >= measurement_start_time_ ? 1 : 0;
         return;
       case MessageType::batch:

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "transport/datagram_protocol.h"
+
+namespace quorate {
+
+// Reduces the packets that cross sites. It compresses a stream message once for all destinations.
+// While the messages with several destinations exceed a rate, one node of each other site forwards
+// them to the rest of that site, and a node of the local site forwards them to the farthest node if
+// that is alone in its site. Performs no I/O and reads no clock. Not thread-safe. See
+// journal/sequencer-bandwidth.md.
+class MessageRouter {
+ public:
+  // Forwarding halves the sequencer's packets, and adds a hop within a site to some nodes' latency.
+  static constexpr std::uint64_t min_forwarded_bytes_per_second = std::uint64_t{18} << 20U;
+  // After a burst of loss, half of that rate suffices for this long.
+  static constexpr Duration loss_memory_duration = std::chrono::minutes(2);
+  // A node forwards only once it has been reachable for this long.
+  static constexpr Duration min_route_age = std::chrono::seconds(1);
+
+  struct Message {
+    NodeId sender;
+    SharedBytes bytes;
+  };
+
+  // `protocol` must outlive the router.
+  explicit MessageRouter(DatagramProtocol& protocol)
+      : protocol_(protocol), routes_(protocol.get_routes()) {}
+
+  // Ignores unknown destinations.
+  void send_message(std::span<const NodeId> destinations, Channel channel, SharedBytes message,
+                    MonotonicTime now);
+  // Returns the original of a message that the protocol delivers. Does not call the protocol.
+  // Throws DecodeError.
+  [[nodiscard]] Message unwrap_message(NodeId sender, Channel channel, SharedBytes message);
+  // Call it before DatagramProtocol::transmit_packets(). Also bypasses forwarders that have failed.
+  void forward_messages(MonotonicTime now);
+
+ private:
+  struct RetainedMessage {
+    MonotonicTime send_time;
+    std::vector<NodeId> destinations;
+    SharedBytes bytes;
+  };
+
+  void send_through_forwarders(std::span<const NodeId> destinations, const SharedBytes& message,
+                               MonotonicTime now);
+  void update_rate(std::size_t byte_count, MonotonicTime now);
+  [[nodiscard]] NodeId select_forwarder(NodeId target, std::span<const NodeId> destinations,
+                                        MonotonicTime now) const;
+  [[nodiscard]] bool is_forwarding_needed(NodeId target) const;
+  [[nodiscard]] bool can_forward(NodeId forwarder, NodeId target, MonotonicTime now) const;
+
+  DatagramProtocol& protocol_;
+  const RouteTable& routes_;
+  std::map<NodeId, NodeId> forwarders_by_target_;
+  // What a forwarder may have lost by the time that its failure is detected.
+  std::deque<RetainedMessage> recent_messages_;
+  // What this node has received as a forwarder.
+  std::vector<RetainedMessage> unforwarded_messages_;
+  MonotonicTime period_start_time_;
+  std::uint64_t period_byte_count_ = 0;
+  std::uint64_t period_start_retransmission_count_ = 0;
+  MonotonicTime loss_expiry_time_;
+  bool is_rate_high_ = false;
+};
+
+}  // namespace quorate
