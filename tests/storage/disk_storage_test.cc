@@ -430,11 +430,24 @@ TEST_F(DiskStorageTest, AppliesACommitLargerThanATable) {
     append_mutation(mutations,
                     {MutationKind::put, fmt::format("a{:06}", index), std::string(99, 'v')});
   }
+  std::string discard;
+  append_mutation(discard, {MutationKind::discard_range, "a", "b"});
   apply_random_batches(3);
-  apply({mutations});
+  apply({discard, mutations});
   apply_random_batches(3);
   ASSERT_OK(storage->flush());
   expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
+TEST_F(DiskStorageTest, IndexesOfLongKeysWithACommonPrefixFitTheBudget) {
+  for (int index = 0; index < 2000; ++index) {
+    std::string mutations;
+    append_mutation(mutations, {MutationKind::put, fmt::format("{:z>8100}", 10'000 + index)});
+    apply({mutations});
+  }
+  ASSERT_OK(storage->flush());
+  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+  EXPECT_LT(storage->get_statistics().memory_byte_count, make_options("").memory_budget);
 }
 
 TEST_F(DiskStorageTest, CheckpointTransferResumesAfterARestartAndKeepsOldSnapshots) {

@@ -5,6 +5,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/flush_block_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/version.h>
 #if ROCKSDB_MAJOR >= 8
@@ -44,6 +45,39 @@ class LevelFilterPolicy final : public rocksdb::FilterPolicy {
   std::unique_ptr<const rocksdb::FilterPolicy> last_level_{rocksdb::NewBloomFilterPolicy(6)};
 };
 
+// A block's index entry holds the prefix that its last key shares with the next one. Indexes are
+// built in memory and partly stay there, so blocks grow until their entries are a small fraction.
+class LongPrefixBlockPolicy final : public rocksdb::FlushBlockPolicy {
+ public:
+  explicit LongPrefixBlockPolicy(rocksdb::FlushBlockPolicy* size_policy)
+      : size_policy_(size_policy) {}
+
+  bool Update(const rocksdb::Slice& key, const rocksdb::Slice& value) override {
+    constexpr std::size_t min_row_bytes_per_index_byte = 64;
+    const bool ends_block =
+        size_policy_->Update(key, value) &&
+        row_byte_count_ >= min_row_bytes_per_index_byte * key.difference_offset(previous_key_);
+    row_byte_count_ = (ends_block ? 0 : row_byte_count_) + key.size() + value.size();
+    previous_key_.assign(key.ToStringView());
+    return ends_block;
+  }
+
+ private:
+  std::unique_ptr<rocksdb::FlushBlockPolicy> size_policy_;
+  std::string previous_key_;
+  std::size_t row_byte_count_ = 0;
+};
+
+class LongPrefixBlockPolicyFactory final : public rocksdb::FlushBlockBySizePolicyFactory {
+ public:
+  [[nodiscard]] rocksdb::FlushBlockPolicy* NewFlushBlockPolicy(
+      const rocksdb::BlockBasedTableOptions& options,
+      const rocksdb::BlockBuilder& block) const override {
+    return new LongPrefixBlockPolicy(
+        FlushBlockBySizePolicyFactory::NewFlushBlockPolicy(options, block));
+  }
+};
+
 rocksdb::Cache& get_block_cache(const rocksdb::Options& options) {
   return *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache;
 }
@@ -67,6 +101,7 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryPlan& plan) {
   // A block that straddled two pages would double a cold read and its share of the page cache. The
   // padding is half a row per block on average.
   options.block_align = true;
+  options.flush_block_policy_factory = std::make_shared<LongPrefixBlockPolicyFactory>();
   options.filter_policy = std::make_shared<LevelFilterPolicy>();
   options.optimize_filters_for_memory = true;
   // Indexes and filters are partitioned and cached, so that memory does not grow with the data.
@@ -112,6 +147,8 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options,
   options.key_prefix_rule = storage_options.key_prefix_rule;
   options.handle_damage = storage_options.handle_damage;
   options.reclamation_interval = storage_options.reclamation_interval;
+  // The filters being built take about 20 bytes per key. A full recent table has half as many keys.
+  options.max_flush_file_key_count = storage_options.memory_budget / 256;
   options.background_io = std::move(io);
   options.environment = make_database_environment(options.background_io);
   options.env = options.environment.get();

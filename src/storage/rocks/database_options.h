@@ -12,6 +12,7 @@ struct DatabaseOptions : rocksdb::Options {
   std::function<void()> handle_damage;
   std::shared_ptr<BackgroundIo> background_io;
   Duration reclamation_interval{};
+  std::size_t max_flush_file_key_count = 0;
   // Owns `env`.
   std::shared_ptr<rocksdb::Env> environment;
 };

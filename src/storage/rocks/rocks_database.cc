@@ -16,6 +16,7 @@
 #include "storage/nonblocking_scope.h"
 #include "storage/periodic_thread.h"
 #include "storage/rocks/database_iterator.h"
+#include "storage/rocks/flush_writer.h"
 #include "storage/rocks/rocksdb_status.h"
 #include "storage/rocks/stored_value.h"
 #include "storage/rocks/table_file_system.h"
@@ -230,38 +231,33 @@ absl::StatusOr<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
   return database;
 }
 
-rocksdb::Status RocksDatabase::write_sorted_file(const std::string& path, RowIterator& rows,
-                                                 const DiscardedRanges& discarded_ranges,
-                                                 const StorageState& state) {
-  const rocksdb::Options options = make_flush_options(options_);
-  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr,
-                                /*invalidate_page_cache=*/false);
-  rocksdb::Status status = writer.Open(path);
-  std::string stored_value;
-  for (const StoredRow* row = nullptr; status.ok() && (row = rows.read_next()) != nullptr;) {
-    // A range tombstone hides only the rows of earlier files.
-    if (discarded_ranges.hides_row(*row)) {
-      continue;
-    }
-    if (row->version.is_present()) {
-      encode_stored_value(stored_value, *row);
-      status = writer.Put(row->key, stored_value);
-    } else {
-      status = writer.Delete(row->key);
-    }
-  }
-  if (const absl::Status read_status = rows.get_status(); status.ok() && !read_status.ok()) {
-    const std::string message(read_status.message());
-    status = absl::IsDataLoss(read_status) ? rocksdb::Status::Corruption(message)
-                                           : rocksdb::Status::IOError(message);
-  }
-  if (status.ok()) {
-    status = writer.Put(state_key, encode(storage_format_version, state));
-  }
+rocksdb::Status RocksDatabase::write_and_ingest(RowIterator& rows,
+                                                const DiscardedRanges& discarded_ranges,
+                                                const StorageState& state) {
+  FlushWriter writer(make_flush_options(options_), directory_ / "part",
+                     options_.max_flush_file_key_count);
   for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
-    status = status.ok() ? writer.DeleteRange(range.begin, range.end) : status;
+    writer.add_discarded_range({range.begin, range.end});
   }
-  return status.ok() ? writer.Finish() : status;
+  for (const StoredRow* row = nullptr;
+       !writer.has_failed() && (row = rows.read_next()) != nullptr;) {
+    if (!discarded_ranges.hides_row(*row)) {
+      writer.add_row(*row);
+    }
+  }
+  if (const absl::Status read_status = rows.get_status(); !read_status.ok()) {
+    const std::string message(read_status.message());
+    return absl::IsDataLoss(read_status) ? rocksdb::Status::Corruption(message)
+                                         : rocksdb::Status::IOError(message);
+  }
+  writer.add_raw_value(state_key, encode(storage_format_version, state));
+  if (rocksdb::Status status = writer.finish(); !status.ok()) {
+    return status;
+  }
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;
+  return rocksdb_->IngestExternalFile(writer.get_paths(), options);
 }
 
 // RocksDB refuses ingestion with the error of a compaction that has met a damaged block.
@@ -274,24 +270,10 @@ absl::Status RocksDatabase::ingest(RowIterator& rows, const DiscardedRanges& dis
                ? absl::UnavailableError("level 0 is full")
                : damage_marker_.record_if_damaged(convert_status(status));
   }
-  // A crash during ingestion can leave this name as a second link to a live file, which writing
-  // to it would destroy.
-  const std::string path = directory_ / flush_file_name;
-  std::error_code error;
-  if (std::filesystem::remove(path, error); error) {
-    return absl::ErrnoToStatus(error.value(), "cannot remove " + path);
-  }
-  rocksdb::Status status = write_sorted_file(path, rows, discarded_ranges, state);
-  if (status.ok()) {
-    rocksdb::IngestExternalFileOptions options;
-    options.move_files = true;
-    options.write_global_seqno = false;
-    status = rocksdb_->IngestExternalFile({path}, options);
-  }
+  const rocksdb::Status status = write_and_ingest(rows, discarded_ranges, state);
   if (status.ok()) {
     state_ = state;
   } else if (status.IsNoSpace()) {
-    std::filesystem::remove(path, error);
     rocksdb_->Resume().PermitUncheckedError();
   }
   return damage_marker_.record_if_damaged(convert_status(status));

@@ -62,9 +62,8 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   void run_due_compactions();
   [[nodiscard]] bool is_disk_nearly_full() const;
   void adjust_background_rates();
-  rocksdb::Status write_sorted_file(const std::string& path, RowIterator& rows,
-                                    const DiscardedRanges& discarded_ranges,
-                                    const StorageState& state);
+  rocksdb::Status write_and_ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                                   const StorageState& state);
 
   std::filesystem::path directory_;
   DatabaseOptions options_;

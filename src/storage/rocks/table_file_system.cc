@@ -198,7 +198,7 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     if (!status.ok()) {
       return status;
     }
-    if (is_compaction || path.ends_with(flush_file_name)) {
+    if (is_compaction || path.ends_with(flush_file_suffix)) {
       *file = std::make_unique<TableFileWriter>(
           std::move(*file), is_compaction ? io_->compaction_pacer : io_->flush_pacer);
     } else if (path.ends_with("/LOG")) {

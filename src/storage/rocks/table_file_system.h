@@ -10,8 +10,8 @@
 
 namespace quorate {
 
-// The table file being flushed. RocksDB ignores files without one of its own suffixes.
-inline constexpr const char* flush_file_name = "flush.partial";
+// Of a table file being flushed. RocksDB ignores files without one of its own suffixes.
+inline constexpr const char* flush_file_suffix = "flush.partial";
 
 // RocksDB's default environment, except that its table files obey CachedReadAttempt and `io`.
 std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<BackgroundIo> io);
