@@ -29,7 +29,8 @@ class Database {
   // These three must not overlap ingest(), and refer to the last one that succeeded.
   [[nodiscard]] virtual StorageState get_state() const = 0;
   // The snapshot keeps the database open. It returns the stored deadlines, and expired rows until a
-  // compaction drops them. While it exists, compactions keep the rows that are live in `expiry`.
+  // compaction drops them. Its scans may return removals, as absent rows. While it exists,
+  // compactions keep the rows that are live in `expiry`.
   [[nodiscard]] virtual std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry) = 0;
   // Fills `directory`, which must not exist, with hard links. Returns the names of the table files,
   // starting with those that compaction should replace soonest.

@@ -68,6 +68,9 @@ absl::StatusOr<std::shared_ptr<const ExpiryHistory>> ExpiryHistory::load(const S
   auto history = std::make_shared<ExpiryHistory>();
   const auto rows = snapshot.scan({"\xFD", "\xFE"}, ScanDirection::forward);
   while (const StoredRow* row = rows->read_next()) {
+    if (!row->version.is_present()) {
+      continue;
+    }
     try {
       if (row->key == expiry_pause_key) {
         history->pause_time_ = decode<WallTime>(row->value);

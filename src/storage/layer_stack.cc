@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "storage/empty_ranges.h"
 #include "storage/row_cache.h"
 
 namespace quorate {
@@ -35,6 +36,7 @@ void LayerStack::reset(std::shared_ptr<const Snapshot> base, std::shared_ptr<Row
                        std::shared_ptr<const ExpiryHistory> expiry_history) {
   const std::scoped_lock lock(mutex_);
   cache_ = std::move(cache);
+  empty_ranges_ = std::make_shared<EmptyRanges>(state.position.sequence_number);
   cached_discarded_ranges_ = {};
   flushed_position_ = state.position;
   flushed_snapshot_ = std::move(base);
@@ -128,7 +130,8 @@ void LayerStack::rebuild_layers() {
   auto layers = std::make_shared<Layers>(Layers{.base = flushed_snapshot_,
                                                 .discarded_ranges = cached_discarded_ranges_,
                                                 .cache = cache_,
-                                                .expiry_history = active_.expiry_history});
+                                                .expiry_history = active_.expiry_history,
+                                                .empty_ranges = empty_ranges_});
   const auto add_table = [&](const UnflushedTable& table) {
     layers->tables.push_back({table.rows, table.staged_rows});
     layers->discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
@@ -210,6 +213,12 @@ absl::Status LayerStack::apply_commits(std::span<const CommittedMutations> commi
   absl::StatusOr<std::shared_ptr<const ExpiryHistory>> history = active_.expiry_history;
   lock.unlock();
   const InsertSummary summary = rows.insert(commits, (*history)->get_pause_time());
+  empty_ranges_->exclude_written_keys(commits);
+  if (staged_rows != nullptr) {
+    empty_ranges_->exclude_written_ranges(state.position.sequence_number, [&](KeyRange range) {
+      return staged_rows->estimate_size(range) > 0;
+    });
+  }
   lock.lock();
   if (summary.last_expiry_change) {
     auto layers = std::make_shared<Layers>(*layers_);
@@ -326,9 +335,11 @@ void LayerStack::populate_active_table() const {
 
 void LayerStack::sweep_cache() {
   std::unique_lock lock(mutex_);
+  const std::shared_ptr<EmptyRanges> empty_ranges = empty_ranges_;
   const DiscardedRanges ranges = cached_discarded_ranges_;
   const std::shared_ptr<RowCache> cache = cache_;
   lock.unlock();
+  empty_ranges->forget_unused_ranges();
   if (ranges.is_empty()) {
     return;
   }

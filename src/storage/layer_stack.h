@@ -67,7 +67,8 @@ class LayerStack {
   // Spares the applier the page faults of a table that is not a recycled one.
   void populate_active_table() const;
   [[nodiscard]] std::shared_ptr<RowCache> get_cache() const;
-  // Removes the rows of flushed discarded ranges from the cache, which takes seconds.
+  // Removes the rows of flushed discarded ranges from the cache, which takes seconds, and forgets
+  // the empty ranges that no scan uses.
   void sweep_cache();
 
  private:
@@ -98,6 +99,7 @@ class LayerStack {
   std::size_t flush_threshold_ = 0;
   std::minstd_rand random_{std::random_device()()};
   std::shared_ptr<RowCache> cache_;
+  std::shared_ptr<EmptyRanges> empty_ranges_;
   // Flushed ranges whose rows may still be in cache_.
   DiscardedRanges cached_discarded_ranges_;
   LogPosition flushed_position_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/empty_ranges.h"
 #include "storage/nonblocking_scope.h"
 #include "storage/overlay_iterator.h"
 #include "storage/row_cache.h"
@@ -11,21 +12,30 @@ namespace quorate {
 
 class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
  public:
-  VisibleRowIterator(std::unique_ptr<RowIterator> rows, const LayeredSnapshot& snapshot)
-      : rows_(std::move(rows)), snapshot_(snapshot) {}
+  VisibleRowIterator(const LayeredSnapshot& snapshot, KeyRange range, ScanDirection direction)
+      : snapshot_(snapshot),
+        empty_ranges_(snapshot.layers_->empty_ranges.get()),
+        direction_(direction),
+        limit_(direction == ScanDirection::forward ? range.end : range.begin),
+        rows_(snapshot.merge_layers(range, direction)) {}
 
   const StoredRow* read_next() override {
     is_paused_ = false;
-    for (int skipped_count = 0; const StoredRow* row = rows_->read_next(); ++skipped_count) {
+    while (const StoredRow* row = rows_->read_next()) {
       row_ = {row->key, row->value, snapshot_.resolve_version(*row)};
       if (row_.version.is_present()) {
+        finish_skipping();
         return &row_;
       }
-      if (skipped_count == NonblockingScope::max_skipped_row_count &&
+      skip_row(row->key);
+      if (skipped_count_ % NonblockingScope::max_skipped_row_count == 0 &&
           NonblockingScope::is_active()) {
         is_paused_ = true;
-        break;
+        return nullptr;
       }
+    }
+    if (skipped_count_ > 0 && rows_->get_status().ok()) {
+      finish_skipping();
     }
     return nullptr;
   }
@@ -34,9 +44,43 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
   }
 
  private:
-  std::unique_ptr<RowIterator> rows_;
+  // Skipping this many rows costs about as much as a seek.
+  static constexpr std::uint64_t rows_per_seek = 32;
+
+  void skip_row(std::string_view key) {
+    if (skipped_count_++ == 0) {
+      first_skipped_key_ = key;
+    }
+    if (skipped_count_ % rows_per_seek != 0 || empty_ranges_ == nullptr) {
+      return;
+    }
+    last_skipped_key_ = key;
+    if (const std::optional<std::string> boundary =
+            empty_ranges_->find_boundary(key, direction_, snapshot_.get_sequence_number())) {
+      rows_ =
+          snapshot_.merge_layers(direction_ == ScanDirection::forward ? KeyRange{*boundary, limit_}
+                                                                      : KeyRange{limit_, *boundary},
+                                 direction_);
+    }
+  }
+  void finish_skipping() {
+    if (std::exchange(skipped_count_, 0) >= 4 * rows_per_seek && empty_ranges_ != nullptr) {
+      const auto [least_key, greatest_key] = std::minmax(first_skipped_key_, last_skipped_key_);
+      empty_ranges_->report_empty_range({least_key, greatest_key + '\0'},
+                                        snapshot_.get_sequence_number());
+    }
+  }
+
   const LayeredSnapshot& snapshot_;
+  EmptyRanges* empty_ranges_;
+  ScanDirection direction_;
+  std::string limit_;
+  std::unique_ptr<RowIterator> rows_;
   StoredRow row_;
+  // Since the last visible row. The snapshot has no row from the first key through the last.
+  std::uint64_t skipped_count_ = 0;
+  std::string first_skipped_key_;
+  std::string last_skipped_key_;
   bool is_paused_ = false;
 };
 
@@ -97,6 +141,11 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::strin
 }
 
 std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection direction) const {
+  return std::make_unique<VisibleRowIterator>(*this, range, direction);
+}
+
+std::unique_ptr<RowIterator> LayeredSnapshot::merge_layers(KeyRange range,
+                                                           ScanDirection direction) const {
   std::unique_ptr<RowIterator> rows = layers_->base->scan(range, direction);
   for (const auto& table : layers_->tables) {
     rows = make_overlay_iterator(table.rows->scan(range, direction, interval_), std::move(rows),
@@ -106,7 +155,7 @@ std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection
                                    direction, std::nullopt);
     }
   }
-  return std::make_unique<VisibleRowIterator>(std::move(rows), *this);
+  return rows;
 }
 
 std::uint64_t LayeredSnapshot::estimate_size(KeyRange range) const {

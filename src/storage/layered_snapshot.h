@@ -11,6 +11,7 @@
 
 namespace quorate {
 
+class EmptyRanges;
 class RowCache;
 
 // Consecutive commits: those of a table, and possibly a staged commit after them.
@@ -29,6 +30,8 @@ struct Layers {
   std::shared_ptr<RowCache> cache;
   // After the last table. Null if the base returns current deadlines, and the tables change none.
   std::shared_ptr<const ExpiryHistory> expiry_history;
+  // Optional.
+  std::shared_ptr<EmptyRanges> empty_ranges;
 };
 
 // The state that results from the layers' commits through one sequence number.
@@ -53,6 +56,9 @@ class LayeredSnapshot final : public Snapshot {
  private:
   class VisibleRowIterator;
 
+  // Includes the rows that are removed, expired or discarded.
+  [[nodiscard]] std::unique_ptr<RowIterator> merge_layers(KeyRange range,
+                                                          ScanDirection direction) const;
   // The version with its current deadline, or an absent one if it has expired or is discarded.
   [[nodiscard]] RowVersion resolve_version(const StoredRow& row) const;
 
