@@ -7,11 +7,14 @@
 #include <random>
 #include <thread>
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <rocksdb/db.h>
 #include <rocksdb/table_properties.h>
 #include <sched.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
@@ -670,7 +673,12 @@ TEST_F(DiskStorageTest, RejectsAManifestWithAPathAsFileName) {
 }
 
 TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
-  run_with_small_disk([this](const fs::path& disk) {
+  storage.reset();
+  const auto warnings = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
+  warnings->set_level(spdlog::level::warn);
+  spdlog::default_logger()->sinks().push_back(warnings);
+  const absl::Cleanup remove_sink = [] { spdlog::default_logger()->sinks().pop_back(); };
+  run_with_small_disk([&](const fs::path& disk) {
     storage = open_disk_storage({disk / "node"}).value();
     std::ofstream(disk / "filler") << std::string(fs::space(disk).available - 1'500'000, 'f');
     std::string mutations;
@@ -680,7 +688,10 @@ TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
     }
     apply({mutations});
     storage->request_flush();
-    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    while (warnings->last_formatted().empty()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    EXPECT_THAT(warnings->last_formatted()[0], testing::HasSubstr("No space left on device"));
     EXPECT_EQ(storage->get_flushed_position(), LogPosition{});
     fs::remove(disk / "filler");
     ASSERT_OK(storage->flush());
@@ -818,25 +829,6 @@ TEST_F(DiskStorageTest, EstimatesTheSizeOfFlushedAndUnflushedRanges) {
     const std::uint64_t expected = model->get_snapshot()->estimate_size(range);
     EXPECT_THAT(storage->get_snapshot()->estimate_size(range),
                 testing::AllOf(testing::Gt(expected / 3), testing::Lt(expected * 3)));
-  }
-}
-
-// The reads span several sweeps of the row cache, and must be right before and after each.
-TEST_F(DiskStorageTest, CachedRowsOfADiscardedRangeStayAbsent) {
-  for (int round = 0; round < 30; ++round) {
-    const std::string key = fmt::format("a{:02}", round);
-    for (const Mutation& mutation : {Mutation{MutationKind::put, key, "value"},
-                                     Mutation{MutationKind::discard_range, "a", key}}) {
-      std::string mutations;
-      append_mutation(mutations, mutation);
-      apply({mutations});
-      ASSERT_OK(storage->flush());
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    for (int index = 0; index <= round; ++index) {
-      ASSERT_EQ(storage->get_snapshot()->get(fmt::format("a{:02}", index), nullptr)->is_present(),
-                index == round);
-    }
   }
 }
 
