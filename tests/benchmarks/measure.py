@@ -6,10 +6,7 @@ which plot.py draws. Every benchmark run ends with its data check, which must pa
 """
 
 import argparse
-import base64
 import contextlib
-import hashlib
-import hmac
 import json
 import os
 import random
@@ -26,11 +23,11 @@ os.environ.setdefault("QUORATE_BINARY_DIRECTORY", "build/release")
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
 
 from cluster import (  # noqa: E402
-    ADMIN_PASSWORD,
     BINARY_DIRECTORY,
     REPOSITORY_DIRECTORY,
     Benchmark,
     Cluster,
+    make_cheap_verifier,
     wait_until,
 )
 
@@ -57,17 +54,6 @@ def create_directory():
     directory.chmod(0o755)
     yield directory
     shutil.rmtree(directory)
-
-
-def make_cheap_verifier():
-    """libpq needs about 80 ms of CPU per login for the usual 4,096 iterations, so with those the
-    clients' 10,200 logins would take the processors from the servers."""
-    salt = os.urandom(16)
-    salted_password = hashlib.pbkdf2_hmac("sha256", ADMIN_PASSWORD.encode(), salt, 1)
-    stored_key = hashlib.sha256(hmac.digest(salted_password, b"Client Key", "sha256")).digest()
-    server_key = hmac.digest(salted_password, b"Server Key", "sha256")
-    fields = (base64.b64encode(field).decode() for field in (salt, stored_key, server_key))
-    return "SCRAM-SHA-256$1:{}${}:{}".format(*fields)
 
 
 def compute_memory_limit(options):

@@ -4,7 +4,10 @@ Each cluster listens on a loopback address of its own, so tests can run in paral
 QUORATE_BINARY_DIRECTORY selects the build; the default is build/test.
 """
 
+import base64
 import ctypes
+import hashlib
+import hmac
 import json
 import os
 import random
@@ -47,6 +50,19 @@ def wait_until(condition: Callable[[], T], description: str, timeout: float = DE
             raise TimeoutError(f"timeout={timeout} s expired while waiting until {description}")
         time.sleep(0.05)
     return value
+
+
+def make_cheap_verifier() -> str:
+    """A SCRAM verifier of ADMIN_PASSWORD with one iteration, for clients that log in often.
+
+    libpq needs about 80 ms of CPU per login for the usual 4,096 iterations.
+    """
+    salt = os.urandom(16)
+    salted_password = hashlib.pbkdf2_hmac("sha256", ADMIN_PASSWORD.encode(), salt, 1)
+    stored_key = hashlib.sha256(hmac.digest(salted_password, b"Client Key", "sha256")).digest()
+    server_key = hmac.digest(salted_password, b"Server Key", "sha256")
+    fields = (base64.b64encode(field).decode() for field in (salt, stored_key, server_key))
+    return "SCRAM-SHA-256$1:{}${}:{}".format(*fields)
 
 
 def reserve_loopback_address() -> tuple[str, socket.socket]:

@@ -1,0 +1,189 @@
+"""Random writes, DDL, role changes and sequence calls over one small schema.
+
+Statements of one topic depend on the same few objects, so that two of them usually interact.
+Sequence values may have gaps, so results show only their millions, which restarts determine.
+"""
+
+import random
+import re
+
+SCHEMAS = ("public", "first", "second", "spare")
+APPLICATION_ROLE = "app"
+
+SETUP = f"""
+    DROP SCHEMA IF EXISTS {", ".join(SCHEMAS)} CASCADE;
+    CREATE SCHEMA public; CREATE SCHEMA first; CREATE SCHEMA second;
+    ALTER ROLE app NOSUPERUSER INHERIT; GRANT staff TO app;
+    CREATE TYPE color AS ENUM ('red', 'green');
+    CREATE TABLE items (id int PRIMARY KEY, kind int, amount int CHECK (amount >= 0),
+                        label varchar(3), color color);
+    CREATE INDEX items_kind ON items (kind);
+    CREATE TABLE copies (id int PRIMARY KEY, amount int NOT NULL);
+    CREATE TABLE children (id int PRIMARY KEY, item int REFERENCES items ON DELETE CASCADE);
+    CREATE TABLE first.notes (id int PRIMARY KEY, amount int);
+    CREATE TABLE second.notes (id int PRIMARY KEY, amount int);
+    CREATE TABLE counter (id int PRIMARY KEY, amount int);
+    CREATE TABLE draws (value bigint PRIMARY KEY, tag int);
+    CREATE TABLE uses (value bigint, tag int);
+    CREATE SEQUENCE numbers; CREATE SEQUENCE other_numbers START 900000000000;
+    CREATE VIEW current AS SELECT id, amount FROM items;
+    CREATE VIEW outer_view AS TABLE current;
+    INSERT INTO items VALUES (1, 1, 0, 'x', 'red'), (2, 1, 5, '7', NULL);
+    INSERT INTO copies VALUES (2, 1); INSERT INTO counter VALUES (1, 0);
+    GRANT USAGE ON SCHEMA public, first, second TO staff;
+    GRANT ALL ON ALL TABLES IN SCHEMA public, first, second TO staff;
+    GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO staff"""
+
+# <a|b> is a choice. KEY and AMOUNT are small numbers, and TAG is unique and ascending.
+KEY_WRITES = [
+    "INSERT INTO items VALUES (KEY, KEY, AMOUNT, '<7|x>')<| ON CONFLICT DO NOTHING| RETURNING *>",
+    "INSERT INTO items VALUES (KEY, 1, 1) ON CONFLICT (id) DO UPDATE SET amount = items.amount + 1"
+    "<| WHERE items.amount = AMOUNT>",
+    "UPDATE items SET amount = <AMOUNT|amount + 1|amount - AMOUNT|10 / amount|label::int> "
+    "WHERE id = KEY<| AND amount = AMOUNT| RETURNING *>",
+    "UPDATE items SET <kind = KEY|label = '7'|label = 'x'|id = KEY> WHERE id = KEY",
+    "DELETE FROM <items|copies|children> WHERE id = KEY<| RETURNING id>",
+    "INSERT INTO copies VALUES (KEY, <AMOUNT|(SELECT amount FROM items WHERE id = KEY)>)",
+    "UPDATE copies SET amount = (SELECT amount FROM items WHERE id = KEY) WHERE id = KEY",
+    "UPDATE items SET amount = c.amount FROM copies c WHERE items.id = KEY AND c.id = KEY",
+    "INSERT INTO children VALUES (KEY, KEY)",
+    "SELECT <amount|10 / amount> FROM items WHERE id = KEY FOR <UPDATE|SHARE|NO KEY UPDATE>",
+    "MERGE INTO copies USING (SELECT KEY a) s ON id = a WHEN MATCHED THEN <DELETE|DO NOTHING> "
+    "WHEN NOT MATCHED THEN INSERT VALUES (a, 9)",
+]
+RANGE_WRITES = [
+    "UPDATE items SET amount = <amount + 1|amount - 1|AMOUNT> WHERE <kind = KEY|true|amount = 0>",
+    "DELETE FROM items WHERE <kind = KEY|amount = AMOUNT|id BETWEEN KEY AND 3>",
+    "INSERT INTO copies SELECT id, amount FROM items<| ON CONFLICT DO NOTHING>",
+    "INSERT INTO copies VALUES (TAG, (SELECT <id|count(*)|max(id)> FROM items WHERE kind = KEY))",
+    "INSERT INTO items SELECT KEY, 2, 1 WHERE NOT EXISTS (SELECT FROM items WHERE kind = 2)",
+    "MERGE INTO items USING (SELECT KEY a) s ON kind = a WHEN MATCHED THEN UPDATE SET amount = 9 "
+    "WHEN NOT MATCHED THEN INSERT VALUES (KEY, a, 9)",
+    "WITH d AS (DELETE FROM items WHERE kind = KEY RETURNING id) SELECT count(*) FROM d",
+    "SELECT id FROM items WHERE kind = KEY ORDER BY id <|LIMIT 1> FOR UPDATE",
+    "DELETE FROM copies WHERE id <|NOT> IN (SELECT id FROM items)",
+    "TRUNCATE <copies|children>",
+]
+READS = [
+    "SELECT count(*), sum(amount) FROM <items|copies|current|first.notes>",
+    "SELECT * FROM <items|copies> WHERE id = KEY",
+    "SELECT id FROM items WHERE kind = KEY",
+]
+TOPICS = {
+    "keys": KEY_WRITES,
+    "ranges": KEY_WRITES[:5] + RANGE_WRITES,
+    "columns": [
+        "ALTER TABLE items ALTER <amount TYPE int|amount TYPE bigint|label TYPE varchar(9)>",
+        "ALTER TABLE items <ADD|ADD IF NOT EXISTS> note int DEFAULT AMOUNT",
+        "ALTER TABLE items DROP <|IF EXISTS> note",
+        "ALTER TABLE items ALTER kind <SET DEFAULT KEY|SET NOT NULL|DROP NOT NULL|TYPE bigint>",
+        "UPDATE items SET <kind = 5000000000|label = 'abcdef'|note = 1|kind = DEFAULT> "
+        "WHERE id = KEY RETURNING *",
+        "INSERT INTO items (id) VALUES (TAG) RETURNING *",
+    ],
+    "constraints": [
+        "ALTER TABLE copies ADD CONSTRAINT rule <UNIQUE (amount)|CHECK (amount != 1)"
+        "|FOREIGN KEY (amount) REFERENCES items>",
+        "ALTER TABLE copies DROP CONSTRAINT <|IF EXISTS> rule",
+        "<CREATE UNIQUE INDEX IF NOT EXISTS once ON copies (amount)|DROP INDEX IF EXISTS once>",
+        "INSERT INTO copies VALUES (TAG, KEY)<| ON CONFLICT DO NOTHING>",
+        "INSERT INTO copies VALUES (KEY, KEY) ON CONFLICT (amount) DO NOTHING",
+        "DELETE FROM <copies|items> WHERE id = KEY",
+    ],
+    "enums": [
+        "ALTER TYPE color ADD VALUE <|IF NOT EXISTS> '<blue|red>'",
+        "ALTER TYPE color RENAME VALUE '<red|green|blue>' TO '<red|green|blue>'",
+        "UPDATE items SET color = '<red|green|blue>' WHERE id = KEY RETURNING color",
+        "INSERT INTO copies SELECT TAG, length(color::text) FROM items WHERE id = 1",
+        "INSERT INTO copies VALUES (TAG, length('<red|blue>'::text::color::text))",
+    ],
+    "views": [
+        "CREATE OR REPLACE VIEW current AS SELECT id, amount FROM <items|copies|first.notes>",
+        "DROP VIEW <|IF EXISTS> outer_view",
+        "CREATE <|OR REPLACE> VIEW outer_view AS TABLE <current|copies>",
+        "INSERT INTO <current|outer_view> VALUES (TAG, AMOUNT)",
+        "UPDATE <current|outer_view> SET amount = AMOUNT WHERE id = KEY",
+        "INSERT INTO second.notes SELECT TAG, amount FROM <current|outer_view> WHERE id = 2",
+    ],
+    "names": [
+        "ALTER SCHEMA first RENAME TO spare; ALTER SCHEMA second RENAME TO first; "
+        "ALTER SCHEMA spare RENAME TO second",
+        "CREATE TABLE <|IF NOT EXISTS> first.<copies|notes> (id int PRIMARY KEY, amount int)",
+        "DROP TABLE <|IF EXISTS> first.<copies|notes>",
+        "ALTER TABLE <|IF EXISTS> first.<notes RENAME TO copies|copies RENAME TO notes>",
+        "INSERT INTO <copies|notes|first.notes|second.notes> VALUES (TAG, AMOUNT)",
+        "DELETE FROM <copies|notes> WHERE id = KEY",
+        "INSERT INTO second.notes VALUES (TAG, (to_regclass('first.copies') IS NULL)::int)",
+    ],
+    "roles": [
+        "<GRANT staff TO|REVOKE staff FROM> app",
+        "ALTER ROLE app <SUPERUSER|NOSUPERUSER|INHERIT|NOINHERIT>",
+        "GRANT ALL ON <copies|current|SCHEMA first|SEQUENCE numbers> TO <staff|app>",
+        "REVOKE ALL ON <copies|current|SCHEMA first|SEQUENCE numbers> FROM staff, app",
+        "INSERT INTO <copies|current|first.notes> VALUES (TAG, AMOUNT)",
+        "UPDATE <copies|current|outer_view> SET amount = AMOUNT WHERE id = KEY",
+        "INSERT INTO draws VALUES (nextval('numbers'), TAG)",
+    ],
+    "sequences": [
+        "ALTER SEQUENCE numbers RESTART WITH TAG000000",
+        "INSERT INTO draws VALUES (nextval('numbers'), TAG) RETURNING value / 1000000",
+        "INSERT INTO draws VALUES (nextval('other_numbers'), TAG)",
+    ],
+}
+# Statements that read or change the state of their session.
+SESSION_STATEMENTS = [
+    "INSERT INTO draws VALUES (nextval('<numbers|other_numbers>'), TAG)",
+    "INSERT INTO uses VALUES (<lastval()|currval('numbers')>, TAG)",
+    "EXECUTE add_use(<lastval()|currval('other_numbers')>, TAG)",
+    "SELECT setval('other_numbers', (last_value / 10000000 + 1) * 10000000) FROM other_numbers",
+    "SET <|LOCAL> application_name = 'TAG'",
+    "SELECT set_config('application_name', concat(current_setting('application_name'), 'x'), "
+    "<true|false>)",
+    "INSERT INTO copies VALUES (TAG, length(current_setting('application_name')))",
+    "SET <|LOCAL> search_path = <first|second>, public",
+    "INSERT INTO notes VALUES (TAG, length(current_user))",
+    "<SET ROLE staff|SET LOCAL ROLE staff|RESET ROLE|RESET ROLE>",
+    "<PREPARE extra AS DELETE FROM copies WHERE id = KEY|EXECUTE extra|DEALLOCATE extra>",
+]
+SESSION_SETUP = """
+    SET search_path = first, second, public;
+    PREPARE add_use(bigint, int) AS INSERT INTO uses VALUES ($1, $2)"""
+SESSION_QUERY = """
+    SELECT current_user, current_setting('application_name'), current_setting('search_path');
+    SELECT name, statement FROM pg_prepared_statements"""
+
+CATALOG_QUERY = f"""
+    SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname IN {SCHEMAS}
+        AND tablename NOT IN ('draws', 'uses');
+    SELECT value / 1000000, tag FROM draws;
+    SELECT uses.tag, draws.tag FROM uses LEFT JOIN draws USING (value);
+    SELECT table_schema, table_name, column_name, data_type, character_maximum_length, is_nullable,
+        column_default FROM information_schema.columns WHERE table_schema IN {SCHEMAS};
+    SELECT schemaname, viewname, definition FROM pg_views WHERE schemaname IN {SCHEMAS};
+    SELECT indexdef FROM pg_indexes WHERE schemaname IN {SCHEMAS};
+    SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint;
+    SELECT enumlabel, enumsortorder FROM pg_enum;
+    SELECT rolsuper, rolinherit, (SELECT count(*) FROM pg_auth_members),
+        has_table_privilege('app', 'public.copies', 'INSERT'),
+        has_table_privilege('app', 'public.current', 'INSERT'),
+        has_schema_privilege('app', 'first', 'USAGE') FROM pg_roles WHERE rolname = 'app'"""
+
+
+class StatementGenerator:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self._last_tag = 10
+        self._key = "1"
+
+    def generate_statement(self, templates):
+        self._last_tag += 2
+        text = self.random.choice(templates)
+        text = re.sub("<(.*?)>", lambda match: self.random.choice(match[1].split("|")), text)
+        text = re.sub(r"(?<!PRIMARY )(?<!FOREIGN )(?<!NO )KEY", self._draw_key, text)
+        text = re.sub("AMOUNT", lambda _: self.random.choice("015"), text)
+        return text.replace("TAG", str(self._last_tag))
+
+    def _draw_key(self, _):
+        if self.random.random() < 0.4:
+            self._key = self.random.choice("123")
+        return self._key

@@ -1,0 +1,139 @@
+"""Sessions that return everything that a client can observe, errors included, as plain values."""
+
+import select
+from typing import NamedTuple
+
+from cluster import DEFAULT_TIMEOUT, make_cheap_verifier, wait_until
+from psycopg import pq
+from random_statements import CATALOG_QUERY, SETUP
+
+RETRYABLE_SQLSTATES = ("40001", "40P01")
+
+
+class Result(NamedTuple):
+    # The command tag, or the SQLSTATE of an error.
+    status: str
+    rows: tuple = ()
+
+    @property
+    def is_error(self):
+        return self.status[0].isdigit() or self.status.startswith("XX")
+
+
+def is_aborted(results):
+    return any(result.status in RETRYABLE_SQLSTATES for result in results)
+
+
+def convert_result(result):
+    if result.status == pq.ExecStatus.FATAL_ERROR:
+        sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE)
+        assert sqlstate and not sqlstate.startswith(b"XX"), result.error_message
+        return Result(sqlstate.decode())
+    rows = (
+        tuple(result.get_value(row_index, index) for index in range(result.nfields))
+        for row_index in range(result.ntuples)
+    )
+    return Result(result.command_status.decode(), tuple(sorted(rows, key=repr)))
+
+
+class Session:
+    def __init__(self, node, user="admin", **settings):
+        options = (f"-c {name}=" + value.replace(" ", r"\ ") for name, value in settings.items())
+        self._connection = node.open_connection(user=user, options=" ".join(options))
+        self._handle = self._connection.pgconn
+        self.abort_count = 0
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self._connection.close()
+
+    def send_query(self, sql):
+        self._results = []
+        self._handle.send_query(sql.encode())
+
+    def poll_results(self, timeout):
+        """Returns the results of send_query(), or None after `timeout` seconds without input."""
+        while True:
+            while self._handle.is_busy():
+                if not select.select([self._handle.socket], [], [], timeout)[0]:
+                    return None
+                self._handle.consume_input()
+            if (result := self._handle.get_result()) is None:
+                return self._results
+            self._results.append(convert_result(result))
+
+    def run_query(self, sql):
+        self.send_query(sql)
+        results = self.poll_results(DEFAULT_TIMEOUT)
+        assert results is not None, f"no result after {DEFAULT_TIMEOUT} s: {sql}"
+        return results
+
+    def run_pipeline(self, sql):
+        """As run_query(), in the extended protocol with one Sync after the last statement."""
+        handle = self._handle
+        handle.enter_pipeline_mode()
+        for statement in sql.split(";"):
+            handle.send_query_params(statement.encode(), None)
+        handle.pipeline_sync()
+        results = []
+        while not (result := handle.get_result()) or result.status != pq.ExecStatus.PIPELINE_SYNC:
+            assert handle.status == pq.ConnStatus.OK, handle.error_message
+            if result and result.status != pq.ExecStatus.PIPELINE_ABORTED:
+                results.append(convert_result(result))
+        handle.exit_pipeline_mode()
+        return results
+
+    def end_transaction(self):
+        if self._handle.transaction_status != pq.TransactionStatus.IDLE:
+            self.run_query("ROLLBACK")
+
+    def run_with_retries(self, sql, is_pipelined=False):
+        """Runs `sql` until it is not aborted, as an application would."""
+
+        def run_attempt():
+            results = self.run_pipeline(sql) if is_pipelined else self.run_query(sql)
+            self.end_transaction()
+            self.abort_count += is_aborted(results)
+            return not is_aborted(results) and results
+
+        return wait_until(run_attempt, f"this commits: {sql}")
+
+    def require_success(self, sql):
+        results = self.run_with_retries(sql)
+        assert not results[-1].is_error, (sql, results)
+        return results
+
+
+class Database:
+    """The schema of random_statements in one cluster, reached through `node`."""
+
+    def __init__(self, node):
+        self.node = node
+        self.session = Session(node, **{"quorate.read_consistency": "linearizable"})
+        password = f"PASSWORD '{make_cheap_verifier()}'"
+        roles = f"CREATE ROLE staff; CREATE USER app {password}; ALTER ROLE admin {password}"
+        self.session.require_success(roles)
+
+    def reset_schema(self):
+        self.session.require_success(SETUP)
+
+    def read_state(self):
+        catalog = self.session.require_success(CATALOG_QUERY)
+        tables = ";".join(f"TABLE {name.decode()}" for (name,) in catalog[0].rows)
+        index_query = "SELECT id FROM items WHERE kind IN (1, 2, 3)"
+        return catalog + self.session.require_success(f"{tables}; {index_query}")
+
+
+def describe_difference(actual, expected):
+    """Lists the results that differ, without the rows that both have."""
+    lines = [f"{len(actual)} results, expected {len(expected)}"] * (len(actual) != len(expected))
+    for index, (left, right) in enumerate(zip(actual, expected, strict=False)):
+        if left != right:
+            left_rows, right_rows = set(left.rows), set(right.rows)
+            lines.append(
+                f"result {index} is {left.status} {left_rows - right_rows or ''}, "
+                f"expected {right.status} {right_rows - left_rows or ''}"
+            )
+    return "; ".join(lines)

@@ -1,0 +1,65 @@
+"""Lag, reruns and interleaving must not change what a client observes.
+
+QUORATE_EQUIVALENCE_SEED is the first seed, and QUORATE_EQUIVALENCE_SCALE multiplies their number.
+"""
+
+import collections
+import os
+
+import pytest
+from comparisons import (
+    compare_interleaving,
+    compare_steps,
+    generate_lagging_step,
+    generate_rerun_step,
+)
+from recorded_session import Database
+
+PART_COUNT = 3
+
+
+def list_seeds(part_index, seed_count):
+    seed_count *= int(os.environ.get("QUORATE_EQUIVALENCE_SCALE", "1"))
+    first_seed = int(os.environ.get("QUORATE_EQUIVALENCE_SEED", "0")) + part_index * seed_count
+    return range(first_seed, first_seed + seed_count)
+
+
+def count_outcomes(comparisons):
+    cases = [case for comparison in comparisons for case in comparison]
+    counts = collections.Counter(outcome for outcome, _ in cases)
+    print(f"outcomes: {dict(counts)}")
+    if counts["different"]:
+        pytest.fail("\n".join(text for outcome, text in cases if outcome == "different"), False)
+    return counts
+
+
+@pytest.fixture
+def reference(create_cluster):
+    return Database(create_cluster(node_count=1).initialize_cluster().nodes[0])
+
+
+@pytest.mark.parametrize("part_index", range(PART_COUNT))
+@pytest.mark.parametrize("generate_step", [generate_lagging_step, generate_rerun_step])
+def test_lagging_node_answers_as_current_node(create_cluster, reference, generate_step, part_index):
+    cluster = create_cluster(node_count=3, is_emulated=True).initialize_cluster()
+    east, _, west = cluster.nodes
+    cluster.run_emulator("set", "--between", "east,central", "--round-trip-ms", 1)
+    cluster.run_emulator("set", "--site", "west", "--round-trip-ms", 50)
+    subject = Database(east)
+    seeds = list_seeds(part_index, 8)
+    counts = count_outcomes(
+        compare_steps(subject, reference, west, seed, generate_step) for seed in seeds
+    )
+    # Without requests that started on a stale snapshot, the comparison could not fail.
+    assert counts["rerun"] + counts["retried"] > 0, counts
+
+
+@pytest.mark.parametrize("part_index", range(PART_COUNT))
+def test_interleaved_transactions_equal_a_serial_order(cluster, reference, part_index):
+    subject = Database(cluster.nodes[0])
+    seeds = list_seeds(part_index, 96)
+    counts = count_outcomes(
+        compare_interleaving(subject, reference, cluster.nodes, seed) for seed in seeds
+    )
+    assert counts["one aborted"] > 0 and counts["none aborted"] > 0, counts
+    assert counts["both aborted"] == 0, counts
