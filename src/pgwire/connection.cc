@@ -24,7 +24,7 @@ constexpr Duration disconnected_statement_timeout = std::chrono::seconds(1);
 Connection::Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin)
     : loop_(loop),
       stream_(descriptor, loop.get_context().options.get_tls_context),
-      reader_(stream_, loop.get_context().large_buffer_size),
+      reader_(stream_, [this](std::size_t size) { session_->check_memory(size); }),
       channel_(stream_, reader_),
       handshake_(std::make_unique<Handshake>(loop.get_context().engine, stream_, reader_, channel_,
                                              std::move(origin))),
@@ -139,6 +139,7 @@ bool Connection::prepare_for_idle() {
     return false;
   }
   channel_.release_idle_memory();
+  session_->finish_fiber();
   if (const Duration timeout = session_->get_idle_timeout().duration; timeout > Duration::zero()) {
     set_deadline(timeout);
   }

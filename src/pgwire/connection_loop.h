@@ -29,7 +29,6 @@ struct ServerContext {
 
   sql::Engine& engine;
   const SqlServerOptions options;
-  std::atomic<std::size_t> large_buffer_size = 0;
   std::atomic<std::uint64_t> open_connection_count = 0;
   std::atomic<std::uint64_t> accepted_connection_count = 0;
   std::atomic<std::uint64_t> refused_connection_count = 0;

@@ -14,10 +14,6 @@ constexpr std::size_t max_idle_capacity = std::size_t{16} << 10U;
 constexpr std::size_t streaming_capacity = std::size_t{64} << 10U;
 constexpr std::size_t large_capacity = std::size_t{1} << 20U;
 
-std::size_t get_counted_size(std::size_t capacity) {
-  return capacity > large_capacity ? capacity : 0;
-}
-
 std::size_t get_size_limit(Framing framing, char type) {
   const bool is_large = type == 'B' || type == 'Q' || type == 'P' || type == 'd';
   return framing == Framing::command && is_large ? max_large_message_size : max_small_message_size;
@@ -25,13 +21,9 @@ std::size_t get_size_limit(Framing framing, char type) {
 
 }  // namespace
 
-MessageReader::MessageReader(ByteStream& stream, std::atomic<std::size_t>& large_buffer_size)
-    : stream_(stream), large_buffer_size_(large_buffer_size) {
+MessageReader::MessageReader(ByteStream& stream, std::function<void(std::size_t)> check_memory)
+    : stream_(stream), check_memory_(std::move(check_memory)) {
   resize_buffer(initial_capacity);
-}
-
-MessageReader::~MessageReader() {
-  large_buffer_size_ -= get_counted_size(capacity_);
 }
 
 std::optional<Message> MessageReader::read_message(Framing framing) {
@@ -90,17 +82,14 @@ void MessageReader::resize_buffer(std::size_t capacity) {
   if (capacity == capacity_) {
     std::memmove(buffer_.get(), buffer_.get() + begin_, buffered_size);
   } else {
-    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
-    // Wraps around when the buffer shrinks.
-    const std::size_t growth = get_counted_size(capacity) - get_counted_size(capacity_);
-    if (growth != 0 &&
-        large_buffer_size_.fetch_add(growth) + growth > max_total_large_buffer_size &&
-        capacity > capacity_) {
-      large_buffer_size_ -= growth;
-      throw FatalError(sql::SqlState::out_of_memory,
-                       fmt::format("the large messages being received exceed the limit of {} bytes",
-                                   max_total_large_buffer_size));
+    if (capacity > large_capacity && check_memory_) {
+      try {
+        check_memory_(capacity);
+      } catch (const sql::SqlError& error) {
+        throw FatalError(error);
+      }
     }
+    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
     std::copy_n(buffer_.get() + begin_, buffered_size, buffer.get());
     buffer_ = std::move(buffer);
     capacity_ = capacity;

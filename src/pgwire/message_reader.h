@@ -1,8 +1,8 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -17,8 +17,6 @@ namespace quorate::pgwire {
 inline constexpr std::size_t max_large_message_size = std::size_t{257} << 20U;
 // Every other message, and every message before authentication.
 inline constexpr std::size_t max_small_message_size = 10'000;
-// The input buffers above 1 MiB of all of a server's connections together.
-inline constexpr std::size_t max_total_large_buffer_size = std::size_t{1} << 30U;
 
 // The client is sent this error with severity FATAL, and the connection ends.
 struct FatalError : sql::SqlError {
@@ -37,9 +35,8 @@ enum class Framing : std::uint8_t { startup, authentication, command };
 // Splits a stream into messages. The buffer grows only as bytes arrive.
 class MessageReader {
  public:
-  // `large_buffer_size` is the server's running total for max_total_large_buffer_size.
-  MessageReader(ByteStream& stream, std::atomic<std::size_t>& large_buffer_size);
-  ~MessageReader();
+  // `check_memory`, if set, is called with the size of each large buffer. It may throw SqlError.
+  explicit MessageReader(ByteStream& stream, std::function<void(std::size_t)> check_memory = {});
 
   // Returns nullopt if no whole message is available now. The body is valid until the next call.
   // Throws FatalError for an invalid length.
@@ -47,6 +44,7 @@ class MessageReader {
   // Suspends the fiber until a message arrives.
   Message wait_for_message();
   void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
+  [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
 
  private:
@@ -54,11 +52,11 @@ class MessageReader {
   void resize_buffer(std::size_t capacity);
 
   ByteStream& stream_;
-  std::atomic<std::size_t>& large_buffer_size_;
   std::unique_ptr<char[]> buffer_;
   std::size_t capacity_ = 0;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  std::function<void(std::size_t)> check_memory_;
 };
 
 // Reads the fields of one message. Throws 08P01 if they are truncated.

@@ -248,7 +248,7 @@ void ProtocolChannel::reserve_output() {
 }
 
 void ProtocolChannel::release_idle_memory() {
-  if (output_.empty()) {
+  if (output_.empty() || output_.capacity() > 2 * flush_threshold) {
     output_.shrink_to_fit();
   }
 }

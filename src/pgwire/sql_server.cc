@@ -1,5 +1,6 @@
 #include "pgwire/sql_server.h"
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <system_error>
@@ -13,6 +14,7 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -26,6 +28,25 @@ constexpr std::size_t max_refusing_connection_count = 256;
 // The kernel lowers this to net.core.somaxconn.
 constexpr int listen_backlog = 65'535;
 constexpr Duration accept_retry_delay = std::chrono::milliseconds(200);
+
+// The descriptors that clients may not have: for the log, table files, peers and HTTP.
+struct DescriptorReserve {
+  DescriptorReserve() {
+    rlimit open_file_limit{};
+    getrlimit(RLIMIT_NOFILE, &open_file_limit);
+    limit = std::min<std::size_t>(open_file_limit.rlim_cur, INT32_MAX);
+    count = std::max(limit / 4, std::min<std::size_t>(limit / 4 * 3, 1024));
+  }
+
+  // The kernel returns the lowest free descriptor, so a high one means that table files have taken
+  // most of the reserve.
+  [[nodiscard]] bool is_nearly_exhausted(int new_descriptor) const {
+    return static_cast<std::size_t>(new_descriptor) >= limit - count / 4;
+  }
+
+  std::size_t limit;
+  std::size_t count;
+};
 
 bool set_socket_option(int descriptor, int level, int option, int value) {
   return setsockopt(descriptor, level, option, &value, sizeof(value)) == 0;
@@ -91,6 +112,10 @@ struct SqlServer::State final : DescriptorHandler {
           std::make_unique<pgwire::ConnectionLoop>(context, fmt::format("sql-{}", index)));
     }
     port = describe_local_address(listener).port;
+    if (max_connection_count < context.options.max_connection_count) {
+      spdlog::warn("open_file_limit={} lowers max_connections to {}", descriptor_reserve.limit,
+                   max_connection_count);
+    }
   }
 
   void handle_events(std::uint32_t /*events*/) override {
@@ -128,10 +153,12 @@ struct SqlServer::State final : DescriptorHandler {
     origin.is_same_host =
         origin.is_same_host || origin.address == describe_local_address(descriptor).address;
     const std::uint64_t open_count = context.open_connection_count;
-    origin.exceeds_connection_limit = open_count >= context.options.max_connection_count;
+    origin.exceeds_connection_limit = open_count >= max_connection_count || descriptor_reserve.is_nearly_exhausted(descriptor);
     ++(origin.exceeds_connection_limit ? context.refused_connection_count
                                        : context.accepted_connection_count);
-    if (open_count >= context.options.max_connection_count + max_refusing_connection_count) {
+    const auto refusing_count = static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
+    if (open_count >= max_connection_count + refusing_count ||
+        descriptor_reserve.is_nearly_exhausted(std::max(descriptor - refusing_count, 0))) {
       close(descriptor);
       return;
     }
@@ -140,6 +167,9 @@ struct SqlServer::State final : DescriptorHandler {
   }
 
   pgwire::ServerContext context;
+  const DescriptorReserve descriptor_reserve;
+  const std::size_t max_connection_count = std::min(
+      context.options.max_connection_count, descriptor_reserve.limit - descriptor_reserve.count);
   std::vector<std::unique_ptr<pgwire::ConnectionLoop>> loops;
   int listener;
   std::uint16_t port = 0;

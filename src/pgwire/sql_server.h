@@ -24,7 +24,8 @@ struct SqlServerOptions {
   // Zero picks a free port.
   std::uint16_t port = 0;
   std::size_t thread_count = 2;
-  // Includes unauthenticated connections. Further ones are refused with 53300.
+  // Includes unauthenticated connections. Further ones are refused with 53300, as are those that
+  // would leave the process too few descriptors.
   std::size_t max_connection_count = 20'000;
   // From accept to the end of authentication.
   Duration authentication_timeout = std::chrono::seconds(30);

@@ -15,7 +15,12 @@
 namespace quorate {
 namespace {
 
-thread_local const EpollLoop* current_loop = nullptr;
+// Shorter computations overtake a queued slice for at most this long.
+constexpr Duration max_overtaking_duration = std::chrono::milliseconds(10);
+// A saturated loop spends this many times longer on events and tasks than on long computations.
+constexpr int short_work_weight = 8;
+
+thread_local EpollLoop* current_loop = nullptr;
 
 }  // namespace
 
@@ -35,6 +40,7 @@ EpollLoop::EpollLoop(std::string thread_name)
 
 EpollLoop::~EpollLoop() {
   stop();
+  long_tasks_.clear();
   // A task's destructor may post another task.
   while (!pending_tasks_.empty() || !delayed_tasks_.empty()) {
     std::exchange(pending_tasks_, {}).clear();
@@ -59,6 +65,12 @@ void EpollLoop::post_after(Duration delay, Task task) {
   }
 }
 
+void EpollLoop::post_long_task(Duration run_time, Task task) {
+  long_tasks_.emplace(
+      SystemClock().get_monotonic_time() + std::min(run_time, max_overtaking_duration),
+      std::move(task));
+}
+
 bool EpollLoop::watch_descriptor(int descriptor, std::uint32_t events,
                                  DescriptorHandler& handler) const {
   epoll_event event{.events = events, .data = {.ptr = &handler}};
@@ -79,6 +91,10 @@ bool EpollLoop::is_current_thread() const {
   return current_loop == this;
 }
 
+EpollLoop* EpollLoop::get_current() {
+  return current_loop;
+}
+
 void EpollLoop::wake_and_unlock(std::unique_lock<std::mutex>& lock) {
   const bool was_waiting = std::exchange(is_waiting_, false);
   const int wake_descriptor = wake_descriptor_;
@@ -91,7 +107,7 @@ void EpollLoop::wake_and_unlock(std::unique_lock<std::mutex>& lock) {
 // Returns the timeout for epoll_wait() in milliseconds.
 int EpollLoop::prepare_wait() {
   const std::lock_guard lock(mutex_);
-  if (is_stopping_ || !pending_tasks_.empty()) {
+  if (is_stopping_ || !pending_tasks_.empty() || !long_tasks_.empty()) {
     return 0;
   }
   is_waiting_ = true;
@@ -120,6 +136,14 @@ bool EpollLoop::take_ready_tasks(std::vector<Task>& tasks) {
   return true;
 }
 
+// Runs at least one. Precondition: !long_tasks_.empty().
+void EpollLoop::run_long_tasks(Duration min_duration) {
+  const MonotonicTime end_time = SystemClock().get_monotonic_time() + min_duration;
+  do {
+    long_tasks_.extract(long_tasks_.begin()).mapped()();
+  } while (!long_tasks_.empty() && SystemClock().get_monotonic_time() < end_time);
+}
+
 void EpollLoop::run_loop() {
   std::array<epoll_event, 128> events{};
   std::vector<Task> tasks;
@@ -129,6 +153,8 @@ void EpollLoop::run_loop() {
     if (!take_ready_tasks(tasks)) {
       return;
     }
+    const bool has_long_tasks = !long_tasks_.empty();
+    const auto start_time = has_long_tasks ? SystemClock().get_monotonic_time() : MonotonicTime();
     // Handlers run first: a task may destroy a handler that has an event in this array.
     for (int index = 0; index < event_count; ++index) {
       if (auto* handler = static_cast<DescriptorHandler*>(events[index].data.ptr)) {
@@ -139,6 +165,9 @@ void EpollLoop::run_loop() {
       std::exchange(task, nullptr)();
     }
     tasks.clear();
+    if (has_long_tasks) {
+      run_long_tasks((SystemClock().get_monotonic_time() - start_time) / short_work_weight);
+    }
   }
 }
 

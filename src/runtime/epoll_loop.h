@@ -31,6 +31,10 @@ class EpollLoop : public Executor {
 
   void post(Task task) final;
   void post_after(Duration delay, Task task) final;
+  // Queues the next slice of a computation that has run for `run_time`. Such slices run after the
+  // events and other tasks, and those of shorter computations first.
+  // Precondition: is_current_thread().
+  void post_long_task(Duration run_time, Task task);
 
   // Reports `events` until the descriptor is closed. Returns false if the kernel refuses.
   // Events already fetched may still arrive after the close, so destroy `handler` in a task.
@@ -41,9 +45,12 @@ class EpollLoop : public Executor {
   // destroys them. Idempotent. Precondition: !is_current_thread().
   void stop();
   [[nodiscard]] bool is_current_thread() const;
+  // The loop of the calling thread, or null.
+  [[nodiscard]] static EpollLoop* get_current();
 
  private:
   void run_loop();
+  void run_long_tasks(Duration min_duration);
   int prepare_wait();
   bool take_ready_tasks(std::vector<Task>& tasks);
   void wake_and_unlock(std::unique_lock<std::mutex>& lock);
@@ -53,6 +60,8 @@ class EpollLoop : public Executor {
   std::mutex mutex_;
   std::vector<Task> pending_tasks_;
   std::multimap<MonotonicTime, Task> delayed_tasks_;
+  // Not guarded by mutex_.
+  std::multimap<MonotonicTime, Task> long_tasks_;
   bool is_waiting_ = false;
   bool is_stopping_ = false;
   std::thread thread_;

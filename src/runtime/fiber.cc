@@ -1,5 +1,6 @@
 #include "runtime/fiber.h"
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdint>
@@ -21,6 +22,8 @@
 
 #include "common/assert.h"
 #include "common/prefetch.h"
+#include "runtime/epoll_loop.h"
+#include "runtime/thread_allocations.h"
 
 #if defined(__has_feature)
 #define QUORATE_HAS_FEATURE(feature) __has_feature(feature)
@@ -47,8 +50,20 @@ constexpr std::size_t max_pooled_fiber_count = 2048;
 constexpr std::size_t retained_stack_size = std::size_t{256} << 10U;
 // The frames of a connection that waits for its commit.
 constexpr std::size_t prefetched_stack_size = 1536;
-constexpr int calls_per_clock_check = 32;
-constexpr Duration time_slice{250};
+// An ordinary request finishes within its first slice. Each later one delays such requests.
+constexpr Duration first_time_slice{250};
+constexpr Duration later_time_slice{100};
+constexpr Duration clock_check_interval{10};
+constexpr int max_steps_per_clock_check = 128;
+
+struct TimeSlice {
+  // Zero until the first clock check after a wait, so that short runs never read the clock.
+  MonotonicTime start_time;
+  MonotonicTime check_time;
+  int steps_per_clock_check = 32;
+  // The sum of the body's expired slices.
+  Duration run_time{};
+};
 
 // The Itanium C++ ABI's per-thread __cxa_eh_globals.
 struct ExceptionState {
@@ -64,8 +79,6 @@ void swap_exception_state(ExceptionState& state) {
 }
 
 constinit thread_local Fiber* current_fiber = nullptr;
-// Zero until the first clock check after a resume, so that short runs never read the clock.
-constinit thread_local MonotonicTime time_slice_start{};
 
 }  // namespace
 
@@ -104,6 +117,8 @@ class Fiber {
     body_ = std::move(body);
     is_finished_ = false;
     working_set_count_ = 0;
+    time_slice_ = {};
+    allocated_size_ = 0;
   }
 
   void add_working_set(const void* address, std::size_t size) {
@@ -122,8 +137,10 @@ class Fiber {
       }
     }
     Fiber* const previous_fiber = std::exchange(current_fiber, this);
-    time_slice_start = {};
-    fiber_internal::calls_until_clock_check = calls_per_clock_check;
+    time_slice_.start_time = {};
+    fiber_internal::steps_until_clock_check = time_slice_.steps_per_clock_check;
+    allocated_size_ -= get_thread_allocated_size();
+    std::swap(local_pointer_, fiber_local_pointer);
     swap_exception_state(exception_state_);
 #ifdef QUORATE_ADDRESS_SANITIZER
     void* fake_stack = nullptr;
@@ -138,6 +155,8 @@ class Fiber {
     __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
 #endif
     swap_exception_state(exception_state_);
+    std::swap(local_pointer_, fiber_local_pointer);
+    allocated_size_ += get_thread_allocated_size();
     current_fiber = previous_fiber;
   }
 
@@ -166,6 +185,11 @@ class Fiber {
     }
   }
 
+  // Precondition: the fiber is running.
+  [[nodiscard]] std::int64_t get_allocated_size() const {
+    return allocated_size_ + get_thread_allocated_size();
+  }
+  [[nodiscard]] TimeSlice& get_time_slice() { return time_slice_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] Executor& get_executor() const { return *executor_; }
   [[nodiscard]] const char* get_stack_bottom() const { return stack_bottom_; }
@@ -195,6 +219,10 @@ class Fiber {
   Executor* executor_ = nullptr;
   Task body_;
   ExceptionState exception_state_;
+  TimeSlice time_slice_;
+  // While the fiber runs, the thread's count at its resumption is subtracted.
+  std::int64_t allocated_size_ = 0;
+  void* local_pointer_ = nullptr;
   bool is_finished_ = true;
   std::uint8_t working_set_count_ = 0;
   std::array<std::pair<const void*, std::size_t>, 10> working_sets_;
@@ -304,19 +332,50 @@ void yield_fiber() {
   }
 }
 
-constinit thread_local int fiber_internal::calls_until_clock_check = calls_per_clock_check;
+std::int64_t get_fiber_allocated_size() {
+  return current_fiber != nullptr ? current_fiber->get_allocated_size() : 0;
+}
 
-void check_time_slice() {
-  fiber_internal::calls_until_clock_check = calls_per_clock_check;
+constinit thread_local void* fiber_local_pointer = nullptr;
+constinit thread_local int fiber_internal::steps_until_clock_check = max_steps_per_clock_check;
+
+bool has_time_slice_expired() {
   if (current_fiber == nullptr) {
-    return;
+    fiber_internal::steps_until_clock_check = max_steps_per_clock_check;
+    return false;
   }
+  TimeSlice& slice = current_fiber->get_time_slice();
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
-  if (time_slice_start == MonotonicTime{}) {
-    time_slice_start = current_time;
-  } else if (current_time - time_slice_start >= time_slice) {
+  const Duration interval = current_time - std::exchange(slice.check_time, current_time);
+  if (slice.start_time == MonotonicTime{}) {
+    slice.start_time = current_time;
+  } else if (interval > 2 * clock_check_interval) {
+    slice.steps_per_clock_check =
+        1 + static_cast<int>(slice.steps_per_clock_check * clock_check_interval / interval);
+  } else if (interval < clock_check_interval && fiber_internal::steps_until_clock_check <= 0) {
+    slice.steps_per_clock_check =
+        std::min(2 * slice.steps_per_clock_check, max_steps_per_clock_check);
+  }
+  fiber_internal::steps_until_clock_check = slice.steps_per_clock_check;
+  return current_time - slice.start_time >=
+         (slice.run_time == Duration::zero() ? first_time_slice : later_time_slice);
+}
+
+bool check_time_slice() {
+  if (!has_time_slice_expired()) {
+    return false;
+  }
+  Fiber* fiber = current_fiber;
+  TimeSlice& slice = fiber->get_time_slice();
+  slice.run_time += slice.check_time - slice.start_time;
+  if (EpollLoop* loop = EpollLoop::get_current()) {
+    loop->post_long_task(slice.run_time, [fiber] { resume_fiber(*fiber); });
+    fiber->switch_out();
+  } else {
     yield_fiber();
   }
+  slice.start_time = slice.check_time = SystemClock().get_monotonic_time();
+  return true;
 }
 
 std::size_t get_remaining_stack_size() {

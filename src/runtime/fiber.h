@@ -4,6 +4,7 @@
 // Suspending inside a catch block or a destructor is safe: each fiber has its own exception state.
 
 #include <cstddef>
+#include <cstdint>
 
 #include "common/executor.h"
 
@@ -39,17 +40,31 @@ void yield_fiber();
 // ranges, which need not stay allocated. See journal/storage-cpu.md.
 void add_fiber_working_set(const void* address, std::size_t size);
 
+// The bytes that the current fiber's body has allocated, less those that it has freed. Zero outside
+// a fiber, and in programs that do not link jemalloc.
+[[nodiscard]] std::int64_t get_fiber_allocated_size();
+
+// Each fiber has its own value, which its body must leave null.
+extern constinit thread_local void* fiber_local_pointer;
+
 namespace fiber_internal {
-extern constinit thread_local int calls_until_clock_check;
+extern constinit thread_local int steps_until_clock_check;
 }  // namespace fiber_internal
 
-// Reads the clock, and yields if the current fiber has run for 250 us since its first check after
-// it last resumed.
-void check_time_slice();
-
-// Calls check_time_slice() once in 32 calls, so it is cheap enough to call once per row.
+// Reads the clock. False outside a fiber.
+[[nodiscard]] bool has_time_slice_expired();
+// As has_time_slice_expired(), but cheap enough to call once per row: it reads the clock only after
+// as many steps as recently took about 10 us.
+[[nodiscard]] inline bool has_time_slice_expired_after(int step_count) {
+  fiber_internal::steps_until_clock_check -= step_count;
+  return fiber_internal::steps_until_clock_check <= 0 && has_time_slice_expired();
+}
+// If the time slice has expired, lets the thread's other work and the fibers that have run for a
+// shorter time go first, and returns true.
+bool check_time_slice();
+// As check_time_slice(), for one step.
 inline void yield_if_time_slice_expired() {
-  if (--fiber_internal::calls_until_clock_check <= 0) [[unlikely]] {
+  if (has_time_slice_expired_after(1)) [[unlikely]] {
     check_time_slice();
   }
 }

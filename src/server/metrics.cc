@@ -143,6 +143,10 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.engine.slow_statement_count);
   metrics.add_value("quorate_plan_cache_misses_total", "Statements that had to be planned",
                     report.engine.plan_cache_miss_count);
+  metrics.add_value("quorate_request_memory_bytes", "Memory of large requests and transactions",
+                    report.engine.request_memory_size);
+  metrics.add_value("quorate_prepared_memory_bytes", "Memory of prepared statements",
+                    report.engine.prepared_memory_size);
   metrics.add_value("quorate_connections", "Open SQL connections",
                     report.sql_server.open_connection_count);
   metrics.add_value("quorate_accepted_connections_total", "SQL connections accepted",

@@ -32,6 +32,8 @@ struct NodeResources {
 // The least of this host's memory and the limits of the process's control groups and their
 // ancestors, which are read from proc and sys under `root_directory`.
 std::uint64_t read_memory_limit(const std::filesystem::path& root_directory);
+// The processors that the process's affinity and the CPU quotas of those groups let it use.
+std::size_t read_processor_limit(const std::filesystem::path& root_directory);
 
 // Fills unset settings from this host's memory and processors, control-group limits included,
 // shared equally by `host_node_count` nodes.

@@ -144,8 +144,7 @@ void fuzz_handshake(sql::Engine& engine, FuzzedDataProvider& input) {
     stream.input += make_message('p', input.ConsumeRandomLengthString(200));
   }
   stream.input += input.ConsumeRemainingBytesAsString();
-  std::atomic<std::size_t> large_buffer_size = 0;
-  MessageReader reader(stream, large_buffer_size);
+  MessageReader reader(stream);
   ProtocolChannel channel(stream, reader);
   Handshake handshake(engine, stream, reader, channel, {.is_same_host = true});
   QUORATE_ASSERT(handshake.process_input() != HandshakeResult::authenticated,

@@ -120,7 +120,7 @@ TEST_F(SessionTest, LargeBufferIsReleasedWhenIdle) {
       client.exchange(make_statement("SELECT length($1::text)", {std::string(3'000'000, 'x')}) +
                       sync_message),
       "1 2 D(3000000) C(SELECT 1) Z(I)");
-  EXPECT_EQ(client.large_buffer_size, 0);
+  EXPECT_LE(client.reader.get_capacity(), 16 * 1024);
 }
 
 }  // namespace

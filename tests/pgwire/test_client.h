@@ -17,14 +17,15 @@ inline constexpr std::string_view test_password = "test-password";
 
 // An initialized single node in memory.
 struct TestDatabase {
-  TestDatabase() {
+  explicit TestDatabase(sql::EngineOptions options = {})
+      : engine(database.get_transaction_manager(), std::move(options)) {
     Transaction transaction = database.get_transaction_manager().begin();
     sql::bootstrap_catalog(transaction, test_password);
     transaction.commit();
   }
 
   LocalDatabase database;
-  sql::Engine engine{database.get_transaction_manager()};
+  sql::Engine engine;
 };
 
 // Waiting for more input ends the connection.
@@ -141,8 +142,7 @@ struct TestClient {
   std::string run_query(const std::string& text) { return exchange(make_query(text)); }
 
   MemoryStream stream;
-  std::atomic<std::size_t> large_buffer_size = 0;
-  MessageReader reader{stream, large_buffer_size};
+  MessageReader reader{stream};
   ProtocolChannel channel{stream, reader};
   sql::Session session;
   CommandDispatcher dispatcher{session, channel};

@@ -2,8 +2,10 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <thread>
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 namespace quorate {
 namespace {
@@ -51,6 +53,41 @@ TEST_F(MemoryLimitTest, Version2GroupWithoutALimitHasItsParents) {
   write_file("sys/fs/cgroup/slice/node/memory.max", "max");
   write_file("sys/fs/cgroup/slice/memory.max", "300000000");
   EXPECT_EQ(read_memory_limit(root_directory), 300'000'000U);
+}
+
+TEST_F(MemoryLimitTest, ThrottlingThresholdIsALimit) {
+  write_file("proc/self/cgroup", "0::/node");
+  write_file("sys/fs/cgroup/node/memory.max", "300000000");
+  write_file("sys/fs/cgroup/node/memory.high", "200000000");
+  EXPECT_EQ(read_memory_limit(root_directory), 200'000'000U);
+}
+
+using ProcessorLimitTest = MemoryLimitTest;
+
+TEST_F(ProcessorLimitTest, Version1QuotaLimitsTheCount) {
+  const std::size_t host_count = read_processor_limit(root_directory);
+  write_file("proc/self/cgroup", "6:cpuset:/other\n5:cpu,cpuacct:/node");
+  write_file("sys/fs/cgroup/cpu/node/cpu.cfs_period_us", "100000");
+  write_file("sys/fs/cgroup/cpu/node/cpu.cfs_quota_us", "-1");
+  EXPECT_EQ(read_processor_limit(root_directory), host_count);
+  write_file("sys/fs/cgroup/cpu/node/cpu.cfs_quota_us", "150000");
+  EXPECT_EQ(read_processor_limit(root_directory), 1U);
+}
+
+TEST_F(ProcessorLimitTest, Version2QuotaOfAnAncestorLimitsTheCount) {
+  write_file("proc/self/cgroup", "0::/slice/node");
+  write_file("sys/fs/cgroup/slice/node/cpu.max", "max 100000");
+  write_file("sys/fs/cgroup/slice/cpu.max", "50000 100000");
+  EXPECT_EQ(read_processor_limit(root_directory), 1U);
+}
+
+TEST_F(ProcessorLimitTest, AffinityLimitsTheCount) {
+  std::thread([this] {
+    cpu_set_t affinity{};
+    CPU_SET(sched_getcpu(), &affinity);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(affinity), &affinity), 0);
+    EXPECT_EQ(read_processor_limit(root_directory), 1U);
+  }).join();
 }
 
 }  // namespace

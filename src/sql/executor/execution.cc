@@ -4,6 +4,7 @@
 
 #include "common/assert.h"
 #include "sql/executor/plan_instance.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -57,7 +58,19 @@ Execution::~Execution() {
 }
 
 bool Execution::next() {
-  return instance_->next();
+  const EvaluationScope scope(*instance_->frame.evaluation);
+  if (!instance_->next()) {
+    return false;
+  }
+  std::size_t row_size = 0;
+  for (const Value& value : get_row()) {
+    row_size += value.get_heap_size();
+  }
+  if (row_size >= EvaluationScope::large_value_size) [[unlikely]] {
+    // The row's text, which stays buffered for as long as the client does not read it.
+    EvaluationScope::check_limits(2 * row_size);
+  }
+  return true;
 }
 
 std::span<const Value> Execution::get_row() const {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "sql/types/evaluation_context.h"
+#include "runtime/fiber.h"
 
 namespace quorate {
 class Transaction;
@@ -66,8 +67,9 @@ struct StatementContext {
   // suspend the fiber or throw.
   void check_interrupts(std::uint32_t step_count = 1) {
     row_step_count += step_count;
-    if (row_step_count >= 256) [[unlikely]] {
-      row_step_count = 0;
+    if (row_step_count >= 256 || has_time_slice_expired_after(static_cast<int>(step_count)))
+        [[unlikely]] {
+      row_step_count %= 256;
       if (evaluation->check_interrupts) {
         evaluation->check_interrupts();
       }

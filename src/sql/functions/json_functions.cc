@@ -201,31 +201,46 @@ Value test_keys(const FunctionCall& call) {
   return Value::from_bool(requires_all);
 }
 
-std::vector<JsonChild> list_required_children(const FunctionCall& call, JsonKind required_kind) {
-  const std::string_view json = get_json_argument(call, 0);
-  if (get_json_kind(json) != required_kind) {
-    throw_sql_error(SqlState::invalid_parameter_value, "cannot call {} on a non-{}",
-                    call.function.definition->name, get_json_kind_name(required_kind));
+class ChildGenerator final : public RowGenerator {
+ public:
+  // Rows have the key if `returns_keys`, and then the value if `value_type` is set.
+  ChildGenerator(Value container, bool returns_keys, std::optional<Type> value_type)
+      : container_(std::move(container)),
+        cursor_(container_.get_string().substr(container_.get_string().find_first_of("[{"))),
+        returns_keys_(returns_keys),
+        value_type_(value_type) {}
+
+  bool generate_row(std::span<Value> row) override {
+    const std::optional<JsonChild> child = cursor_.read_child();
+    if (child && returns_keys_) {
+      row.front() = convert_part(child->key, types::text);
+    }
+    if (child && value_type_) {
+      row.back() = convert_part(child->value, *value_type_);
+    }
+    return child.has_value();
   }
-  return list_json_children(json);
-}
+
+ private:
+  const Value container_;
+  JsonCursor cursor_;
+  bool returns_keys_;
+  std::optional<Type> value_type_;
+};
 
 template <bool returns_keys, bool returns_values>
 std::unique_ptr<RowGenerator> generate_children(const FunctionCall& call) {
   if (returns_keys || call.function.result_type.is(types::text)) {
     get_decodable_json(call);
   }
-  std::vector<Value> values;
-  for (const JsonChild& child :
-       list_required_children(call, returns_keys ? JsonKind::object : JsonKind::array)) {
-    if (returns_keys) {
-      values.push_back(convert_part(child.key, types::text));
-    }
-    if (returns_values) {
-      values.push_back(convert_part(child.value, call.function.output_columns.back().type));
-    }
+  const JsonKind required_kind = returns_keys ? JsonKind::object : JsonKind::array;
+  if (get_json_kind(get_json_argument(call, 0)) != required_kind) {
+    throw_sql_error(SqlState::invalid_parameter_value, "cannot call {} on a non-{}",
+                    call.function.definition->name, get_json_kind_name(required_kind));
   }
-  return make_list_generator(std::move(values));
+  return std::make_unique<ChildGenerator>(
+      call[0], returns_keys,
+      returns_values ? std::optional(call.function.output_columns.back().type) : std::nullopt);
 }
 
 void append_pretty(std::string& output, std::string_view json, std::size_t indent) {

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <pg_query.h>
 
 #include "runtime/fiber.h"
@@ -14,6 +15,7 @@
 #include "sql/parser/tree_arena.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 
@@ -28,8 +30,20 @@ namespace {
 static_assert(fiber_stack_size >= required_stack_size);
 
 constexpr std::string_view select_prefix = "SELECT ";
-// Text of this size takes up to 20 ms to parse.
-constexpr std::size_t max_inline_text_size = std::size_t{64} << 10U;
+// Text of this size takes a few milliseconds to parse.
+constexpr std::size_t max_inline_text_size = std::size_t{16} << 10U;
+constexpr std::size_t parsing_size_per_token = 400;
+
+// Counts each punctuation mark or space outside string literals as two tokens.
+std::size_t estimate_parsing_size(std::string_view text) {
+  std::size_t token_count = 0;
+  bool is_in_literal = false;
+  for (const char character : text) {
+    is_in_literal = is_in_literal != (character == '\'');
+    token_count += is_in_literal || character == '\'' || absl::ascii_isalnum(character) ? 0 : 2;
+  }
+  return 5 * text.size() + parsing_size_per_token * std::min(token_count, max_token_count);
+}
 
 // libpg_query does not report SQLSTATEs. The grammar's other errors have these texts.
 SqlState classify_parse_error(std::string_view message) {
@@ -94,8 +108,11 @@ std::vector<ParsedStatement> parse_statements(std::string_view text) {
                                                 WorkerThread("sql-parser")};
   static std::atomic<std::size_t> request_count = 0;
   std::vector<ParsedStatement> statements;
-  run_offloaded([](Task task) { workers[request_count++ % workers.size()].post(std::move(task)); },
-                [&] { statements = parse_on_this_thread(text); });
+  EvaluationScope::check_limits(estimate_parsing_size(text));
+  // A fiber, because only its stack is known to be large enough.
+  run_offloaded(
+      [](Task task) { spawn_fiber(workers[request_count++ % workers.size()], std::move(task)); },
+      [&] { statements = parse_on_this_thread(text); });
   return statements;
 }
 

@@ -70,6 +70,21 @@ bool is_writing_statement(const Node& node, StatementKind kind) {
 
 }  // namespace
 
+SharedCharge::~SharedCharge() {
+  if (QueryMemoryPool* pool = pool_) {
+    pool->used_byte_count -= byte_count_;
+  }
+}
+
+bool SharedCharge::try_charge(QueryMemoryPool& pool, std::size_t byte_count) {
+  if (pool_ == nullptr && pool.used_byte_count + byte_count <= pool.capacity &&
+      pool_.exchange(&pool) == nullptr) {
+    byte_count_ = byte_count;
+    pool.used_byte_count += byte_count;
+  }
+  return pool_ != nullptr;
+}
+
 bool CompiledStatement::can_run_after_failure() const {
   if (kind != StatementKind::transaction_control) {
     return kind == StatementKind::empty;
@@ -89,6 +104,9 @@ std::string_view CompiledStatement::get_display_text() const {
       return "ALTER ROLE <redacted>";
     }
   }
+  if (text.size() <= max_display_character_count) {
+    return text;
+  }
   return std::string_view(text).substr(0, find_character_offset(text, max_display_character_count));
 }
 
@@ -105,6 +123,7 @@ StatementPointer classify_statement(ParsedStatement parsed, std::string_view tex
                                     std::span<const Type> type_hints) {
   auto statement = std::make_shared<CompiledStatement>();
   statement->text = text;
+  statement->memory_size = estimate_compiled_size(parsed.source_text);
   statement->type_hints.assign(type_hints.begin(), type_hints.end());
   if (parsed.node != nullptr) {
     statement->kind = get_statement_kind(*parsed.node);

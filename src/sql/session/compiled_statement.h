@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -31,6 +32,23 @@ enum class StatementKind : std::uint8_t {
   unlisten,
 };
 
+// The bytes of a pool that one object holds, however many sessions keep it. Thread-safe.
+class SharedCharge {
+ public:
+  SharedCharge() = default;
+  // The copy of an object is not charged.
+  SharedCharge(const SharedCharge& /*other*/) {}
+  SharedCharge& operator=(const SharedCharge&) = delete;
+  ~SharedCharge();
+
+  // Returns false if the object is not yet charged and `pool` has no room for it.
+  [[nodiscard]] bool try_charge(QueryMemoryPool& pool, std::size_t byte_count);
+
+ private:
+  std::atomic<QueryMemoryPool*> pool_ = nullptr;
+  std::size_t byte_count_ = 0;
+};
+
 // One statement and, once planned, its plan. Immutable and thread-safe.
 struct CompiledStatement {
   std::string text;
@@ -50,6 +68,8 @@ struct CompiledStatement {
   std::shared_ptr<const EvaluationContext> literal_context;
   // Set in a cache entry whose text is a query's shape rather than SQL.
   std::shared_ptr<const LiteralTemplate> literal_template;
+  std::size_t memory_size = 0;
+  mutable SharedCharge charge;
 
   [[nodiscard]] bool needs_plan() const {
     return kind == StatementKind::query || kind == StatementKind::declare_cursor;
@@ -67,6 +87,10 @@ using StatementPointer = std::shared_ptr<const CompiledStatement>;
 
 // Whether the catalog may be needed to parse or format a value of `type`.
 [[nodiscard]] bool depends_on_catalog(Type type);
+// For a memory_size that was not measured.
+[[nodiscard]] inline std::size_t estimate_compiled_size(std::string_view text) {
+  return 2048 + 64 * text.size();
+}
 
 // Returns an unplanned statement. `text` parses to `parsed`, whose node is null if there is none.
 [[nodiscard]] StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,10 +21,12 @@ class SchemaService;
 struct EngineOptions {
   // The default of log_min_duration_statement. Negative disables the slow-query log.
   Duration slow_query_threshold = std::chrono::seconds(1);
-  // Approximate bytes of parse trees and plans that connections share.
-  std::size_t plan_cache_size = std::size_t{64} << 20U;
+  // Bytes of parse trees and plans that the connections of each thread share.
+  std::size_t plan_cache_size = std::size_t{16} << 20U;
   // Bytes that all running queries together may hold for sorts and hash tables.
   std::size_t query_memory_size = std::size_t{1} << 30U;
+  // Optional. See NodeMemory.
+  std::function<std::int64_t()> measure_free_memory;
   // Where sorts spill. If empty, they fail at their memory limit instead.
   std::string temporary_directory;
   // Such as quorate.nodes; see make_virtual_table() in sql/catalog/schema_service.h.
@@ -37,6 +40,9 @@ struct EngineStatistics {
   // Implicit transactions that ran again on this node after a conflict.
   std::uint64_t local_rerun_count = 0;
   std::uint64_t plan_cache_miss_count = 0;
+  // See NodeMemory.
+  std::uint64_t request_memory_size = 0;
+  std::uint64_t prepared_memory_size = 0;
 };
 
 // What the SQL sessions of one node share. It also executes the implicit transactions that other

@@ -1,15 +1,13 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <thread>
 
-#include "runtime/worker_thread.h"
 #include "sql/catalog/schema_service.h"
-#include "sql/executor/statement_context.h"
+#include "sql/executor/node_memory.h"
 #include "sql/functions/registry.h"
 #include "sql/session/engine.h"
 #include "sql/session/plan_cache.h"
@@ -44,23 +42,16 @@ struct Engine::State {
   // Returns the calling thread's shard, which lives as long as the engine.
   [[nodiscard]] EngineShard& get_thread_shard();
 
-  // As parse_statements(), but a long text is parsed on another thread while the fiber is
-  // suspended, because the parser cannot yield.
-  [[nodiscard]] std::vector<ParsedStatement> parse_text(std::string_view text);
-
   TransactionManager& transaction_manager;
   const EngineOptions options;
   const FunctionRegistry& functions;
   const WallTime start_time;
-  QueryMemoryPool memory_pool;
+  NodeMemory memory;
   SessionRegistry sessions;
   SchemaService schema_service;
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.
   std::unique_ptr<ForwardedTransactionExecutor> forwarded_executor;
-  std::array<WorkerThread, 2> parser_threads{WorkerThread("sql-parse-0"),
-                                             WorkerThread("sql-parse-1")};
-  std::atomic<std::size_t> long_text_count = 0;
 };
 
 }  // namespace quorate::sql

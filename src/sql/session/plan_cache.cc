@@ -6,13 +6,6 @@
 #include <xxhash.h>
 
 namespace quorate::sql {
-namespace {
-
-std::size_t estimate_size(const CompiledStatement& statement) {
-  return 2048 + 64 * statement.text.size();
-}
-
-}  // namespace
 
 PlanCacheKey::PlanCacheKey(std::string_view statement_text,
                            std::span<const Type> statement_type_hints,
@@ -43,7 +36,7 @@ StatementPointer PlanCache::find_statement(const PlanCacheKey& key) {
 }
 
 void PlanCache::insert_statement(const PlanCacheKey& key, StatementPointer statement) {
-  if (estimate_size(*statement) > capacity_ / 4) {
+  if (statement->memory_size > capacity_ / 4) {
     return;
   }
   const std::lock_guard lock(mutex_);
@@ -61,7 +54,7 @@ void PlanCache::add_to_recent_generation(std::uint64_t hash, Entry entry) {
     old_entries_ = std::exchange(recent_entries_, {});
     recent_size_ = 0;
   }
-  const std::size_t size = estimate_size(*entry.statement);
+  const std::size_t size = entry.statement->memory_size;
   if (recent_entries_.insert_or_assign(hash, std::move(entry)).second) {
     recent_size_ += size;
   }

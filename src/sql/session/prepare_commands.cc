@@ -30,7 +30,7 @@ std::string get_prepared_text(const std::string& command_text) {
 std::string run_prepare_command(SessionState& session, const ParsedStatement& parsed) {
   const PgQuery__PrepareStmt& command = *parsed.node->prepare_stmt;
   StatementEnvironment& environment = session.environment;
-  session.prepared_statements.check_new_name(command.name);
+  session.prepared_statements.check_new_statement(command.name, parsed.text);
   ParsedStatement query = parsed;
   query.node = command.query;
   const std::string text = get_prepared_text(std::string(parsed.text));

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/session/compiled_statement.h"
+#include "sql/executor/node_memory.h"
 
 namespace quorate::sql {
 
@@ -19,25 +20,35 @@ struct PreparedStatement {
   bool has_fixed_types = true;
   bool is_from_sql = false;
   WallTime preparation_time;
+  // Its part of the size of its PreparedStatementSet.
+  std::size_t memory_size = 0;
 };
 
 // A session's prepared statements, by name. The unnamed one has the empty name. Pointers and
-// references are valid until the next change.
+// references are valid until the next change. A statement keeps its plan only if the node has
+// memory for that; otherwise the plan looks outdated at its next use.
 class PreparedStatementSet {
  public:
+  explicit PreparedStatementSet(NodeMemory& memory) : memory_(memory) {}
+  PreparedStatementSet(const PreparedStatementSet&) = delete;
+  PreparedStatementSet& operator=(const PreparedStatementSet&) = delete;
+  ~PreparedStatementSet() { set_memory_size(0); }
+
   // Null if absent.
-  [[nodiscard]] PreparedStatement* find_statement(std::string_view name) {
+  [[nodiscard]] const PreparedStatement* find_statement(std::string_view name) const {
     const auto position = statements_.find(name);
     return position == statements_.end() ? nullptr : &position->second;
   }
-  // Throws 26000.
+  // The caller may plan it anew, until it resolves another. Throws 26000.
   [[nodiscard]] PreparedStatement& resolve_statement(std::string_view name);
-  // Throws 42P05 if a named statement exists, or 54000.
-  void check_new_name(std::string_view name);
+  // Throws 42P05 if a named statement exists, 54000 or 53200.
+  void check_new_statement(std::string_view name, std::string_view text) const;
   // Nullopt removes the statement. Returns the previous one.
   std::optional<PreparedStatement> replace_statement(std::string_view name,
                                                      std::optional<PreparedStatement> statement);
   void remove_named_statements();
+  // Accounts for the statement that was last resolved or added. Call it after each request.
+  void charge_last_statement();
   [[nodiscard]] const auto& get_statements() const { return statements_; }
 
  private:
@@ -45,6 +56,11 @@ class PreparedStatementSet {
     using is_transparent = void;
   };
 
+  void set_memory_size(std::size_t size);
+
+  NodeMemory& memory_;
+  std::size_t memory_size_ = 0;
+  std::pair<const std::string, PreparedStatement>* last_entry_ = nullptr;
   absl::flat_hash_map<std::string, PreparedStatement, NameHash, std::equal_to<>> statements_;
 };
 

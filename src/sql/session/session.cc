@@ -12,6 +12,7 @@
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/value_io.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -80,7 +81,8 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
     : channel(client_channel),
       environment(engine),
       monitor(environment),
-      transaction(environment, monitor) {
+      transaction(environment, monitor),
+      prepared_statements(engine.memory) {
   environment.get_evaluation().set_service(this);
   environment.get_evaluation().begin_irreversible_effect = [this] { begin_irreversible_effect(); };
 }
@@ -201,7 +203,7 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
     }
     throw;
   }
-  session.prepared_statements.check_new_name(name);
+  session.prepared_statements.check_new_statement(name, text);
   session.replace_prepared_statement(name, std::move(prepared));
   const auto& statements = session.prepared_statements.get_statements();
   // The table's control bytes precede its first entry.
@@ -234,10 +236,14 @@ void Session::bind_portal(const BindRequest& request) {
         "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
         request.parameters.size(), request.statement_name, required_count);
   }
+  if (!request.portal_name.empty()) {
+    check_memory(0);
+  }
   Portal& portal = session.portals.create_portal(request.portal_name, prepared.statement);
   portal.result_formats.assign(request.result_formats.begin(), request.result_formats.end());
   if (portal.statement->plan) {
     portal.has_failed = true;
+    const EvaluationScope scope(session.environment.get_evaluation());
     decode_parameters(session, request, portal);
     if (portal.statement->kind == StatementKind::query) {
       static_cast<void>(make_row_format(*portal.statement->plan, portal.result_formats));
@@ -331,8 +337,17 @@ TransactionStatus Session::finish_request() {
   if (session.reported_settings != session.environment.share_settings()) {
     report_changed_settings(session);
   }
+  session.prepared_statements.charge_last_statement();
   session.monitor.finish_request(session.transaction.get_status());
   return session.transaction.get_status();
+}
+
+void Session::check_memory(std::size_t upcoming_size) {
+  state_->monitor.get_memory().check_usage(upcoming_size);
+}
+
+void Session::finish_fiber() {
+  state_->monitor.get_memory().finish_fiber();
 }
 
 void Session::abandon_statement(Duration grace_period) {

@@ -114,6 +114,11 @@ class Session {
   // Sends the reported settings that changed, and returns the status for ReadyForQuery.
   [[nodiscard]] TransactionStatus finish_request();
 
+  // Throws 53200 unless the connection may allocate that many more bytes.
+  void check_memory(std::size_t upcoming_size);
+  // Call before the fiber that has handled the messages ends.
+  void finish_fiber();
+
   // Makes the running statement throw ConnectionClosedError once it has run for `grace_period`.
   // Call it on the session's thread.
   void abandon_statement(Duration grace_period);

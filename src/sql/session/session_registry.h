@@ -19,8 +19,8 @@ namespace quorate::sql {
 struct SessionActivity {
   bool is_running = false;
   TransactionStatus status = TransactionStatus::idle;
-  // The running or latest statement; null before the first.
-  StatementPointer statement;
+  // The running or latest statement's display text.
+  std::string statement_text;
   WallTime statement_time;
   WallTime transaction_time;
   std::uint64_t statement_count = 0;

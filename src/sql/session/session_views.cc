@@ -132,7 +132,7 @@ void list_sessions(StatementContext& context, RowSink emit_row) {
         is_in_transaction ? make_timestamp(activity.transaction_time) : Value(),
         make_timestamp(activity.statement_time),
         make_text(get_state_name(activity)),
-        make_text(activity.statement ? activity.statement->get_display_text() : ""),
+        make_text(activity.statement_text),
         make_text("client backend")};
     if (includes_counters) {
       row.insert(row.end(), {make_count(activity.statement_count), make_count(activity.error_count),

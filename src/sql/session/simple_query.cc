@@ -21,7 +21,8 @@ void store_template(SessionState& session, const ScannedQuery& query,
       make_template_key(query),
       std::make_shared<CompiledStatement>(CompiledStatement{
           .text = query.shape,
-          .literal_template = std::make_shared<LiteralTemplate>(std::move(literal_template))}));
+          .literal_template = std::make_shared<LiteralTemplate>(std::move(literal_template)),
+          .memory_size = estimate_compiled_size(query.shape)}));
 }
 
 void run_planned_statement(SessionState& session, StatementPointer statement,
@@ -132,7 +133,7 @@ void run_statements(SessionState& session, std::string_view text) {
   if (known_shape && run_from_template(session, query, *known_shape->literal_template)) {
     return;
   }
-  const std::vector<ParsedStatement> statements = session.environment.get_engine().parse_text(text);
+  const std::vector<ParsedStatement> statements = session.environment.parse_text(text);
   if (statements.empty()) {
     session.channel.send_empty_query_response();
   } else if (statements.size() == 1 && has_shape && !known_shape) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/parser/nodes.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -28,7 +29,7 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
       shard_(engine.get_thread_shard()),
       context_{.functions = &engine.functions,
                .evaluation = &evaluation_,
-               .memory_pool = &engine.memory_pool,
+               .memory_pool = &engine.memory.rows,
                .temporary_directory = engine.options.temporary_directory},
       schema_(engine.schema_service, context_) {
   evaluation_.set_service(this);
@@ -78,9 +79,14 @@ StatementPointer StatementEnvironment::find_cached_statement(std::string_view te
   return shard_.plan_cache.find_statement({text, type_hints, search_path_key_});
 }
 
+std::vector<ParsedStatement> StatementEnvironment::parse_text(std::string_view text) {
+  const EvaluationScope scope(evaluation_);
+  return parse_statements(text);
+}
+
 StatementPointer StatementEnvironment::parse_single_statement(std::string_view text,
                                                               std::span<const Type> type_hints) {
-  std::vector<ParsedStatement> statements = engine_.parse_text(text);
+  std::vector<ParsedStatement> statements = parse_text(text);
   if (statements.size() > 1) {
     throw SqlError(SqlState::syntax_error,
                    "cannot insert multiple commands into a prepared statement");
@@ -143,7 +149,9 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   }
   shard_.plan_cache_miss_count.fetch_add(1, std::memory_order_relaxed);
   const ParsedStatement parsed =
-      source.parsed.node != nullptr ? source.parsed : engine_.parse_text(source.text).at(0);
+      source.parsed.node != nullptr ? source.parsed : parse_text(source.text).at(0);
+  const EvaluationScope scope(evaluation_);
+  const std::int64_t initial_size = get_fiber_allocated_size();
   auto statement = std::make_shared<CompiledStatement>();
   statement->plan = create_plan(get_query_node(*parsed.node), context_,
                                 {.parameter_type_hints = type_hints,
@@ -160,6 +168,10 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
     statement->parsed = parsed;
   }
   statement->literal_context = source.literal_context;
+  // The first execution adds an operator tree, which is smaller than the plan.
+  const std::int64_t plan_size = get_fiber_allocated_size() - initial_size;
+  statement->memory_size =
+      plan_size > 0 ? static_cast<std::size_t>(2 * plan_size) : estimate_compiled_size(source.text);
   if (!source.literal_context) {
     shard_.plan_cache.insert_statement(key, statement);
   }

@@ -29,6 +29,8 @@ class StatementEnvironment {
   // Returns the cached statement, whose plan may be outdated, or null.
   [[nodiscard]] StatementPointer find_cached_statement(std::string_view text,
                                                        std::span<const Type> type_hints);
+  // As parse_statements(), within the limits of this environment.
+  [[nodiscard]] std::vector<ParsedStatement> parse_text(std::string_view text);
   // Parses `text`, which may have at most one statement, without planning it.
   [[nodiscard]] StatementPointer parse_single_statement(std::string_view text,
                                                         std::span<const Type> type_hints);

@@ -15,11 +15,14 @@ constexpr std::uint32_t max_slow_log_lines_per_second = 10;
 
 }  // namespace
 
-StatementMonitor::StatementMonitor(StatementEnvironment& environment) : environment_(environment) {
+StatementMonitor::StatementMonitor(StatementEnvironment& environment) : environment_(environment), memory_(environment.get_engine().memory) {
   environment.get_evaluation().check_interrupts = [this] {
-    ++interrupt_check_count_;
-    check_time_slice();
+    interrupt_check_count_ += check_time_slice() ? 0 : 1;
     throw_if_interrupted();
+    memory_.check_usage(0);
+  };
+  environment.get_evaluation().check_memory = [this](std::size_t upcoming_size) {
+    memory_.check_usage(upcoming_size);
   };
 }
 
@@ -49,13 +52,14 @@ void StatementMonitor::begin_work() {
 
 void StatementMonitor::record_statement(const StatementPointer& statement) {
   request_statement_count_ += is_restarting_ ? 0 : 1;
+  if (!statement->can_run_after_failure()) {
+    memory_.check_usage(0);
+  }
   const EvaluationContext& evaluation = environment_.get_evaluation();
   const std::lock_guard lock(record_->mutex);
   SessionActivity& activity = record_->activity;
   activity.is_running = true;
-  if (activity.statement != statement) {
-    activity.statement = statement;
-  }
+  activity.statement_text = statement->get_display_text();
   activity.statement_time = evaluation.statement_time;
   activity.transaction_time = evaluation.transaction_time;
 }
@@ -78,7 +82,7 @@ void StatementMonitor::finish_request(TransactionStatus status) {
   end_restart();
   end_work();
   const Duration threshold = environment_.get_settings().slow_query_threshold;
-  StatementPointer slow_statement;
+  std::optional<std::string> slow_statement;
   {
     const std::lock_guard lock(record_->mutex);
     SessionActivity& activity = record_->activity;
@@ -88,20 +92,23 @@ void StatementMonitor::finish_request(TransactionStatus status) {
     activity.busy_duration += request_duration_;
     if (threshold >= Duration::zero() && request_duration_ >= threshold &&
         request_statement_count_ > 0) {
-      slow_statement = activity.statement;
+      slow_statement = activity.statement_text;
     }
   }
   if (slow_statement) {
-    log_slow_request(slow_statement);
+    log_slow_request(*slow_statement);
   }
   environment_.get_shard().statement_count.fetch_add(request_statement_count_,
                                                      std::memory_order_relaxed);
+  if (status == TransactionStatus::idle) {
+    memory_.reset_usage();
+  }
   is_in_request_ = false;
   request_statement_count_ = 0;
   request_duration_ = {};
 }
 
-void StatementMonitor::log_slow_request(const StatementPointer& statement) {
+void StatementMonitor::log_slow_request(std::string_view statement_text) {
   EngineShard& shard = environment_.get_shard();
   ++shard.slow_statement_count;
   const std::int64_t second =
@@ -115,7 +122,7 @@ void StatementMonitor::log_slow_request(const StatementPointer& statement) {
         "last_statement={:?}",
         static_cast<double>(request_duration_.count()) / 1000, record_->key.process_id,
         record_->user_name, record_->client_address, request_statement_count_,
-        statement->get_display_text());
+        statement_text);
   }
 }
 

@@ -44,12 +44,14 @@ class StatementMonitor final : public TransactionClient {
   // A measure of the rows that the session has processed.
   [[nodiscard]] std::uint32_t get_interrupt_check_count() const { return interrupt_check_count_; }
   [[nodiscard]] SessionRecord& get_record() const { return *record_; }
+  [[nodiscard]] RequestMemory& get_memory() { return memory_; }
 
  private:
-  void log_slow_request(const StatementPointer& statement);
+  void log_slow_request(std::string_view statement_text);
 
   StatementEnvironment& environment_;
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
+  RequestMemory memory_;
   bool is_in_request_ = false;
   bool is_working_ = false;
   bool is_restarting_ = false;

@@ -10,6 +10,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -36,6 +37,9 @@ struct TokenHandler {
     add_part(part);
     (listener.*receive)(token);
     token.clear();
+    if (has_time_slice_expired_after(1)) [[unlikely]] {
+      EvaluationScope::check_interrupts();
+    }
     return true;
   }
   bool on_document_begin(ErrorCode&) { return true; }
@@ -325,6 +329,9 @@ std::vector<JsonChild> list_json_children(std::string_view container) {
   std::vector<JsonChild> children;
   JsonCursor cursor(container);
   while (const std::optional<JsonChild> child = cursor.read_child()) {
+    if (children.size() == children.capacity()) {
+      EvaluationScope::check_limits(2 * children.size() * sizeof(JsonChild));
+    }
     children.push_back(*child);
   }
   return children;

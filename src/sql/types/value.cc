@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/types/sql_error.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 
@@ -18,6 +19,9 @@ void check_value_size(std::size_t byte_count) {
     throw_sql_error(SqlState::program_limit_exceeded,
                     "value of {} bytes exceeds the maximum of {} bytes", byte_count,
                     max_value_size);
+  }
+  if (byte_count >= EvaluationScope::large_value_size) [[unlikely]] {
+    EvaluationScope::check_limits(byte_count);
   }
 }
 

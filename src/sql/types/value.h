@@ -189,6 +189,7 @@ class Value {
 static_assert(sizeof(Value) == 24);
 
 // Throws 54000 if `byte_count` exceeds max_value_size. Call it before building a large result.
+// It also applies the limits of the EvaluationScope, so it may suspend the fiber.
 void check_value_size(std::size_t byte_count);
 
 }  // namespace quorate::sql

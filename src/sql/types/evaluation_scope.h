@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <utility>
+
+#include "runtime/fiber.h"
+#include "sql/types/evaluation_context.h"
+
+namespace quorate::sql {
+
+// While it exists, code of this fiber that builds large values, and has no context of its own,
+// obeys the time and memory limits of `context`. Use it only where an error still aborts the
+// transaction.
+class EvaluationScope {
+ public:
+  // Smaller values are covered by the checks between rows.
+  static constexpr std::size_t large_value_size = std::size_t{64} << 10U;
+
+  explicit EvaluationScope(EvaluationContext& context)
+      : outer_context_(std::exchange(fiber_local_pointer, &context)) {}
+  EvaluationScope(const EvaluationScope&) = delete;
+  EvaluationScope& operator=(const EvaluationScope&) = delete;
+  ~EvaluationScope() { fiber_local_pointer = outer_context_; }
+
+  // Both may suspend the fiber, or throw.
+  static void check_interrupts() {
+    if (const EvaluationContext* context = find_context();
+        context != nullptr && context->check_interrupts) {
+      context->check_interrupts();
+    }
+  }
+  // Call before allocating `upcoming_size` bytes.
+  static void check_limits(std::size_t upcoming_size) {
+    constexpr int step_count = 16;
+    if (has_time_slice_expired_after(step_count)) {
+      check_interrupts();
+    }
+    if (const EvaluationContext* context = find_context();
+        context != nullptr && context->check_memory) {
+      context->check_memory(upcoming_size);
+    }
+  }
+
+ private:
+  static const EvaluationContext* find_context() {
+    return static_cast<const EvaluationContext*>(fiber_local_pointer);
+  }
+
+  void* outer_context_;
+};
+
+}  // namespace quorate::sql
