@@ -224,6 +224,14 @@ const Role* Catalog::find_role(std::string_view name) const {
   return find_role(find_oid({NameKind::role, 0, name}));
 }
 
+const Role& Catalog::resolve_role(Oid oid) const {
+  const Role* role = find_role(oid);
+  if (role == nullptr) {
+    throw_sql_error(SqlState::undefined_object, "role with OID {} does not exist", oid);
+  }
+  return *role;
+}
+
 const Role& Catalog::resolve_role(std::string_view name) const {
   const Role* role = find_role(name);
   if (role == nullptr) {

@@ -101,6 +101,7 @@ class Catalog {
 
   [[nodiscard]] const Role* find_role(Oid oid) const;
   [[nodiscard]] const Role* find_role(std::string_view name) const;
+  [[nodiscard]] const Role& resolve_role(Oid oid) const;
   [[nodiscard]] const Role& resolve_role(std::string_view name) const;
 
   // For CatalogEditor and the loader. Putting replaces the descriptor with the same OID.

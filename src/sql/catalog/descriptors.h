@@ -46,7 +46,7 @@ inline constexpr std::size_t max_column_count = 1600;
 inline constexpr std::size_t max_index_key_count = 32;
 // Indexes and constraints of one table.
 inline constexpr std::size_t max_table_element_count = 1000;
-// A schema change copies the maps of the catalog, so its cost grows with this.
+// Every node keeps all of them in memory.
 inline constexpr std::size_t max_descriptor_count = 50000;
 
 // Bits of Grant::privileges, in the order of PostgreSQL's ACL text.
@@ -343,6 +343,20 @@ struct EnumDescriptor {
   void serialize(auto& archive) { archive(oid, schema_oid, name, access, labels, comment); }
 };
 
+// The values of pg_default_acl.defaclobjtype.
+enum class GrantTarget : char { table = 'r', sequence = 'S', schema = 'n' };
+
+// What a role's new objects grant.
+struct DefaultPrivileges {
+  Oid oid = 0;
+  // Zero for all schemas.
+  Oid schema_oid = 0;
+  GrantTarget target = GrantTarget::table;
+  AccessControl access;
+
+  void serialize(auto& archive) { archive(oid, schema_oid, target, access); }
+};
+
 struct Role {
   Oid oid = 0;
   std::string name;
@@ -355,10 +369,21 @@ struct Role {
   std::optional<WallTime> password_expiry;
   // The roles of which this one is a direct member.
   std::vector<Oid> parent_role_oids;
+  // Canonical values by name, as SHOW spells it. They apply when the role logs in.
+  std::map<std::string, std::string> settings;
+  // On each node.
+  std::optional<std::uint32_t> connection_limit;
+  std::vector<DefaultPrivileges> default_privileges;
 
+  [[nodiscard]] bool needs_cluster_version_2() const {
+    return !settings.empty() || connection_limit || !default_privileges.empty();
+  }
   void serialize(auto& archive) {
     archive(oid, name, is_superuser, can_login, can_create_roles, inherits_privileges,
             scram_verifier, password_expiry, parent_role_oids);
+    if (archive.has_trailing_fields(needs_cluster_version_2())) {
+      archive(settings, connection_limit, default_privileges);
+    }
   }
 };
 

@@ -36,6 +36,32 @@ bool reaches_role(const Catalog& catalog, Oid member_oid, Oid role_oid, bool req
 
 }  // namespace
 
+void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, bool is_granted) {
+  auto grant = std::ranges::find(access.grants, grantee, &Grant::grantee);
+  if (grant == access.grants.end()) {
+    grant = access.grants.insert(grant, {.grantee = grantee});
+  }
+  grant->privileges = static_cast<std::uint16_t>(is_granted ? grant->privileges | privileges
+                                                            : grant->privileges & ~privileges);
+  if (grant->privileges == 0) {
+    access.grants.erase(grant);
+  }
+}
+
+AccessControl make_default_access(const Catalog& catalog, Oid owner_oid, Oid schema_oid,
+                                  GrantTarget target) {
+  AccessControl access{.owner = owner_oid};
+  for (const DefaultPrivileges& defaults : catalog.resolve_role(owner_oid).default_privileges) {
+    if (defaults.target == target &&
+        (defaults.schema_oid == 0 || defaults.schema_oid == schema_oid)) {
+      for (const Grant& grant : defaults.access.grants) {
+        change_grant(access, grant.grantee, grant.privileges, true);
+      }
+    }
+  }
+  return access;
+}
+
 bool is_superuser(const Catalog& catalog, Oid role_oid) {
   const Role* role = catalog.find_role(role_oid);
   return role != nullptr && role->is_superuser;

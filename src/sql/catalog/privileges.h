@@ -33,6 +33,17 @@ inline constexpr std::uint16_t all_schema_privileges =
 [[nodiscard]] inline std::uint16_t get_all_privileges(const Relation& relation) {
   return relation.sequence ? all_sequence_privileges : all_table_privileges;
 }
+[[nodiscard]] inline std::uint16_t get_all_privileges(GrantTarget target) {
+  return target == GrantTarget::table      ? all_table_privileges
+         : target == GrantTarget::sequence ? all_sequence_privileges
+                                           : all_schema_privileges;
+}
+
+// Adds `privileges` to those of `grantee` if `is_granted`, and otherwise removes them.
+void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, bool is_granted);
+// That of a new object, with its owner's default privileges. A schema has `schema_oid` zero.
+[[nodiscard]] AccessControl make_default_access(const Catalog& catalog, Oid owner_oid,
+                                                Oid schema_oid, GrantTarget target);
 
 [[nodiscard]] bool is_superuser(const Catalog& catalog, Oid role_oid);
 // Whether `member_oid` is `role_oid`, or has been granted it directly or indirectly.

@@ -50,6 +50,7 @@ class DdlContext {
   // Whether a scan of existing rows may run after the commit.
   bool allows_online_change;
 
+  [[nodiscard]] UtilityClient& get_client() { return client_; }
   void send_notice(std::string message, SqlState sqlstate = SqlState::successful_completion);
   // Throws `sqlstate`, or only sends a notice if the statement has IF [NOT] EXISTS.
   void report_unless_skipped(bool is_skipped, SqlState sqlstate, std::string message);

@@ -289,6 +289,7 @@ void ObjectDropper::drop_schema(const Schema& schema) {
       drop_enum(*enumeration);
     }
   }
+  drop_default_privileges(ddl_, schema.oid);
   ddl_.editor.remove_descriptor(schema.oid);
 }
 

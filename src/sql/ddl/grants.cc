@@ -41,15 +41,7 @@ void apply_grants(DdlContext& ddl, const PgQuery__GrantStmt& statement, AccessCo
       }
       continue;
     }
-    auto grant = std::ranges::find(access.grants, grantee, &Grant::grantee);
-    if (grant == access.grants.end()) {
-      grant = access.grants.insert(grant, {.grantee = grantee});
-    }
-    grant->privileges = static_cast<std::uint16_t>(
-        statement.is_grant != 0 ? grant->privileges | privileges : grant->privileges & ~privileges);
-    if (grant->privileges == 0) {
-      access.grants.erase(grant);
-    }
+    change_grant(access, grantee, privileges, statement.is_grant != 0);
   }
 }
 
@@ -76,12 +68,89 @@ std::vector<const Relation*> resolve_relations(DdlContext& ddl,
   return relations;
 }
 
-}  // namespace
-
-void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
+void require_plain_grant(const PgQuery__GrantStmt& statement) {
   if (statement.grant_option != 0 || statement.grantor != nullptr) {
     throw_unsupported("GRANT OPTION or GRANTED BY");
   }
+}
+
+GrantTarget get_grant_target(PgQuery__ObjectType type) {
+  switch (type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+      return GrantTarget::table;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      return GrantTarget::sequence;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
+      return GrantTarget::schema;
+    default:
+      throw_unsupported("a privilege on a " + get_object_type_name(type));
+  }
+}
+
+void change_default_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement, Oid role_oid,
+                               Oid schema_oid) {
+  const GrantTarget target = get_grant_target(statement.objtype);
+  if (target == GrantTarget::schema && schema_oid != 0) {
+    throw SqlError(SqlState::invalid_grant_operation,
+                   "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS");
+  }
+  Role role = ddl.catalog.resolve_role(role_oid);
+  if (!is_member_of_role(ddl.catalog, ddl.context.role_oid, role_oid)) {
+    throw_sql_error(SqlState::insufficient_privilege, "must be member of role \"{}\"", role.name);
+  }
+  std::vector<DefaultPrivileges>& entries = role.default_privileges;
+  auto entry = std::ranges::find_if(entries, [&](const DefaultPrivileges& defaults) {
+    return defaults.schema_oid == schema_oid && defaults.target == target;
+  });
+  if (entry == entries.end()) {
+    entry = entries.insert(entry, {ddl.editor.allocate_oid(), schema_oid, target, {role_oid}});
+  }
+  const std::string kind_name = absl::AsciiStrToLower(get_object_type_name(statement.objtype));
+  apply_grants(ddl, statement, entry->access,
+               parse_privileges(statement, get_all_privileges(target), kind_name));
+  if (entry->access.grants.empty()) {
+    entries.erase(entry);
+  }
+  ddl.editor.put_descriptor(std::move(role));
+}
+
+}  // namespace
+
+void alter_default_privileges(DdlContext& ddl,
+                              const PgQuery__AlterDefaultPrivilegesStmt& statement) {
+  require_plain_grant(*statement.action);
+  require_distinct_options(QUORATE_NODES(statement, options));
+  std::vector<Oid> role_oids = {ddl.context.role_oid};
+  std::vector<Oid> schema_oids = {0};
+  for (const Node* option : QUORATE_NODES(statement, options)) {
+    const bool names_roles = std::string_view(option->def_elem->defname) == "roles";
+    std::vector<Oid>& oids = names_roles ? role_oids : schema_oids;
+    oids.clear();
+    for (const Node* item : get_list_items(*option->def_elem->arg)) {
+      oids.push_back(names_roles ? ddl.resolve_role(*item->role_spec)
+                                 : ddl.catalog.resolve_schema(get_string(*item)).oid);
+    }
+  }
+  for (const Oid role_oid : role_oids) {
+    for (const Oid schema_oid : schema_oids) {
+      change_default_privileges(ddl, *statement.action, role_oid, schema_oid);
+    }
+  }
+}
+
+void drop_default_privileges(DdlContext& ddl, Oid schema_oid) {
+  for (const auto& [oid, old_role] : ddl.catalog.get_roles()) {
+    Role role = *old_role;
+    if (std::erase_if(role.default_privileges, [&](const DefaultPrivileges& defaults) {
+          return defaults.schema_oid == schema_oid;
+        }) > 0) {
+      ddl.editor.put_descriptor(std::move(role));
+    }
+  }
+}
+
+void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
+  require_plain_grant(statement);
   switch (statement.objtype) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
     case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:

@@ -85,9 +85,12 @@ void apply_attribute(DdlContext& ddl, Role& role, const PgQuery__DefElem& option
             ? std::nullopt
             : std::optional(convert_to_wall_time(std::max<std::int64_t>(timestamp, 0)));
   } else if (name == "connectionlimit") {
-    if (get_option_integer(option, ddl.context) != -1) {
-      throw_unsupported("CONNECTION LIMIT for a role");
+    const std::int64_t limit = get_option_integer(option, ddl.context);
+    if (limit < -1) {
+      throw_sql_error(SqlState::invalid_parameter_value, "invalid connection limit: {}", limit);
     }
+    role.connection_limit =
+        limit < 0 ? std::nullopt : std::optional(static_cast<std::uint32_t>(limit));
   } else if (name == "adminmembers") {
     throw_unsupported("the ADMIN option");
   } else if (name != "addroleto" && name != "rolemembers" && get_option_boolean(option)) {
@@ -122,21 +125,26 @@ void store_role(DdlContext& ddl, Role role, NodeList options, bool adds_members)
 }
 
 void require_no_dependent_objects(const Catalog& catalog, const Role& role) {
-  const auto check_descriptors = [&](const auto& descriptors) {
-    for (const auto& [oid, descriptor] : descriptors) {
-      const AccessControl& access = descriptor->access;
-      if (access.owner == role.oid ||
-          std::ranges::count(access.grants, role.oid, &Grant::grantee) != 0) {
-        throw SqlError(
-            SqlState::dependent_objects_still_exist,
-            fmt::format("role \"{}\" cannot be dropped because some objects depend on it",
-                        role.name))
-            .with_detail(fmt::format("{} {}",
-                                     access.owner == role.oid ? "owner of" : "privileges for",
-                                     descriptor->name));
-      }
+  const auto check_access = [&](const AccessControl& access, std::string_view object_name) {
+    if (access.owner == role.oid ||
+        std::ranges::count(access.grants, role.oid, &Grant::grantee) != 0) {
+      throw SqlError(
+          SqlState::dependent_objects_still_exist,
+          fmt::format("role \"{}\" cannot be dropped because some objects depend on it", role.name))
+          .with_detail(fmt::format(
+              "{} {}", access.owner == role.oid ? "owner of" : "privileges for", object_name));
     }
   };
+  const auto check_descriptors = [&](const auto& descriptors) {
+    for (const auto& [oid, descriptor] : descriptors) {
+      check_access(descriptor->access, descriptor->name);
+    }
+  };
+  for (const auto& [oid, owner] : catalog.get_roles()) {
+    for (const DefaultPrivileges& defaults : owner->default_privileges) {
+      check_access(defaults.access, "default privileges of role " + owner->name);
+    }
+  }
   check_descriptors(catalog.get_schemas());
   check_descriptors(catalog.get_relations());
   check_descriptors(catalog.get_enums());
@@ -154,7 +162,7 @@ void create_role(DdlContext& ddl, const PgQuery__CreateRoleStmt& statement) {
 }
 
 void alter_role(DdlContext& ddl, const PgQuery__AlterRoleStmt& statement) {
-  const Role& role = *ddl.catalog.find_role(ddl.resolve_role(*statement.role));
+  const Role& role = ddl.catalog.resolve_role(ddl.resolve_role(*statement.role));
   const NodeList options = QUORATE_NODES(statement, options);
   const bool changes_own_password = role.oid == ddl.context.role_oid && options.size() == 1 &&
                                     std::string_view(options[0]->def_elem->defname) == "password";
@@ -166,6 +174,21 @@ void alter_role(DdlContext& ddl, const PgQuery__AlterRoleStmt& statement) {
     throw_sql_error(SqlState::insufficient_privilege, "role \"{}\" must remain a superuser",
                     role.name);
   }
+}
+
+void alter_role_setting(DdlContext& ddl, const PgQuery__AlterRoleSetStmt& statement) {
+  if (statement.role == nullptr) {
+    throw_unsupported("ALTER ROLE ALL");
+  }
+  Role role = ddl.catalog.resolve_role(ddl.resolve_role(*statement.role));
+  if (role.oid != ddl.context.role_oid) {
+    require_role_administration(ddl, role, "alter");
+  }
+  if (const std::string_view name = statement.database; !name.empty() && name != database_name) {
+    throw_sql_error(SqlState::invalid_catalog_name, "database \"{}\" does not exist", name);
+  }
+  ddl.get_client().edit_role_settings(role.settings, *statement.setstmt);
+  ddl.editor.put_descriptor(std::move(role));
 }
 
 void rename_role(DdlContext& ddl, std::string_view old_name, std::string_view new_name) {

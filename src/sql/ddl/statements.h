@@ -52,11 +52,14 @@ void set_comment(DdlContext& ddl, const PgQuery__CommentStmt& statement);
 // roles.cc
 void create_role(DdlContext& ddl, const PgQuery__CreateRoleStmt& statement);
 void alter_role(DdlContext& ddl, const PgQuery__AlterRoleStmt& statement);
+void alter_role_setting(DdlContext& ddl, const PgQuery__AlterRoleSetStmt& statement);
 void rename_role(DdlContext& ddl, std::string_view old_name, std::string_view new_name);
 void drop_roles(DdlContext& ddl, const PgQuery__DropRoleStmt& statement);
 void grant_roles(DdlContext& ddl, const PgQuery__GrantRoleStmt& statement);
 
 // grants.cc
+void alter_default_privileges(DdlContext& ddl, const PgQuery__AlterDefaultPrivilegesStmt& statement);
+void drop_default_privileges(DdlContext& ddl, Oid schema_oid);
 void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement);
 
 // utility.cc. The SQL keywords of an object type, such as "MATERIALIZED VIEW".

@@ -230,6 +230,11 @@ class StatementRunner {
         return run_ddl("CREATE ROLE", create_role, *node.create_role_stmt);
       case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
         return run_ddl("ALTER ROLE", alter_role, *node.alter_role_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+        return run_ddl("ALTER ROLE", alter_role_setting, *node.alter_role_set_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT:
+        return run_ddl("ALTER DEFAULT PRIVILEGES", alter_default_privileges,
+                       *node.alter_default_privileges_stmt);
       case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
         return run_ddl("DROP ROLE", drop_roles, *node.drop_role_stmt);
       case PG_QUERY__NODE__NODE_GRANT_STMT:

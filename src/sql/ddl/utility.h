@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -8,6 +9,8 @@
 #include "sql/executor/statement_context.h"
 #include "sql/parser/parser.h"
 #include "sql/types/sql_error.h"
+
+struct PgQuery__VariableSetStmt;
 
 namespace quorate::sql {
 
@@ -29,6 +32,12 @@ class UtilityClient {
   // One CopyData message.
   virtual void write_copy_data(std::string_view line) = 0;
   virtual void finish_copy_out() = 0;
+
+  // Validates `command` and applies it to a Role::settings.
+  virtual void edit_role_settings(std::map<std::string, std::string>& /*settings*/,
+                                  const PgQuery__VariableSetStmt& /*command*/) {
+    throw_unsupported("ALTER ROLE ... SET without a session");
+  }
 };
 
 struct UtilityOptions {

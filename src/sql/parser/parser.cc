@@ -100,6 +100,9 @@ std::vector<ParsedStatement> parse_statements(std::string_view text) {
                     "query text of {} bytes exceeds the limit of {} bytes", text.size(),
                     max_query_text_size);
   }
+  if (text.size() > max_inline_text_size) {
+    EvaluationScope::check_limits(estimate_parsing_size(text));
+  }
   if (text.size() <= max_inline_text_size || get_current_fiber() == nullptr) {
     return parse_on_this_thread(text);
   }
@@ -108,7 +111,6 @@ std::vector<ParsedStatement> parse_statements(std::string_view text) {
                                                 WorkerThread("sql-parser")};
   static std::atomic<std::size_t> request_count = 0;
   std::vector<ParsedStatement> statements;
-  EvaluationScope::check_limits(estimate_parsing_size(text));
   // A fiber, because only its stack is known to be large enough.
   run_offloaded(
       [](Task task) { spawn_fiber(workers[request_count++ % workers.size()], std::move(task)); },

@@ -8,11 +8,17 @@
 
 namespace quorate::sql {
 
-void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record) {
+void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record, std::optional<std::uint32_t> role_connection_limit) {
   QUORATE_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&record->key.secret),
                             sizeof(record->key.secret)) == 1,
                  "RAND_bytes() failed");
   const std::lock_guard lock(mutex_);
+  std::uint32_t& session_count = session_counts_by_role_[record->role_oid];
+  if (session_count >= role_connection_limit.value_or(UINT32_MAX)) {
+    throw_sql_error(SqlState::too_many_connections, "too many connections for role \"{}\"",
+                    record->user_name);
+  }
+  ++session_count;
   do {
     last_process_id_ = last_process_id_ % INT32_MAX + 1;
   } while (!records_.try_emplace(last_process_id_, record).second);
@@ -22,6 +28,9 @@ void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record) 
 void SessionRegistry::remove_session(const SessionRecord& record) {
   const std::lock_guard lock(mutex_);
   records_.erase(record.key.process_id);
+  if (--session_counts_by_role_[record.role_oid] == 0) {
+    session_counts_by_role_.erase(record.role_oid);
+  }
 }
 
 std::shared_ptr<SessionRecord> SessionRegistry::find_session(std::int32_t process_id) {

@@ -49,8 +49,8 @@ struct SessionRecord {
 // A node's sessions. Thread-safe. Only connecting, disconnecting, cancelling and the views lock it.
 class SessionRegistry {
  public:
-  // Assigns record->key.
-  void add_session(const std::shared_ptr<SessionRecord>& record);
+  // Assigns record->key. Throws 53300 if the role already has that many sessions.
+  void add_session(const std::shared_ptr<SessionRecord>& record, std::optional<std::uint32_t> role_connection_limit);
   void remove_session(const SessionRecord& record);
   // Null if absent.
   [[nodiscard]] std::shared_ptr<SessionRecord> find_session(std::int32_t process_id);
@@ -61,6 +61,7 @@ class SessionRegistry {
  private:
   std::mutex mutex_;
   absl::flat_hash_map<std::int32_t, std::shared_ptr<SessionRecord>> records_;
+  absl::flat_hash_map<Oid, std::uint32_t> session_counts_by_role_;
   std::int32_t last_process_id_ = 0;
 };
 

@@ -109,6 +109,15 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
   constexpr std::string_view threshold_name = "log_min_duration_statement";
   assign_setting(*settings, threshold_name,
                  normalize_setting(threshold_name, std::to_string(threshold.count())));
+  for (const auto& [stored_name, value] : role.settings) {
+    const std::string name = convert_to_lower_case(stored_name);
+    try {
+      assign_setting(*settings, name, normalize_setting(name, value));
+    } catch (const SqlError& error) {
+      // A time zone or setting that this node lacks must not lock the role out.
+      channel.send_notice("WARNING", error);
+    }
+  }
   environment.use_settings(settings);
   session.startup_settings = std::move(settings);
   for (const auto& [name, value] : request.settings) {
@@ -124,7 +133,7 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
   record.client_port = request.client_port;
   record.start_time = SystemClock().get_wall_time();
   record.request_termination = std::move(request_termination);
-  session.monitor.register_session();
+  session.monitor.register_session(role.is_superuser ? std::nullopt : role.connection_limit);
   record_ = &record;
 }
 

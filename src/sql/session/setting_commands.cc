@@ -192,6 +192,45 @@ void set_setting(SessionState& session, std::string_view setting_name,
   }
 }
 
+void apply_to_role_settings(SessionState& session, const PgQuery__VariableSetStmt& command,
+                            std::map<std::string, std::string>& role_settings) {
+  const Settings& settings = session.environment.get_settings();
+  const auto is_permitted = [&](std::string_view name) {
+    const SettingDefinition* definition = find_setting_definition(convert_to_lower_case(name));
+    return definition == nullptr || definition->access != SettingAccess::superuser ||
+           is_superuser(session.environment.get_catalog(), settings.get_current_role_oid());
+  };
+  if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) {
+    std::erase_if(role_settings, [&](const auto& entry) { return is_permitted(entry.first); });
+    return;
+  }
+  const std::string name = convert_to_lower_case(command.name);
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI || name == "role" ||
+      name == "session_authorization" ||
+      (definition != nullptr && definition->access == SettingAccess::transaction)) {
+    throw_unsupported(fmt::format("ALTER ROLE ... SET {}", command.name));
+  }
+  if (!is_permitted(name)) {
+    throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"",
+                    name);
+  }
+  const std::string stored_name = definition != nullptr ? std::string(definition->name) : name;
+  if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
+    role_settings[stored_name] = normalize_setting(name, join_arguments(command));
+  } else if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) {
+    role_settings[stored_name] =
+        normalize_setting(name, find_setting_value(settings, name).value_or(""));
+  } else if (role_settings.erase(stored_name) == 0 && definition == nullptr &&
+             name.find('.') == std::string::npos) {
+    throw_unknown_setting(name);
+  }
+  if (role_settings.size() > max_custom_setting_count / 2) {
+    throw_sql_error(SqlState::program_limit_exceeded, "a role cannot have more than {} settings",
+                    max_custom_setting_count / 2);
+  }
+}
+
 void apply_transaction_modes(SessionState& session, NodeList modes, std::string_view prefix) {
   for (const Node* mode : modes) {
     const std::string_view name = mode->def_elem->defname;

@@ -20,6 +20,9 @@ void set_setting(SessionState& session, std::string_view name,
                  std::optional<std::string_view> value, bool is_local);
 // Makes `role` the session's role, with no SET ROLE in effect.
 void assign_session_role(Settings& settings, const Role& role);
+// Applies the SET or RESET clause of ALTER ROLE to a Role::settings.
+void apply_to_role_settings(SessionState& session, const PgQuery__VariableSetStmt& command,
+                            std::map<std::string, std::string>& role_settings);
 
 // Applies the modes of BEGIN or SET TRANSACTION to the settings whose names start with `prefix`.
 void apply_transaction_modes(SessionState& session, std::span<const PgQuery__Node* const> modes,

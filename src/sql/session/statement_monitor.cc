@@ -32,8 +32,8 @@ StatementMonitor::~StatementMonitor() {
   }
 }
 
-void StatementMonitor::register_session() {
-  environment_.get_engine().sessions.add_session(record_);
+void StatementMonitor::register_session(std::optional<std::uint32_t> role_connection_limit) {
+  environment_.get_engine().sessions.add_session(record_, role_connection_limit);
   is_registered_ = true;
 }
 

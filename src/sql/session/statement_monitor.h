@@ -21,8 +21,8 @@ class StatementMonitor final : public TransactionClient {
   StatementMonitor(const StatementMonitor&) = delete;
   StatementMonitor& operator=(const StatementMonitor&) = delete;
 
-  // Lists the session, whose record the caller has filled in, until destruction.
-  void register_session();
+  // Lists the session, whose record the caller has filled in, until destruction. Throws 53300.
+  void register_session(std::optional<std::uint32_t> role_connection_limit);
   // Starts the timeout for a message's or a statement's work, and sets statement_time.
   void begin_work();
   void record_statement(const StatementPointer& statement);

@@ -36,6 +36,10 @@ class SessionUtilityClient final : public UtilityClient {
   }
   void write_copy_data(std::string_view line) override { session_.channel.send_copy_data(line); }
   void finish_copy_out() override { session_.channel.end_copy_out(); }
+  void edit_role_settings(std::map<std::string, std::string>& settings,
+                          const PgQuery__VariableSetStmt& command) override {
+    apply_to_role_settings(session_, command, settings);
+  }
 
  private:
   SessionState& session_;

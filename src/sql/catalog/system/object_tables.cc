@@ -67,17 +67,47 @@ Value get_password_expiry(const Role& role) {
                               : Value();
 }
 
+Value list_role_settings(const Role& role) {
+  std::vector<Value> assignments;
+  assignments.reserve(role.settings.size());
+  for (const auto& [name, value] : role.settings) {
+    assignments.push_back(Value::from_string(fmt::format("{}={}", name, value)));
+  }
+  return make_nullable_array(std::move(assignments));
+}
+
+void scan_role_settings(SystemScan& scan) {
+  for (const auto& [oid, role] : scan.catalog.get_roles()) {
+    if (!role->settings.empty()) {
+      scan.emit_row({oid, list_role_settings(*role)});
+    }
+  }
+}
+
+void scan_default_privileges(SystemScan& scan) {
+  for (const auto& [oid, role] : scan.catalog.get_roles()) {
+    for (const DefaultPrivileges& defaults : role->default_privileges) {
+      const Value list =
+          make_access_list(scan.catalog, defaults.access, get_all_privileges(defaults.target));
+      // The entry of a schema only adds to the global one, so it omits the owner.
+      const auto items = list.get_elements().subspan(defaults.schema_oid != 0 ? 1 : 0);
+      scan.emit_row({defaults.oid, oid, defaults.schema_oid, static_cast<char>(defaults.target),
+                     Value::from_array({items.begin(), items.end()})});
+    }
+  }
+}
+
 void scan_roles(SystemScan& scan) {
   for (const auto& [oid, role] : scan.catalog.get_roles()) {
     scan.emit_row({role->name, role->is_superuser, role->inherits_privileges,
-                   role->can_create_roles, role->can_login, get_password_expiry(*role), oid});
+                   role->can_create_roles, role->can_login, role->connection_limit ? std::int64_t{*role->connection_limit} : -1, get_password_expiry(*role), list_role_settings(*role), oid});
   }
 }
 
 void scan_users(SystemScan& scan) {
   for (const auto& [oid, role] : scan.catalog.get_roles()) {
     if (role->can_login) {
-      scan.emit_row({role->name, oid, role->is_superuser, get_password_expiry(*role)});
+      scan.emit_row({role->name, oid, role->is_superuser, get_password_expiry(*role), list_role_settings(*role)});
     }
   }
 }
@@ -132,13 +162,16 @@ std::vector<SystemTable> list_object_tables() {
        scan_enum_labels},
       {0, "pg_roles",
        "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool=f, "
-       "rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, "
-       "rolvaliduntil timestamptz, rolbypassrls bool=f, rolconfig _text=, oid oid",
+       "rolcanlogin bool, rolreplication bool=f, rolconnlimit int4, rolpassword text=********, "
+       "rolvaliduntil timestamptz, rolbypassrls bool=f, rolconfig _text, oid oid",
        scan_roles},
       {0, "pg_user",
        "usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f, "
-       "usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text=",
+       "usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text",
        scan_users},
+      {2964, "pg_db_role_setting", "setdatabase oid=0, setrole oid, setconfig _text", scan_role_settings},
+      {826, "pg_default_acl",
+       "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem", scan_default_privileges},
       {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool=f",
        scan_memberships},
       {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text",
@@ -195,9 +228,6 @@ std::vector<SystemTable> list_empty_tables() {
       {2605, "pg_cast",
        "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char"},
       {2607, "pg_conversion", "oid oid, conname name, connamespace oid, conowner oid"},
-      {2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text"},
-      {826, "pg_default_acl",
-       "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem"},
       {3466, "pg_event_trigger",
        "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, "
        "evttags _text"},
