@@ -7,13 +7,13 @@
 #include "common/random.h"
 #include "server/errors.h"
 #include "server/nodes_view.h"
+#include "server/allocator.h"
 
 namespace quorate {
 namespace {
 
 constexpr std::string_view status_page =
 #include "status_page.inc"
-#include "server/allocator.h"
     ;
 
 }  // namespace

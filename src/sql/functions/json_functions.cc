@@ -201,6 +201,15 @@ Value test_keys(const FunctionCall& call) {
   return Value::from_bool(requires_all);
 }
 
+std::string_view require_container(const FunctionCall& call, JsonKind required_kind) {
+  const std::string_view json = get_json_argument(call, 0);
+  if (get_json_kind(json) != required_kind) {
+    throw_sql_error(SqlState::invalid_parameter_value, "cannot call {} on a non-{}",
+                    call.function.definition->name, get_json_kind_name(required_kind));
+  }
+  return json;
+}
+
 class ChildGenerator final : public RowGenerator {
  public:
   // Rows have the key if `returns_keys`, and then the value if `value_type` is set.
@@ -233,11 +242,7 @@ std::unique_ptr<RowGenerator> generate_children(const FunctionCall& call) {
   if (returns_keys || call.function.result_type.is(types::text)) {
     get_decodable_json(call);
   }
-  const JsonKind required_kind = returns_keys ? JsonKind::object : JsonKind::array;
-  if (get_json_kind(get_json_argument(call, 0)) != required_kind) {
-    throw_sql_error(SqlState::invalid_parameter_value, "cannot call {} on a non-{}",
-                    call.function.definition->name, get_json_kind_name(required_kind));
-  }
+  require_container(call, returns_keys ? JsonKind::object : JsonKind::array);
   return std::make_unique<ChildGenerator>(
       call[0], returns_keys,
       returns_values ? std::optional(call.function.output_columns.back().type) : std::nullopt);
@@ -280,7 +285,7 @@ void register_for_type(FunctionRegistry& registry, Type type, const std::string&
   registry.add_set_returning_function(prefix + "object_keys", {type}, {{"", text}},
                                       generate_children<true, false>);
   registry.add_function(prefix + "array_length", {type}, int4, [](const FunctionCall& call) {
-    return Value::from_integer(std::ssize(list_required_children(call, JsonKind::array)));
+    return Value::from_integer(count_json_children(require_container(call, JsonKind::array)));
   });
   registry.add_function(prefix + "typeof", {type}, text, [](const FunctionCall& call) {
     return Value::from_string(get_json_kind_name(get_json_kind(get_json_argument(call, 0))));
