@@ -153,10 +153,12 @@ struct SqlServer::State final : DescriptorHandler {
     origin.is_same_host =
         origin.is_same_host || origin.address == describe_local_address(descriptor).address;
     const std::uint64_t open_count = context.open_connection_count;
-    origin.exceeds_connection_limit = open_count >= max_connection_count || descriptor_reserve.is_nearly_exhausted(descriptor);
+    origin.exceeds_connection_limit =
+        open_count >= max_connection_count || descriptor_reserve.is_nearly_exhausted(descriptor);
     ++(origin.exceeds_connection_limit ? context.refused_connection_count
                                        : context.accepted_connection_count);
-    const auto refusing_count = static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
+    const auto refusing_count =
+        static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
     if (open_count >= max_connection_count + refusing_count ||
         descriptor_reserve.is_nearly_exhausted(std::max(descriptor - refusing_count, 0))) {
       close(descriptor);

@@ -5,9 +5,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/random.h"
+#include "server/allocator.h"
 #include "server/errors.h"
 #include "server/nodes_view.h"
-#include "server/allocator.h"
 
 namespace quorate {
 namespace {
@@ -151,13 +151,17 @@ void Node::start_services() {
       std::make_unique<TransactionManager>(*replica_, data_directory_.get_storage());
   const std::filesystem::path temporary_directory = data_directory_.reset_temporary_directory();
   transaction_manager_->set_write_memory_limit(resources_.get_write_memory(), temporary_directory);
-  sql::EngineOptions engine_options{.slow_query_threshold = settings.slow_query_threshold,
-.plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
-.query_memory_size = resources_.get_query_memory(),
-// Storage gives up cache memory before a statement is refused.
-.measure_free_memory = [budget = resources_.memory_budget] { return measure_free_memory(budget) + static_cast<std::int64_t>(budget / 16); },
-                                    .temporary_directory = temporary_directory,
-                                    .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
+  sql::EngineOptions engine_options{
+      .slow_query_threshold = settings.slow_query_threshold,
+      .plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
+      .query_memory_size = resources_.get_query_memory(),
+      // Storage gives up cache memory before a statement is refused.
+      .measure_free_memory =
+          [budget = resources_.memory_budget] {
+            return measure_free_memory(budget) + static_cast<std::int64_t>(budget / 16);
+          },
+      .temporary_directory = temporary_directory,
+      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
   verifier_ = std::make_unique<Verifier>(*replica_, engine_->get_schema_service(), node_.name,
                                          settings.verify_interval, [this] {

@@ -20,7 +20,8 @@ std::vector<std::filesystem::path> list_control_groups(const std::filesystem::pa
     // A line is ID:CONTROLLERS:/GROUP. Version 2 of control groups lists no controller.
     const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
     const bool is_version_2 = fields.at(1).empty();
-    if (!is_version_2 && ("," + fields[1] + ",").find("," + controller + ",") == std::string::npos) {
+    if (!is_version_2 &&
+        ("," + fields[1] + ",").find("," + controller + ",") == std::string::npos) {
       continue;
     }
     const std::filesystem::path root =

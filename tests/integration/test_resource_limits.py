@@ -13,7 +13,7 @@ MEMORY_BUDGET = 512 << 20
 
 @pytest.fixture
 def node(create_cluster):
-    """A node whose peak memory must stay near its budget, which allows for the allocator's slack."""
+    """A node whose peak memory must stay within its budget and the allocator's slack."""
     [node] = create_cluster(node_count=1).initialize_cluster().nodes
     yield node
     status = Path(f"/proc/{node.process.pid}/status").read_text()
@@ -58,7 +58,9 @@ def test_open_cursors_are_counted(node, open_connections):
 
 def test_json_elements_are_streamed(node):
     document = "('[' || repeat('1,', 20000000) || '1]')::json"
-    assert node.execute_sql(f"SELECT count(*) FROM json_array_elements({document})") == [(20000001,)]
+    assert node.execute_sql(f"SELECT count(*) FROM json_array_elements({document})") == [
+        (20000001,)
+    ]
 
 
 @pytest.mark.parametrize(

@@ -34,8 +34,9 @@ TEST_F(SessionLimitTest, OutputParametersAndParsingAreCounted) {
   EXPECT_EQ(client.exchange(make_statement("SELECT length($1)", {std::string(3'000'000, 'x')}) +
                             sync_message),
             "1 E(53200) Z(I)");
-  EXPECT_EQ(client.run_query(fmt::format("SELECT 1 IN ({})", fmt::join(std::vector(20'000, 1), ","))),
-            "E(53200) Z(I)");
+  EXPECT_EQ(
+      client.run_query(fmt::format("SELECT 1 IN ({})", fmt::join(std::vector(20'000, 1), ","))),
+      "E(53200) Z(I)");
 }
 
 TEST_F(SessionLimitTest, PreparedStatementsGiveUpTheirPlansAndAreThenRefused) {

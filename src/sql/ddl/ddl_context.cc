@@ -179,7 +179,9 @@ std::optional<Relation> DdlContext::make_relation(const PgQuery__RangeVar& range
                   .schema_oid = schema.oid,
                   .name = std::string(name.name),
                   .kind = kind,
-                  .access = make_default_access(catalog, context.role_oid, schema.oid, kind == RelationKind::sequence ? GrantTarget::sequence : GrantTarget::table)};
+                  .access = make_default_access(
+                      catalog, context.role_oid, schema.oid,
+                      kind == RelationKind::sequence ? GrantTarget::sequence : GrantTarget::table)};
 }
 
 void DdlContext::require_unused_class_name(Oid schema_oid, std::string_view name) const {

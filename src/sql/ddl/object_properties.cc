@@ -84,7 +84,9 @@ void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement) 
     return;
   }
   ddl.editor.put_descriptor(
-      Schema{.oid = ddl.editor.allocate_oid(), .name = name, .access = make_default_access(ddl.catalog, owner_oid, 0, GrantTarget::schema)});
+      Schema{.oid = ddl.editor.allocate_oid(),
+             .name = name,
+             .access = make_default_access(ddl.catalog, owner_oid, 0, GrantTarget::schema)});
 }
 
 void change_relation_owner(DdlContext& ddl, const Relation& relation,

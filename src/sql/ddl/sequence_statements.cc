@@ -2,9 +2,9 @@
 
 #include <map>
 
+#include "sql/catalog/privileges.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/table/sequences.h"
-#include "sql/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -150,7 +150,8 @@ Oid create_column_sequence(DdlContext& ddl, const Relation& table, ColumnIndex c
                     .schema_oid = table.schema_oid,
                     .name = ddl.choose_name(table, std::span(&owner.name, 1), "seq"),
                     .kind = RelationKind::sequence,
-                    .access = make_default_access(ddl.catalog, table.access.owner, table.schema_oid, GrantTarget::sequence)};
+                    .access = make_default_access(ddl.catalog, table.access.owner, table.schema_oid,
+                                                  GrantTarget::sequence)};
   for (const Node* option : options) {
     if (std::string_view(option->def_elem->defname) == "sequence_name") {
       relation.name = get_name(get_list_items(*option->def_elem->arg)).name;

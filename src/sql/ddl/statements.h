@@ -58,7 +58,8 @@ void drop_roles(DdlContext& ddl, const PgQuery__DropRoleStmt& statement);
 void grant_roles(DdlContext& ddl, const PgQuery__GrantRoleStmt& statement);
 
 // grants.cc
-void alter_default_privileges(DdlContext& ddl, const PgQuery__AlterDefaultPrivilegesStmt& statement);
+void alter_default_privileges(DdlContext& ddl,
+                              const PgQuery__AlterDefaultPrivilegesStmt& statement);
 void drop_default_privileges(DdlContext& ddl, Oid schema_oid);
 void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement);
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <utility>
 
-#include "sql/types/evaluation_context.h"
 #include "runtime/fiber.h"
+#include "sql/types/evaluation_context.h"
 
 namespace quorate {
 class Transaction;

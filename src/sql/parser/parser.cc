@@ -13,9 +13,9 @@
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
 #include "sql/parser/tree_arena.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
-#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 

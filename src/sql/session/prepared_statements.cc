@@ -43,8 +43,7 @@ PreparedStatement& PreparedStatementSet::resolve_statement(std::string_view name
   throw SqlError(std::move(error));
 }
 
-void PreparedStatementSet::check_new_statement(std::string_view name,
-                                               std::string_view text) const {
+void PreparedStatementSet::check_new_statement(std::string_view name, std::string_view text) const {
   const QueryMemoryPool& pool = memory_.prepared_statements;
   if ((name.empty() ? 0 : memory_size_) + name.size() + text.size() > uncharged_memory_size &&
       pool.used_byte_count > pool.capacity + (name.empty() ? memory_size_ : 0)) {

@@ -11,8 +11,8 @@
 #include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
-#include "sql/types/value_io.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {

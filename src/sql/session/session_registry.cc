@@ -8,7 +8,8 @@
 
 namespace quorate::sql {
 
-void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record, std::optional<std::uint32_t> role_connection_limit) {
+void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record,
+                                  std::optional<std::uint32_t> role_connection_limit) {
   QUORATE_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&record->key.secret),
                             sizeof(record->key.secret)) == 1,
                  "RAND_bytes() failed");

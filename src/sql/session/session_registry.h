@@ -50,7 +50,8 @@ struct SessionRecord {
 class SessionRegistry {
  public:
   // Assigns record->key. Throws 53300 if the role already has that many sessions.
-  void add_session(const std::shared_ptr<SessionRecord>& record, std::optional<std::uint32_t> role_connection_limit);
+  void add_session(const std::shared_ptr<SessionRecord>& record,
+                   std::optional<std::uint32_t> role_connection_limit);
   void remove_session(const SessionRecord& record);
   // Null if absent.
   [[nodiscard]] std::shared_ptr<SessionRecord> find_session(std::int32_t process_id);

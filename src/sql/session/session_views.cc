@@ -119,21 +119,20 @@ void list_sessions(StatementContext& context, RowSink emit_row) {
     lock.unlock();
     const bool is_in_transaction =
         activity.is_running || activity.status != TransactionStatus::idle;
-    std::vector<Value> row{
-        make_count(database_oid),
-        make_text(database_name),
-        Value::from_integer(record->key.process_id),
-        make_count(record->role_oid),
-        make_text(record->user_name),
-        make_text(activity.application_name),
-        make_text(record->client_address),
-        make_count(record->client_port),
-        make_timestamp(record->start_time),
-        is_in_transaction ? make_timestamp(activity.transaction_time) : Value(),
-        make_timestamp(activity.statement_time),
-        make_text(get_state_name(activity)),
-        make_text(activity.statement_text),
-        make_text("client backend")};
+    std::vector<Value> row{make_count(database_oid),
+                           make_text(database_name),
+                           Value::from_integer(record->key.process_id),
+                           make_count(record->role_oid),
+                           make_text(record->user_name),
+                           make_text(activity.application_name),
+                           make_text(record->client_address),
+                           make_count(record->client_port),
+                           make_timestamp(record->start_time),
+                           is_in_transaction ? make_timestamp(activity.transaction_time) : Value(),
+                           make_timestamp(activity.statement_time),
+                           make_text(get_state_name(activity)),
+                           make_text(activity.statement_text),
+                           make_text("client backend")};
     if (includes_counters) {
       row.insert(row.end(), {make_count(activity.statement_count), make_count(activity.error_count),
                              make_count(activity.conflict_count),

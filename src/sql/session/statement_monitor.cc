@@ -15,7 +15,8 @@ constexpr std::uint32_t max_slow_log_lines_per_second = 10;
 
 }  // namespace
 
-StatementMonitor::StatementMonitor(StatementEnvironment& environment) : environment_(environment), memory_(environment.get_engine().memory) {
+StatementMonitor::StatementMonitor(StatementEnvironment& environment)
+    : environment_(environment), memory_(environment.get_engine().memory) {
   environment.get_evaluation().check_interrupts = [this] {
     interrupt_check_count_ += check_time_slice() ? 0 : 1;
     throw_if_interrupted();
@@ -121,8 +122,7 @@ void StatementMonitor::log_slow_request(std::string_view statement_text) {
         "slow query: duration_ms={:.1f} pid={} user={:?} client_address={} statement_count={} "
         "last_statement={:?}",
         static_cast<double>(request_duration_.count()) / 1000, record_->key.process_id,
-        record_->user_name, record_->client_address, request_statement_count_,
-        statement_text);
+        record_->user_name, record_->client_address, request_statement_count_, statement_text);
   }
 }
 

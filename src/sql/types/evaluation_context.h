@@ -74,7 +74,8 @@ class EvaluationContext {
   // Optional. Called before an effect that no rollback undoes. It throws unless the transaction's
   // reads are current, and keeps the transaction from running again afterwards.
   std::function<void()> begin_irreversible_effect;
-  // Optional, and needs check_interrupts. Throws 53200 unless that many more bytes may be allocated.
+  // Optional, and needs check_interrupts. Throws 53200 unless that many more bytes may be
+  // allocated.
   std::function<void(std::size_t)> check_memory;
 
   [[nodiscard]] const ValueSettings& get_settings() const {

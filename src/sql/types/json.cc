@@ -7,10 +7,10 @@
 #include <boost/json/src.hpp>
 #include <fmt/format.h>
 
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/numeric.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
-#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {

@@ -3,8 +3,8 @@
 #include <new>
 #include <utility>
 
-#include "sql/types/sql_error.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/sql_error.h"
 
 namespace quorate::sql {
 

@@ -100,14 +100,17 @@ void scan_default_privileges(SystemScan& scan) {
 void scan_roles(SystemScan& scan) {
   for (const auto& [oid, role] : scan.catalog.get_roles()) {
     scan.emit_row({role->name, role->is_superuser, role->inherits_privileges,
-                   role->can_create_roles, role->can_login, role->connection_limit ? std::int64_t{*role->connection_limit} : -1, get_password_expiry(*role), list_role_settings(*role), oid});
+                   role->can_create_roles, role->can_login,
+                   role->connection_limit ? std::int64_t{*role->connection_limit} : -1,
+                   get_password_expiry(*role), list_role_settings(*role), oid});
   }
 }
 
 void scan_users(SystemScan& scan) {
   for (const auto& [oid, role] : scan.catalog.get_roles()) {
     if (role->can_login) {
-      scan.emit_row({role->name, oid, role->is_superuser, get_password_expiry(*role), list_role_settings(*role)});
+      scan.emit_row({role->name, oid, role->is_superuser, get_password_expiry(*role),
+                     list_role_settings(*role)});
     }
   }
 }
@@ -169,9 +172,11 @@ std::vector<SystemTable> list_object_tables() {
        "usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f, "
        "usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text",
        scan_users},
-      {2964, "pg_db_role_setting", "setdatabase oid=0, setrole oid, setconfig _text", scan_role_settings},
+      {2964, "pg_db_role_setting", "setdatabase oid=0, setrole oid, setconfig _text",
+       scan_role_settings},
       {826, "pg_default_acl",
-       "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem", scan_default_privileges},
+       "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem",
+       scan_default_privileges},
       {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool=f",
        scan_memberships},
       {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text",
