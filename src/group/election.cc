@@ -153,6 +153,30 @@ std::optional<View> Election::count_promises() {
   return std::nullopt;
 }
 
+bool Election::should_repeat_split_vote() const {
+  const Epoch epoch = context_.get_promised_epoch();
+  const auto can_win = [&](BootId candidate_boot) {
+    // The sequencer that is being replaced still counts as reachable.
+    return context_.nodes.has_voter_quorum(get_view(), [&](const MemberStatus& status) {
+      return status.role != Role::sequencer &&
+             (status.durable_promised_epoch < epoch || status.promised_boot == candidate_boot);
+    });
+  };
+  bool has_other_candidate = false;
+  for (const auto& [node, peer] : context_.nodes.get_peers()) {
+    const MemberStatus& status = peer.get_status();
+    if (peer.is_reachable() && status.role == Role::candidate && status.promised_epoch == epoch) {
+      if (can_win(peer.get_boot()) ||
+          std::pair(status.last_position, node) >
+              std::pair(context_.get_last_position(), context_.identity.node)) {
+        return false;
+      }
+      has_other_candidate = true;
+    }
+  }
+  return has_other_candidate && !can_win(context_.identity.boot) && !requires_unanimous_election();
+}
+
 View Election::make_elected_view(bool is_unanimous) {
   View view = get_view();
   view.sequencer = context_.identity.node;

@@ -46,6 +46,8 @@ class Election {
   [[nodiscard]] Epoch select_next_epoch() const;
   // If the promises elect this node, returns the view from which its epoch starts.
   [[nodiscard]] std::optional<View> count_promises();
+  // True if no candidate can win this epoch any more, and this node is the best of them.
+  [[nodiscard]] bool should_repeat_split_vote() const;
   [[nodiscard]] bool has_timed_out() const { return context_.current_time >= deadline_; }
 
  private:

@@ -314,7 +314,7 @@ void GroupMember::update_own_status() {
       .promised_epoch = state.promised_epoch,
       .durable_promised_epoch = synced.promised_epoch,
       .promised_boot = synced.promised_boot,
-      .has_sequencer = has_live_sequencer(),
+      .has_sequencer = !is_election_needed(),
       .is_starting = election_.is_starting(),
       .is_verified = is_verified(),
       .base_position = log.get_base_position(),
@@ -393,7 +393,7 @@ void GroupMember::evaluate_role() {
 }
 
 void GroupMember::evaluate_follower() {
-  if (has_live_sequencer()) {
+  if (!is_election_needed()) {
     election_.reset_eligibility();
     const MemberStatus& status = get_peers().at(sequencer_).get_status();
     if (status.successor == context_.identity.node &&
@@ -413,6 +413,8 @@ void GroupMember::evaluate_follower() {
 void GroupMember::evaluate_candidate() {
   if (std::optional<View> view = election_.count_promises()) {
     open_epoch(*std::move(view));
+  } else if (election_.should_repeat_split_vote()) {
+    start_candidacy(candidacy_reason_);
   } else if (election_.has_timed_out()) {
     resign_role("the election timed out");
   }

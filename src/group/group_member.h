@@ -39,6 +39,11 @@ class GroupMember {
   // Throws DecodeError for a malformed batch.
   void handle_message(NodeId sender, BootId sender_boot, const GroupMessage& message);
   void confirm_log_write();
+  // Whether the links currently report get_sequencer() as silent. If a quorum's do, they elect
+  // another one without waiting for suspicion_timeout.
+  void set_sequencer_silent(bool is_silent) {
+    silent_sequencer_ = is_silent ? sequencer_ : NodeId{};
+  }
   void set_service_status(const ServiceStatus& status) { service_status_ = status; }
   [[nodiscard]] GroupEffects take_effects();
 
@@ -127,6 +132,9 @@ class GroupMember {
   void update_own_status();
   void send_heartbeats();
 
+  [[nodiscard]] bool is_election_needed() const {
+    return !has_live_sequencer() || sequencer_ == silent_sequencer_;
+  }
   void evaluate_role();
   void evaluate_follower();
   void evaluate_candidate();
@@ -147,6 +155,7 @@ class GroupMember {
 
   Role role_ = Role::follower;
   NodeId sequencer_;
+  NodeId silent_sequencer_;
   std::string candidacy_reason_;
   bool is_view_check_due_ = false;
 

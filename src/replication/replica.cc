@@ -84,6 +84,8 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
 }
 
 void Replica::Implementation::handle_tick() {
+  context_.group.set_sequencer_silent(
+      context_.environment.network.is_peer_silent(context_.group.get_sequencer()));
   context_.group.handle_tick();
   std::optional<SequenceNumber> pin = donor_.update_pins();
   if (archive_pin_) {

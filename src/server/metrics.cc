@@ -102,6 +102,9 @@ void add_link_metrics(const LinkStatistics& link, MetricSet& metrics) {
     metrics.add_value("quorate_link_round_trip_seconds", "Round trip to the peer",
                       *link.round_trip_time, labels);
   }
+  metrics.add_value("quorate_link_silence_timeout_seconds",
+                    "Silence after which the peer is suspected, if it is the sequencer",
+                    link.silence_timeout, labels);
   metrics.add_value("quorate_link_sent_bytes_total", "Bytes sent", link.sent_byte_count, labels);
   metrics.add_value("quorate_link_received_bytes_total", "Bytes received", link.received_byte_count,
                     labels);

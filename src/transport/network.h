@@ -71,6 +71,8 @@ class Network {
   // Later handshakes with a release that does not support `version` fail, and tell it why.
   virtual void set_cluster_version(ClusterVersion /*version*/) {}
   virtual void set_receiver(Receiver receiver) = 0;
+  // True while no packet of `peer` has arrived, on any route, for unusually long.
+  [[nodiscard]] virtual bool is_peer_silent(NodeId peer) const = 0;
   // The latest message version that `peer` has announced, or base_message_version. After the peer
   // restarts, the value can briefly be that of its previous process.
   [[nodiscard]] virtual std::uint32_t get_message_version(NodeId peer) const = 0;

@@ -115,6 +115,12 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void set_receiver(Receiver receiver) override { deliveries_->set_receiver(std::move(receiver)); }
 
+  bool is_peer_silent(NodeId peer) const override {
+    const std::lock_guard lock(mutex_);
+    const auto position = shared_peers_.find(peer);
+    return position != shared_peers_.end() && position->second.is_silent;
+  }
+
   std::uint32_t get_message_version(NodeId peer) const override {
     const std::lock_guard lock(mutex_);
     const auto position = shared_peers_.find(peer);
@@ -142,6 +148,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   // What other threads may know about a peer.
   struct SharedPeer {
     std::uint32_t message_version = base_message_version;
+    bool is_silent = false;
     LinkStatistics statistics;
   };
   struct Link {
@@ -352,6 +359,7 @@ class UdpPeerNetwork final : public PeerNetwork,
         continue;
       }
       position->second.message_version = protocol_.get_session(peer).get_message_version();
+      position->second.is_silent = protocol_.get_session(peer).get_silence_detector().is_silent();
       if (is_statistics_due) {
         position->second.statistics = collect_statistics(link);
       }
@@ -368,6 +376,7 @@ class UdpPeerNetwork final : public PeerNetwork,
             .is_connected = static_cast<bool>(next_hop),
             .relay_name = next_hop && next_hop != peer ? links_.at(next_hop).address.name : "",
             .round_trip_time = next_hop ? session.get_path().get_round_trip_time() : std::nullopt,
+            .silence_timeout = session.get_silence_detector().get_timeout(get_current_time()),
             .datagram_byte_count = session.get_datagram_byte_count(),
             .sent_byte_count = counters.sent_byte_count,
             .received_byte_count = counters.received_byte_count,

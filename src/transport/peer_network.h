@@ -33,6 +33,7 @@ struct LinkStatistics {
   bool is_connected = false;
   std::string relay_name;  // Empty if the route is direct.
   std::optional<Duration> round_trip_time;
+  Duration silence_timeout{};
   std::size_t datagram_byte_count = 0;  // The largest that the route is known to carry.
   std::uint64_t sent_byte_count = 0;
   std::uint64_t received_byte_count = 0;

@@ -43,6 +43,7 @@ PeerSession::PeerSession(NodeId local_node, SessionId local_session_id, NodeId p
       output_(output),
       discard_time_(now + unreachable_timeout),
       last_contact_time_(now),
+      silence_detector_(now),
       senders_{ReliableSender(stream_congestion), ReliableSender(transfer_congestion)} {}
 
 void PeerSession::enqueue_message(Channel channel, SharedBytes message, MonotonicTime now) {
@@ -65,6 +66,7 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
     discard_time_ = now + unreachable_timeout;
   }
   last_contact_time_ = now;
+  silence_detector_.record_packet(arrival_time);
   if (header.session_id != inbound_.feedback.session_id) {
     inbound_ = {.feedback = {.session_id = header.session_id}};
     restart_path(now);
@@ -169,6 +171,7 @@ void PeerSession::restart_path(MonotonicTime now) {
 }
 
 void PeerSession::transmit_blocks(MonotonicTime now) {
+  silence_detector_.update(now);
   const std::size_t datagram_byte_count = get_datagram_byte_count();
   control_sender_.transmit_blocks(datagram_byte_count, [&](const OutboundBlock& block) {
     transmit_block(Channel::control, block, now);
@@ -284,8 +287,10 @@ MonotonicTime PeerSession::get_report_deadline() const {
 }
 
 MonotonicTime PeerSession::get_transmit_deadline() const {
-  return next_hop_ ? std::min(senders_[0].get_deadline(), senders_[1].get_deadline())
-                   : MonotonicTime::max();
+  const MonotonicTime deadline =
+      silence_detector_.is_silent() ? MonotonicTime::max() : silence_detector_.get_deadline();
+  return next_hop_ ? std::min({deadline, senders_[0].get_deadline(), senders_[1].get_deadline()})
+                   : deadline;
 }
 
 std::size_t PeerSession::get_queued_byte_count(Channel channel) const {

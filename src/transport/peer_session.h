@@ -9,6 +9,7 @@
 #include "transport/channel_sender.h"
 #include "transport/path_estimator.h"
 #include "transport/path_mtu.h"
+#include "transport/silence_detector.h"
 
 namespace quorate {
 
@@ -64,6 +65,7 @@ class PeerSession {
   [[nodiscard]] std::size_t get_datagram_byte_count() const {
     return inbound_.path_mtu.get_datagram_byte_count();
   }
+  [[nodiscard]] const SilenceDetector& get_silence_detector() const { return silence_detector_; }
   [[nodiscard]] const PathEstimator& get_path() const { return path_; }
 
  private:
@@ -103,6 +105,7 @@ class PeerSession {
   MonotonicTime last_control_time_;
   double min_loss_probability_ = 0;
   PathEstimator path_;
+  SilenceDetector silence_detector_;
   ControlSender control_sender_;
   std::array<ReliableSender, reliable_channels.size()> senders_;
   std::uint64_t sent_shard_count_ = 0;

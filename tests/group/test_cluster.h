@@ -60,6 +60,14 @@ class TestCluster {
   void stall_disk(std::size_t index, Duration duration) {
     nodes_[index].stall_end_time = now_ + duration;
   }
+  // The node does nothing for `duration`.
+  void pause_node(std::size_t index, Duration duration) {
+    nodes_[index].pause_end_time = now_ + duration;
+  }
+  // The node's links report a sequencer that has sent nothing for `timeout` as silent.
+  void set_silence_timeout(std::size_t index, Duration timeout) {
+    nodes_[index].silence_timeout = timeout;
+  }
   // Release 0.1 exchanges heartbeats without the extension.
   void set_earlier_release(std::size_t index, bool is_earlier) {
     is_earlier_release_[get_id(index)] = is_earlier;
@@ -77,7 +85,9 @@ class TestCluster {
   void advance_time(Duration duration) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += step_duration) {
       for (Node& node : nodes_) {
-        run_node(node);
+        if (now_ >= node.pause_end_time) {
+          run_node(node);
+        }
       }
     }
   }
@@ -96,6 +106,9 @@ class TestCluster {
     bool has_outstanding_write = false;
     DurableState durable_state;
     MonotonicTime stall_end_time;
+    MonotonicTime pause_end_time;
+    Duration silence_timeout = Duration::max();
+    std::map<NodeId, MonotonicTime> arrival_times;
   };
 
   [[nodiscard]] NodeId get_id(std::size_t index) const {
@@ -123,9 +136,13 @@ class TestCluster {
     std::multimap<MonotonicTime, Arrival>& arrivals = arrivals_[member.get_identity().node];
     for (; !arrivals.empty() && arrivals.begin()->first <= now_; arrivals.erase(arrivals.begin())) {
       const Arrival& arrival = arrivals.begin()->second;
+      node.arrival_times[arrival.sender.node] = now_;
       member.handle_message(arrival.sender.node, arrival.sender.boot, arrival.message);
     }
     if (is_due(tick_interval)) {
+      member.set_sequencer_silent(member.get_role() == Role::follower &&
+                                  now_ - node.arrival_times[member.get_sequencer()] >
+                                      node.silence_timeout);
       member.handle_tick();
     }
     if (member.can_order() && is_due(entry_interval)) {

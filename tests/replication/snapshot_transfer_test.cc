@@ -35,6 +35,7 @@ struct RecordingNetwork final : Network {
   }
   void set_peers(std::vector<PeerAddress>) override {}
   void set_receiver(Receiver) override {}
+  [[nodiscard]] bool is_peer_silent(NodeId) const override { return false; }
   [[nodiscard]] std::uint32_t get_message_version(NodeId) const override { return 1; }
 
   std::vector<PeerMessage> messages;

@@ -12,6 +12,9 @@
 namespace quorate::simulation {
 namespace {
 
+// One lost heartbeat is a false alarm.
+constexpr Duration silence_timeout = std::chrono::milliseconds(180);
+
 bool has_base_message_version(const SharedBytes& message) {
   if (Decoder(message).read_varint() != Envelope::current_format_version) {
     return false;
@@ -53,6 +56,12 @@ void SimulatedNetwork::Endpoint::send(std::span<const NodeId> destinations, Chan
       network_.transmit(node_index_, receiver, channel, message);
     }
   }
+}
+
+bool SimulatedNetwork::Endpoint::is_peer_silent(NodeId peer) const {
+  const auto arrival = arrival_times_.find(peer);
+  return arrival != arrival_times_.end() &&
+         network_.scheduler_.get_time() - arrival->second > silence_timeout;
 }
 
 std::uint32_t SimulatedNetwork::Endpoint::get_message_version(NodeId peer) const {
@@ -117,6 +126,7 @@ void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
   if (endpoint == nullptr || !endpoint->peers_[sender] || !endpoint->receiver_) {
     return;
   }
+  endpoint->arrival_times_[node_ids_[sender]] = scheduler_.get_time();
   endpoint->peer_message_versions_[node_ids_[sender]] = sender_message_version;
   if (endpoint->message_version_ == base_message_version && !has_base_message_version(message)) {
     return;

@@ -32,6 +32,7 @@ class SimulatedNetwork {
     void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override;
     void set_peers(std::vector<PeerAddress> peers) override;
     void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+    [[nodiscard]] bool is_peer_silent(NodeId peer) const override;
     [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const override;
 
    private:
@@ -43,6 +44,7 @@ class SimulatedNetwork {
     std::uint32_t message_version_;
     // Of the process whose message arrived last, so it can be outdated.
     std::map<NodeId, std::uint32_t> peer_message_versions_;
+    std::map<NodeId, Duration> arrival_times_;
     NodeSet peers_;
     Receiver receiver_;
   };

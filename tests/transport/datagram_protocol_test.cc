@@ -302,6 +302,42 @@ TEST(DatagramProtocolTest, LargestMessageLeavesRoomForLaterOnes) {
   EXPECT_EQ(deliveries[1].message.get_view(), "next");
 }
 
+// How long node 0 takes to report node 1 as silent, after their link is cut for `duration`.
+std::optional<Duration> measure_detection(Scenario& scenario, Duration duration) {
+  std::optional<Duration> detection_delay;
+  scenario.get_link(1, 0).loss_probability = 1;
+  for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+    scenario.advance_time(1ms);
+    if (!detection_delay && scenario.get_sender().get_silence_detector().is_silent()) {
+      detection_delay = elapsed;
+    }
+  }
+  scenario.get_link(1, 0).loss_probability = 0;
+  scenario.advance_time(500ms);
+  return detection_delay;
+}
+
+TEST(SilenceTest, FalseAlarmLengthensTheTimeoutForAWhileAndAnOutageDoesNot) {
+  Scenario scenario;
+  scenario.advance_time(30s);
+  EXPECT_LE(measure_detection(scenario, 3s).value(), 75ms);
+  EXPECT_LE(measure_detection(scenario, 150ms).value(), 75ms);
+  EXPECT_EQ(measure_detection(scenario, 250ms), std::nullopt);
+  scenario.advance_time(30s);
+  EXPECT_LE(measure_detection(scenario, 150ms).value(), 75ms);
+}
+
+TEST(SilenceTest, LateThreadsRaiseNoAlarm) {
+  for (const Duration max_wake_interval : {10ms, 40ms, 100ms, 300ms}) {
+    Scenario scenario;
+    scenario.set_max_wake_interval(max_wake_interval);
+    for (Duration elapsed{}; elapsed < 60s; elapsed += 1ms) {
+      scenario.advance_time(1ms);
+      ASSERT_FALSE(scenario.get_sender().get_silence_detector().is_silent());
+    }
+  }
+}
+
 TEST(PathMtuTest, DatagramSizeFollowsThePathInBothDirections) {
   Scenario scenario;
   for (const auto& [limit, expected_byte_count] :
