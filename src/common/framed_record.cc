@@ -7,12 +7,11 @@ namespace {
 
 // Layout, little-endian: checksum:8 body_size:4 version:4 body. The checksum is XXH3 of the body,
 // seeded with the version.
-constexpr std::uint32_t format_version = 1;
 constexpr std::size_t prefix_size = 16;
 
 }  // namespace
 
-std::string frame_record(std::string_view body) {
+std::string frame_record(std::string_view body, std::uint32_t format_version) {
   std::string record;
   Encoder encoder(record);
   encoder.write_fixed(XXH3_64bits_withSeed(body.data(), body.size(), format_version));
@@ -23,7 +22,8 @@ std::string frame_record(std::string_view body) {
 }
 
 absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
-                                             std::string_view path) {
+                                             std::string_view path,
+                                             std::uint32_t max_format_version) {
   const auto make_error = [&](std::string_view problem) {
     return absl::DataLossError(
         fmt::format("\"{}\" has a {} record at offset {}", path, problem, offset));
@@ -44,10 +44,10 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
   if (checksum != XXH3_64bits_withSeed(body.data(), body.size(), version)) {
     return make_error("corrupt");
   }
-  if (version != format_version) {
+  if (version == 0 || version > max_format_version) {
     return absl::FailedPreconditionError(
         fmt::format("\"{}\" has format version {}; this release supports version {}", path, version,
-                    format_version));
+                    max_format_version));
   }
   return std::move(body);
 }

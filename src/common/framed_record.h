@@ -11,16 +11,18 @@
 
 namespace quorate {
 
-std::string frame_record(std::string_view body);
+std::string frame_record(std::string_view body, std::uint32_t format_version = 1);
 
-// Returns DataLoss if the record is truncated or corrupt, and FailedPrecondition if it has another
-// format version. `path` is for messages.
+// Returns DataLoss if the record is truncated or corrupt, and FailedPrecondition if its format
+// version exceeds max_format_version. `path` is for messages.
 absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
-                                             std::string_view path);
+                                             std::string_view path,
+                                             std::uint32_t max_format_version = 1);
 
 template <typename T>
-absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view path) {
-  QUORATE_DECLARE_OR_RETURN(body, read_record_body(file, offset, path));
+absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view path,
+                              std::uint32_t max_format_version = 1) {
+  QUORATE_DECLARE_OR_RETURN(body, read_record_body(file, offset, path, max_format_version));
   try {
     return decode<T>(body);
   } catch (const DecodeError& error) {

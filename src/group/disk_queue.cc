@@ -40,7 +40,7 @@ void DiskQueue::clear_restored_flag() {
 }
 
 void DiskQueue::store_peer_record(NodeId node, const PeerRecord& record) {
-  is_state_dirty_ |= std::exchange(state_.peer_records[node], record) != record;
+  has_changed_peer_records_ |= std::exchange(state_.peer_records[node], record) != record;
 }
 
 void DiskQueue::append_batch(const Batch& batch) {
@@ -86,11 +86,16 @@ std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime c
     state_.format_version = version;
     is_state_dirty_ = true;
   }
-  if (outstanding_write_ || (!is_state_dirty_ && pending_write_.is_empty())) {
+  const bool is_sync_needed = is_state_dirty_ || !pending_write_.is_empty();
+  if (outstanding_write_ || (!is_sync_needed && !has_changed_peer_records_)) {
     return std::nullopt;
   }
-  if (std::exchange(is_state_dirty_, false)) {
+  if (is_sync_needed) {
+    last_sync_time_ = current_time;
+  }
+  if (std::exchange(has_changed_peer_records_, false) || is_state_dirty_) {
     pending_write_.state = state_;
+    pending_write_.is_state_deferrable = !std::exchange(is_state_dirty_, false);
   }
   outstanding_write_ = {
       .start_time = current_time,

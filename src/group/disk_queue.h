@@ -31,6 +31,10 @@ class DiskQueue {
   void store_peer_record(NodeId node, const PeerRecord& record);
   // Writes the state again, although it may be unchanged.
   void request_write() { is_state_dirty_ = true; }
+  // The same, unless a write that waits for the disk has started since `time`.
+  void request_write_if_idle_since(MonotonicTime time) {
+    is_state_dirty_ |= last_sync_time_ < time;
+  }
 
   void append_batch(const Batch& batch);
   void truncate_after(SequenceNumber sequence_number);
@@ -68,6 +72,8 @@ class DiskQueue {
   BootId promised_boot_;
   LogIndex log_;
   bool is_state_dirty_ = false;
+  bool has_changed_peer_records_ = false;
+  MonotonicTime last_sync_time_;
   LogWrite pending_write_;
   std::optional<OutstandingWrite> outstanding_write_;
   std::size_t unwritten_byte_count_ = 0;

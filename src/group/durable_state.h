@@ -32,6 +32,8 @@ struct LogWrite {
   std::optional<LogPosition> reset_position;
   std::optional<SequenceNumber> truncation_sequence_number;
   std::vector<Batch> batches;
+  // Only the peer records in `state` have changed, and nothing waits for them to be durable.
+  bool is_state_deferrable = false;
 
   [[nodiscard]] bool is_empty() const {
     return !state && !reset_position && !truncation_sequence_number && batches.empty();

@@ -47,7 +47,7 @@ void GroupMember::handle_tick() {
     next_record_time_ = context_.current_time + context_.options.peer_record_interval;
     // Only a write reveals a stalled disk, and a sequencer without a quorum orders nothing.
     if (role_ == Role::sequencer) {
-      disk.request_write();
+      disk.request_write_if_idle_since(context_.current_time - context_.options.stall_timeout);
     }
     for (const auto& [node, peer] : get_peers()) {
       disk.store_peer_record(node, peer.get_record());

@@ -1,11 +1,13 @@
 #include "log/log.h"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <mutex>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
+#include <xxhash.h>
 
 #include "common/assert.h"
 #include "common/removed_files.h"
@@ -62,7 +64,7 @@ class Log::Implementation {
   [[nodiscard]] LogState get_state() const {
     const std::lock_guard lock(state_mutex_);
     return {segments_.front().descriptor.base_position, summary_.last_position,
-            summary_.epoch_starts, Batch::parse_prefix(summary_.last_view_batch)};
+            summary_.epoch_starts};
   }
 
   [[nodiscard]] LogPosition get_base_position() const {
@@ -86,7 +88,7 @@ class Log::Implementation {
         parts.push_back(batches[parts.size()].get_bytes().get_view());
         end_offset += parts.back().size();
       }
-      QUORATE_RETURN_IF_ERROR(active_file_->write(write_offset_, parts));
+      QUORATE_RETURN_IF_ERROR(write_batches(parts));
       publish_batches(batches.first(parts.size()));
       batches = batches.subspan(parts.size());
     }
@@ -175,11 +177,19 @@ class Log::Implementation {
   absl::Status write_metadata(std::string_view metadata) {
     QUORATE_ASSERT(metadata.size() <= max_metadata_size, "metadata size={}", metadata.size());
     const std::lock_guard manifest_lock(manifest_mutex_);
+    (void)take_deferred_metadata();
     manifest_.metadata = metadata;
     manifest_.condition = LogCondition::intact;
     manifest_.description.clear();
     return manifest_store_.store(manifest_);
   }
+
+  void write_metadata_later(std::string metadata) {
+    const std::lock_guard lock(state_mutex_);
+    deferred_metadata_ = std::move(metadata);
+  }
+
+  void enable_recycling(std::uint64_t random_seed) { checksum_mask_seed_ = random_seed; }
 
   absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number, std::size_t max_bytes) {
     std::unique_lock lock(state_mutex_);
@@ -216,10 +226,18 @@ class Log::Implementation {
     std::unique_lock lock(state_mutex_);
     const SegmentDescriptor active = segments_.back().descriptor;
     const std::uint64_t first_id = segments_.front().descriptor.id;
+    const std::uint64_t remaining_size =
+        options_.segment_size - std::min(options_.segment_size, active.end_offset);
+    const bool is_recycling_expected = can_recycle() &&
+                                       is_oldest_segment_evictable(first_required) &&
+                                       sum_segment_sizes() + remaining_size > retention_bytes;
     lock.unlock();
     drop_cached_segments(first_id, active.id);
+    if (is_recycling_expected) {
+      return absl::OkStatus();
+    }
     // Paced by the writer: complete when the active segment is four fifths full.
-    const absl::Status status = spare_.fill(
+    const absl::Status status = spare_.fill_with_zeros(
         std::min(options_.segment_size, (active.end_offset - active.data_offset) * 5 / 4));
     // The spare is only an optimization.
     return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
@@ -228,6 +246,7 @@ class Log::Implementation {
  private:
   // The newest segments stay in the page cache, for members that are a few seconds behind.
   static constexpr std::uint64_t cached_segment_count = 2;
+  static constexpr std::uint64_t page_size = 4096;
 
   struct Segment {
     SegmentDescriptor descriptor;
@@ -258,6 +277,28 @@ class Log::Implementation {
     return end_offset >= options_.segment_size && end_offset > active_data_offset_;
   }
 
+  absl::Status write_batches(std::span<const std::string_view> parts) {
+    if (active_checksum_mask_ == 0) {
+      return active_file_->write(write_offset_, parts);
+    }
+    std::string bytes;
+    bytes.reserve(parts.front().size() + page_size);
+    for (const std::string_view part : parts) {
+      bytes += part;
+    }
+    log_format::toggle_checksum_mask(bytes, active_checksum_mask_);
+    // The kernel would read the old contents of a page that is only partly overwritten.
+    bytes.append(-(write_offset_ + bytes.size()) % page_size, '\0');
+    return active_file_->write_bytes(write_offset_, bytes);
+  }
+
+  std::optional<std::string> take_deferred_metadata() {
+    const std::lock_guard lock(state_mutex_);
+    return std::exchange(deferred_metadata_, std::nullopt);
+  }
+
+  [[nodiscard]] bool can_recycle() const { return checksum_mask_seed_ != 0 && spare_.is_missing(); }
+
   void publish_batches(std::span<const Batch> batches) {
     const std::lock_guard lock(state_mutex_);
     Segment& segment = segments_.back();
@@ -286,22 +327,29 @@ class Log::Implementation {
   }
 
   // Durably creates an empty segment and appends it to the manifest. Requires manifest_mutex_.
-  absl::StatusOr<log_format::RecoveredSegment> create_segment(const SegmentHeader& header) {
-    const SegmentDescriptor descriptor = header.describe_empty_segment();
+  absl::StatusOr<log_format::RecoveredSegment> create_segment(SegmentHeader header) {
     absl::Cleanup block_manifest = [this] { is_manifest_stale_ = true; };
-    QUORATE_DECLARE_OR_RETURN(file, spare_.create_segment_file(format_segment_name(header.id)));
+    QUORATE_DECLARE_OR_RETURN(created, spare_.create_segment_file(format_segment_name(header.id)));
+    const std::shared_ptr<File>& file = created.file;
+    if (created.is_recycled) {
+      header.checksum_mask =
+          XXH3_64bits_withSeed(&header.id, sizeof(header.id), checksum_mask_seed_) | 1U;
+    }
+    const SegmentDescriptor descriptor = header.describe_empty_segment();
     QUORATE_RETURN_IF_ERROR(write_segment_header(*file, header));
     QUORATE_RETURN_IF_ERROR(file->sync());
     manifest_.next_segment_id = header.id + 1;
     manifest_.segments.push_back(descriptor);
     QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
     std::move(block_manifest).Cancel();
-    return log_format::RecoveredSegment{file, descriptor, SparseIndex(descriptor), header.summary};
+    return log_format::RecoveredSegment{file, descriptor, SparseIndex(descriptor), header.summary,
+                                        header.checksum_mask};
   }
 
   // Makes `segment` replace the last element of segments_. Requires state_mutex_.
   void activate_segment(log_format::RecoveredSegment segment) {
     active_file_ = std::move(segment.file);
+    active_checksum_mask_ = segment.checksum_mask;
     active_data_offset_ = segment.descriptor.data_offset;
     write_offset_ = synced_offset_ = segment.descriptor.end_offset;
     segments_.back() = {segment.descriptor, std::move(segment.index)};
@@ -333,6 +381,11 @@ class Log::Implementation {
   absl::Status remove_segment_files_gradually(std::span<const SegmentDescriptor> descriptors) {
     for (const SegmentDescriptor& descriptor : descriptors) {
       auto file = file_system_.open_file(format_segment_name(descriptor.id), OpenMode::existing);
+      // Another name, such as an operator's hard link, must keep the contents.
+      if (can_recycle() && file.ok() && (*file)->get_link_count().value_or(0) == 1) {
+        QUORATE_RETURN_IF_ERROR(spare_.recycle_segment(format_segment_name(descriptor.id)));
+        continue;
+      }
       QUORATE_RETURN_IF_ERROR(remove_segment_files({&descriptor, 1}));
       if (file.ok()) {
         evicted_files_.add_file(*std::move(file));
@@ -352,15 +405,15 @@ class Log::Implementation {
         return absl::FailedPreconditionError("the log must be reopened after a failed write");
       }
       std::uint64_t size = sum_segment_sizes();
-      while (size > retention_bytes && segments_.size() > 1 &&
-             segments_[1].descriptor.base_position.sequence_number < first_required) {
+      while (size > retention_bytes && is_oldest_segment_evictable(first_required)) {
         evicted.push_back(segments_.front().descriptor);
         size -= evicted.back().end_offset;
         segments_.pop_front();
       }
       summary_.trim_epoch_starts(segments_.front().descriptor.base_position);
     }
-    if (!evicted.empty()) {
+    if (const auto metadata = take_deferred_metadata(); metadata || !evicted.empty()) {
+      manifest_.metadata = metadata.value_or(manifest_.metadata);
       manifest_.segments.erase(manifest_.segments.begin(),
                                manifest_.segments.begin() + std::ssize(evicted));
       QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
@@ -380,7 +433,12 @@ class Log::Implementation {
     }
   }
 
-  // The next three functions require state_mutex_.
+  // The next four functions require state_mutex_.
+  [[nodiscard]] bool is_oldest_segment_evictable(SequenceNumber first_required) const {
+    return segments_.size() > 1 &&
+           segments_[1].descriptor.base_position.sequence_number < first_required;
+  }
+
   [[nodiscard]] std::uint64_t sum_segment_sizes() const {
     std::uint64_t size = 0;
     for (const Segment& segment : segments_) {
@@ -422,9 +480,12 @@ class Log::Implementation {
           cursor.next_batch.sequence_number, cursor.next_batch.offset));
     };
     QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::existing));
+    QUORATE_DECLARE_OR_RETURN(header,
+                              log_format::read_segment_header(*file, file_system_.get_path(name)));
     const std::uint64_t end_offset = cursor.segment.end_offset;
 
-    BatchScanner seek_scanner(*file, cursor.next_batch.offset, end_offset, SparseIndex::stride);
+    BatchScanner seek_scanner(*file, header.checksum_mask, cursor.next_batch.offset, end_offset,
+                              SparseIndex::stride);
     while (cursor.next_batch.sequence_number < first_sequence_number) {
       QUORATE_DECLARE_OR_RETURN(batch, seek_scanner.read_next_batch());
       if (!cursor.advance(batch)) {
@@ -437,7 +498,7 @@ class Log::Implementation {
     }
 
     const std::uint64_t start_offset = cursor.next_batch.offset;
-    BatchScanner scanner(*file, start_offset, end_offset, max_bytes);
+    BatchScanner scanner(*file, header.checksum_mask, start_offset, end_offset, max_bytes);
     QUORATE_DECLARE_OR_RETURN(first_batch, scanner.read_next_batch());
     if (!cursor.advance(first_batch)) {
       return make_corruption_error();
@@ -458,11 +519,14 @@ class Log::Implementation {
   const LogOptions options_;
   LogRecovery recovery_;
   log_format::SpareSegment spare_;
+  // Zero while recycling is disabled.
+  std::atomic<std::uint64_t> checksum_mask_seed_ = 0;
 
   // The writer thread's state.
   absl::Status writer_failure_;
   std::shared_ptr<File> active_file_;
   std::uint64_t active_data_offset_ = 0;
+  std::uint64_t active_checksum_mask_ = 0;
   std::uint64_t write_offset_ = 0;
   std::uint64_t synced_offset_ = 0;
 
@@ -482,6 +546,7 @@ class Log::Implementation {
   mutable std::mutex state_mutex_;
   std::deque<Segment> segments_;
   LogSummary summary_;
+  std::optional<std::string> deferred_metadata_;
   // Odd while a truncation or reset is in progress.
   std::uint64_t rewrite_count_ = 0;
 };
@@ -543,6 +608,14 @@ absl::Status Log::prepare_repair(std::string damage,
 absl::Status Log::write_metadata(std::string_view metadata) {
   return implementation_->run_writer_operation(
       [&] { return implementation_->write_metadata(metadata); });
+}
+
+void Log::write_metadata_later(std::string metadata) {
+  implementation_->write_metadata_later(std::move(metadata));
+}
+
+void Log::enable_recycling(std::uint64_t random_seed) {
+  implementation_->enable_recycling(random_seed);
 }
 
 absl::StatusOr<SharedBytes> Log::read(SequenceNumber first_sequence_number,

@@ -61,8 +61,6 @@ struct LogState {
   LogPosition last_position;
   // The first retained entry of each epoch after base_position, ascending.
   std::vector<LogPosition> epoch_starts;
-  // The last view batch through last_position, even if evicted; none from before a reset().
-  std::optional<Batch> last_view_batch;
 };
 
 // The write-ahead log and recent-change cache: batches in checksummed segment files, and one small
@@ -105,6 +103,11 @@ class Log {
                               std::optional<SequenceNumber> last_kept_sequence_number) const;
   // Atomic and durable. Does not sync batches. Precondition: at most max_metadata_size bytes.
   absl::Status write_metadata(std::string_view metadata);
+  // Like write_metadata(), but the next evict() performs the write. Does not block.
+  void write_metadata_later(std::string metadata);
+  // From now on, evicted segments are overwritten instead of removed, in a format that release 0.1
+  // refuses. Users must be unable to guess `random_seed`, which is not zero.
+  void enable_recycling(std::uint64_t random_seed);
 
   // Returns whole, checksum-verified batches from first_sequence_number on: at least one, and
   // otherwise at most max_bytes. May stop early at the end of a segment. Errors:
@@ -117,7 +120,7 @@ class Log {
                                    std::size_t max_bytes) const;
 
   // Removes the oldest segments while the log exceeds retention_bytes, but no entry from
-  // first_required_sequence_number on. Also preallocates the next segment and drops old ones from
+  // first_required_sequence_number on. Also prepares the next segment and drops old ones from
   // the page cache. Call it from one background thread, about 40 times a second: each call frees
   // and writes only a little, and the writer does not wait for this work.
   absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required_sequence_number);

@@ -12,7 +12,13 @@ namespace {
 // The marker has a sector to itself, so rewriting it is atomic and cannot tear the header.
 constexpr std::uint64_t sector_size = 512;
 constexpr std::uint64_t header_offset = sector_size;
+// Of a header with a checksum mask. An earlier release must not take the segment for damaged.
+constexpr std::uint32_t masked_format_version = 2;
 constexpr std::size_t scan_chunk_size = std::size_t{1} << 20U;
+
+std::string frame_header(const SegmentHeader& header) {
+  return frame_record(encode(header), header.checksum_mask != 0 ? masked_format_version : 1);
+}
 
 }  // namespace
 
@@ -26,10 +32,6 @@ void LogSummary::add_batch(const Batch& batch) {
   const BatchHeader& header = batch.get_header();
   if (epoch_starts.empty() || epoch_starts.back().epoch != header.epoch) {
     epoch_starts.push_back({header.epoch, header.first_sequence_number});
-  }
-  if (header.kind == BatchKind::view) {
-    // Copied, because the batch may share a large buffer.
-    last_view_batch = SharedBytes(std::string(batch.get_bytes().get_view()));
   }
   last_position = batch.get_last_position();
 }
@@ -60,11 +62,23 @@ SparseIndex::Entry SparseIndex::find_preceding_entry(SequenceNumber sequence_num
       std::ranges::upper_bound(entries_, sequence_number, {}, &Entry::sequence_number));
 }
 
+void toggle_checksum_mask(std::string& bytes, std::uint64_t mask) {
+  for (std::size_t offset = 0; mask != 0 && offset + Batch::header_size <= bytes.size();
+       offset += std::max(Batch::read_declared_size(std::string_view(bytes).substr(offset)),
+                          Batch::header_size)) {
+    std::uint64_t checksum = 0;
+    std::memcpy(&checksum, &bytes[offset], sizeof(checksum));
+    checksum ^= mask;
+    std::memcpy(&bytes[offset], &checksum, sizeof(checksum));
+  }
+}
+
 absl::Status BatchScanner::buffer_at_least(std::size_t byte_count) {
   const std::uint64_t remaining_size = end_offset_ - std::min(offset_, end_offset_);
   if (buffer_.size() < byte_count && byte_count <= remaining_size) {
     QUORATE_DECLARE_OR_RETURN(
         bytes, file_.read(offset_, std::min(remaining_size, std::max(byte_count, chunk_size_))));
+    toggle_checksum_mask(bytes, checksum_mask_);
     buffer_ = SharedBytes(std::move(bytes));
   }
   return absl::OkStatus();
@@ -107,13 +121,17 @@ std::optional<std::uint64_t> parse_segment_name(std::string_view name) {
 }
 
 SegmentDescriptor SegmentHeader::describe_empty_segment() const {
-  const std::uint64_t data_offset = header_offset + frame_record(encode(*this)).size();
+  const std::uint64_t data_offset = header_offset + frame_header(*this).size();
   return {id, summary.last_position, data_offset, data_offset};
 }
 
 absl::Status write_segment_header(File& file, const SegmentHeader& header) {
   QUORATE_RETURN_IF_ERROR(write_sync_marker(file, 0));
-  return file.write_bytes(header_offset, frame_record(encode(header)));
+  return file.write_bytes(header_offset, frame_header(header));
+}
+
+absl::StatusOr<SegmentHeader> read_segment_header(File& file, std::string_view path) {
+  return read_record<SegmentHeader>(file, header_offset, path, masked_format_version);
 }
 
 absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::uint64_t id) {
@@ -124,7 +142,7 @@ absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::
     return absl::DataLossError(fmt::format("\"{}\" is missing", path));
   }
   QUORATE_RETURN_IF_ERROR(file.status());
-  auto header = read_record<SegmentHeader>(**file, header_offset, path);
+  auto header = read_segment_header(**file, path);
   if (header.ok() && header->id != id) {
     return absl::DataLossError(fmt::format("\"{}\" holds segment {}", path, header->id));
   }
@@ -143,9 +161,11 @@ absl::StatusOr<RecoveredSegment> scan_segment(FileSystem& file_system, std::uint
   QUORATE_DECLARE_OR_RETURN(file, file_system.open_file(name, OpenMode::existing));
   QUORATE_DECLARE_OR_RETURN(file_size, file->get_size());
   const SegmentDescriptor descriptor = header.describe_empty_segment();
-  RecoveredSegment segment{file, descriptor, SparseIndex(descriptor), std::move(header.summary)};
+  RecoveredSegment segment{file, descriptor, SparseIndex(descriptor), std::move(header.summary),
+                           header.checksum_mask};
 
-  BatchScanner scanner(*file, descriptor.data_offset, file_size, scan_chunk_size);
+  BatchScanner scanner(*file, header.checksum_mask, descriptor.data_offset, file_size,
+                       scan_chunk_size);
   while (segment.summary.last_position.sequence_number < last_sequence_number) {
     QUORATE_DECLARE_OR_RETURN(batch, scanner.read_next_batch());
     if (!batch || !segment.summary.is_continued_by(*batch)) {

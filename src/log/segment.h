@@ -25,14 +25,15 @@ struct SegmentDescriptor {
 struct LogSummary {
   LogPosition last_position;
   std::vector<LogPosition> epoch_starts;
-  // An encoded batch, or empty.
-  SharedBytes last_view_batch;
 
   [[nodiscard]] bool is_continued_by(const Batch& batch) const;
   void add_batch(const Batch& batch);
   // Makes epoch_starts describe only the entries after base_position.
   void trim_epoch_starts(LogPosition base_position);
-  void serialize(auto& archive) { archive(last_position, epoch_starts, last_view_batch); }
+  void serialize(auto& archive) {
+    std::string_view unused_field;
+    archive(last_position, epoch_starts, unused_field);
+  }
 };
 
 // Offsets of some batches of a segment, so that a read scans a bounded distance.
@@ -56,11 +57,20 @@ class SparseIndex {
   std::vector<Entry> entries_;
 };
 
+// XORs `mask` into the checksum of each of the consecutive batches in `bytes`. The last one may be
+// truncated or invalid.
+void toggle_checksum_mask(std::string& bytes, std::uint64_t mask);
+
 // Iterates over the checksum-verified batches of a file range.
 class BatchScanner {
  public:
-  BatchScanner(File& file, std::uint64_t offset, std::uint64_t end_offset, std::size_t chunk_size)
-      : file_(file), offset_(offset), end_offset_(end_offset), chunk_size_(chunk_size) {}
+  BatchScanner(File& file, std::uint64_t checksum_mask, std::uint64_t offset,
+               std::uint64_t end_offset, std::size_t chunk_size)
+      : file_(file),
+        checksum_mask_(checksum_mask),
+        offset_(offset),
+        end_offset_(end_offset),
+        chunk_size_(chunk_size) {}
 
   // Returns nullopt at the end of the range, or at a truncated or corrupt batch.
   absl::StatusOr<std::optional<Batch>> read_next_batch();
@@ -73,6 +83,7 @@ class BatchScanner {
   absl::Status buffer_at_least(std::size_t byte_count);
 
   File& file_;
+  std::uint64_t checksum_mask_;
   std::uint64_t offset_;
   std::uint64_t end_offset_;
   std::size_t chunk_size_;
@@ -89,13 +100,22 @@ struct SegmentHeader {
   std::uint64_t previous_size = 0;
   // The log just before this segment.
   LogSummary summary;
+  // Random in a recycled file, and otherwise zero. The file's earlier contents follow its last
+  // batch, and include rows that users chose. Without the mask, they cannot pass as a batch.
+  std::uint64_t checksum_mask = 0;
 
   [[nodiscard]] SegmentDescriptor describe_empty_segment() const;
-  void serialize(auto& archive) { archive(id, previous_id, previous_size, summary); }
+  void serialize(auto& archive) {
+    archive(id, previous_id, previous_size, summary);
+    if (archive.has_trailing_fields(checksum_mask != 0)) {
+      archive(checksum_mask);
+    }
+  }
 };
 
 // Writes the header and sync marker of an empty segment. Does not sync.
 absl::Status write_segment_header(File& file, const SegmentHeader& header);
+absl::StatusOr<SegmentHeader> read_segment_header(File& file, std::string_view path);
 // Returns DataLoss if the file is missing, or its header is corrupt or names another segment.
 absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::uint64_t id);
 
@@ -109,6 +129,7 @@ struct RecoveredSegment {
   SegmentDescriptor descriptor;
   SparseIndex index;
   LogSummary summary;
+  std::uint64_t checksum_mask = 0;
   // Not OK if synced batches are lost.
   absl::Status damage;
 };

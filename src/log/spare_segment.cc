@@ -16,7 +16,7 @@ constexpr std::size_t write_size = std::size_t{32} << 10U;
 
 }  // namespace
 
-absl::Status SpareSegment::fill(std::uint64_t target_size) {
+absl::Status SpareSegment::fill_with_zeros(std::uint64_t target_size) {
   if (is_complete_ || target_size <= filled_size_) {
     return absl::OkStatus();
   }
@@ -39,20 +39,31 @@ absl::Status SpareSegment::fill(std::uint64_t target_size) {
   if (filled_size_ == segment_size_) {
     incomplete_file_.reset();
     filled_size_ = 0;
+    is_recycled_ = false;
     is_complete_ = true;
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::shared_ptr<File>> SpareSegment::create_segment_file(std::string_view name) {
+absl::Status SpareSegment::recycle_segment(std::string_view name) {
+  incomplete_file_.reset();
+  QUORATE_RETURN_IF_ERROR(file_system_.rename_file(name, spare_name));
+  QUORATE_RETURN_IF_ERROR(file_system_.sync_directory());
+  is_recycled_ = true;
+  is_complete_ = true;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<SpareSegment::SegmentFile> SpareSegment::create_segment_file(std::string_view name) {
+  bool is_recycled = false;
   if (is_complete_) {
-    // The rename is durable before the file holds a header, so the spare is always all zeros.
+    is_recycled = is_recycled_;
     QUORATE_RETURN_IF_ERROR(file_system_.rename_file(spare_name, name));
     is_complete_ = false;
   }
   QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::create_if_missing));
   QUORATE_RETURN_IF_ERROR(file_system_.sync_directory());
-  return file;
+  return SegmentFile{file, is_recycled};
 }
 
 }  // namespace quorate::log_format

@@ -10,7 +10,9 @@ namespace {
 
 absl::Status perform_write(const LogWrite& write, Log& log) {
   absl::Status status;
-  if (write.state) {
+  if (write.state && write.is_state_deferrable) {
+    log.write_metadata_later(encode(*write.state));
+  } else if (write.state) {
     status = log.write_metadata(encode(*write.state));
   }
   if (status.ok() && write.reset_position) {
@@ -67,6 +69,9 @@ absl::StatusOr<std::uint64_t> evict_log(const ReplicaOptions& options,
 
 void LogWriter::start_write(LogWrite write) {
   context_.cache.record_write(write);
+  if (context_.group.get_log().get_stable_view().cluster_version >= ClusterVersion::v2) {
+    context_.environment.log.enable_recycling(context_.options.random_seed | 1U);
+  }
   for (const Batch& batch : write.batches) {
     ++context_.counters.appended_batch_count;
     context_.counters.appended_byte_count += batch.get_bytes().size();

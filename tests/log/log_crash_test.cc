@@ -37,6 +37,7 @@ class CrashScenario {
         file_system_(seed + 1),
         options_{.segment_size = random_.draw_between(100, 6000)} {}
 
+  void enable_recycling() { is_recycling_enabled_ = true; }
   void defer_syncs() { file_system_.defer_syncs(); }
 
   // Returns the first violated expectation, or an empty string.
@@ -49,6 +50,9 @@ class CrashScenario {
       }
       if (auto log = Log::open(file_system_, options_); log.ok()) {
         check_recovery(**log);
+        if (is_recycling_enabled_) {
+          (*log)->enable_recycling(random_.draw_bits() | 1U);
+        }
         for (int step = 0; step < 60 && violation_.empty() && run_operation(**log); ++step) {
           check_contents(**log, history_.batches.size());
         }
@@ -100,11 +104,9 @@ class CrashScenario {
       return;
     }
     std::vector<LogPosition> epoch_starts;
-    std::string_view last_view;
     for (std::size_t index = 0; index < batch_count; ++index) {
       const Batch& batch = history_.batches[index];
       const BatchHeader& header = batch.get_header();
-      last_view = header.kind == BatchKind::view ? batch.get_bytes().get_view() : last_view;
       if (index < *evicted_count) {
         continue;
       }
@@ -116,8 +118,6 @@ class CrashScenario {
       }
     }
     expect(state.epoch_starts == epoch_starts, "epoch_starts");
-    expect(state.last_view_batch.value_or(Batch()).get_bytes().get_view() == last_view,
-           "last_view_batch");
   }
 
   // Returns false after an I/O error.
@@ -191,6 +191,7 @@ class CrashScenario {
   SimulatedFileSystem file_system_;
   LogOptions options_;
   History history_;
+  bool is_recycling_enabled_ = false;
   std::uint64_t epoch_ = 1;
   std::string metadata_;
   std::string pending_metadata_;
@@ -205,6 +206,14 @@ TEST(LogCrashTest, RecoversEverythingSynced) {
     ASSERT_EQ(CrashScenario(seed).run(), "") << context;
   }
   set_assertion_context("");
+}
+
+TEST(LogCrashTest, RecoversEverythingSyncedFromRecycledSegments) {
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    CrashScenario scenario(seed);
+    scenario.enable_recycling();
+    ASSERT_EQ(scenario.run(), "") << "seed=" << seed;
+  }
 }
 
 TEST(LogCrashTest, ModelDetectsDeferredSyncs) {

@@ -62,6 +62,38 @@ class LogTest : public testing::Test {
   std::unique_ptr<Log> log;
 };
 
+TEST_F(LogTest, DeferredMetadataIsWrittenByEvictionUnlessItIsSuperseded) {
+  log->write_metadata_later("peer records");
+  ASSERT_TRUE(log->evict(UINT64_MAX, {}).ok());
+  file_system.lose_power();
+  EXPECT_EQ(reopen_log().metadata, "peer records");
+
+  log->write_metadata_later("old promise");
+  ASSERT_TRUE(log->write_metadata("new promise").ok());
+  ASSERT_TRUE(log->evict(UINT64_MAX, {}).ok());
+  EXPECT_EQ(reopen_log().metadata, "new promise");
+}
+
+TEST_F(LogTest, EarlierContentsOfARecycledSegmentCannotContinueTheLog) {
+  const auto get_identity = [&](const char* name) {
+    return file_system.open_file(name, OpenMode::existing).value()->get_identity().value();
+  };
+  const std::uint64_t evicted_identity = get_identity("000000000001.segment");
+  log->enable_recycling(1);
+  ASSERT_TRUE(log->evict(0, {21}).ok());
+  append_entries(*log, 6, 1000);
+  const char* name = "000000000005.segment";
+  ASSERT_EQ(get_identity(name), evicted_identity);
+
+  std::string contents = file_system.copy_contents().at(name);
+  const std::size_t end_offset = contents.find(std::string(1000, 'x')) + 1000;
+  contents.insert(end_offset, make_batch(1, 83, 1, "a row's bytes").get_bytes().get_view());
+  file_system.overwrite_file(name, contents);
+  EXPECT_EQ(reopen_log().condition, LogCondition::intact);
+  EXPECT_EQ(log->get_state().last_position.sequence_number.value, 82U);
+  EXPECT_EQ(read_all_batches(*log, 4096).value().size(), 31U);
+}
+
 TEST_F(LogTest, ReadErrorsAreDistinct) {
   ASSERT_TRUE(log->evict(0, SequenceNumber{30}).ok());
   EXPECT_TRUE(absl::IsNotFound(log->read(SequenceNumber{19}, 1).status()));

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 struct LogContents {
   DurableState durable_state;
   LogState log_state;
+  std::optional<Batch> last_view_batch;
 };
 
 LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
@@ -21,7 +22,18 @@ LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
   directory.restore_contents(files);
   const auto log = Log::open(directory).value();
   const std::string& metadata = log->get_recovery().metadata;
-  return {metadata.empty() ? DurableState{} : decode<DurableState>(metadata), log->get_state()};
+  LogContents contents{metadata.empty() ? DurableState{} : decode<DurableState>(metadata),
+                       log->get_state()};
+  SequenceNumber last = contents.log_state.base_position.sequence_number;
+  for (absl::StatusOr<SharedBytes> bytes; (bytes = log->read(last + 1, 1 << 20)).ok();) {
+    for (const Batch& batch : parse_batches(*bytes)) {
+      last = batch.get_last_position().sequence_number;
+      if (batch.get_header().kind == BatchKind::view) {
+        contents.last_view_batch = batch;
+      }
+    }
+  }
+  return contents;
 }
 
 }  // namespace
@@ -250,7 +262,7 @@ void FaultInjector::copy_all_disks() {
 // If every node of the backup's own configuration is restored, that old cluster starts again.
 bool FaultInjector::has_surviving_peer(std::size_t node_index) const {
   const Backup& backup = *backups_[node_index];
-  const std::optional<Batch> view_batch = inspect_log(backup.log_files).log_state.last_view_batch;
+  const std::optional<Batch> view_batch = inspect_log(backup.log_files).last_view_batch;
   const View view = view_batch ? decode_view_batch(*view_batch)
                                : decode_applied_view(backup.storage->get_applied_state());
   return view.nodes.empty() || (Configuration::from_view(view).nodes.reset(node_index) &
@@ -261,7 +273,7 @@ bool FaultInjector::has_surviving_peer(std::size_t node_index) const {
 // A rollback that keeps the files' identities is promised to be detected only if the peers have
 // durably recorded a later state of that disk.
 bool FaultInjector::is_rollback_detectable(std::size_t node_index) const {
-  const auto [backup_state, backup_log] = inspect_log(backups_[node_index]->log_files);
+  const auto [backup_state, backup_log, view_batch] = inspect_log(backups_[node_index]->log_files);
   const SequenceNumber backup_end = backup_log.last_position.sequence_number;
   const NodeId id = make_node_id(get_node_name(node_index));
   return std::ranges::all_of(list_node_indexes(operator_.get_provisioned_nodes()), [&](std::size_t

@@ -1,5 +1,6 @@
 #include "observed_disk.h"
 
+#include "log/segment.h"
 #include "storage/staged_rows.h"
 #include "violation.h"
 
@@ -12,11 +13,14 @@ class ObservedFile final : public File {
       : file_(std::move(file)), model_(model), node_index_(node_index) {}
 
   absl::Status write(std::uint64_t offset, std::span<const std::string_view> parts) override {
+    const auto header = log_format::read_segment_header(*file_, "");
     for (const std::string_view part : parts) {
       if (part.size() < Batch::header_size) {
         continue;
       }
-      SharedBytes bytes{std::string(part)};
+      std::string unmasked_bytes(part);
+      log_format::toggle_checksum_mask(unmasked_bytes, header.ok() ? header->checksum_mask : 0);
+      SharedBytes bytes(std::move(unmasked_bytes));
       while (const std::optional<Batch> batch = Batch::parse_prefix(bytes)) {
         model_.record_written_batch(*batch);
         unsynced_positions_.push_back(batch->get_last_position());
