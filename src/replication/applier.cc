@@ -3,13 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "log/log.h"
+#include "replication/commit_tracer.h"
 #include "replication/origin.h"
 
 namespace quorate {
 
-Applier::Applier(ReplicaContext& context, Origin& origin, MarkerHandler handle_marker)
+Applier::Applier(ReplicaContext& context, Origin& origin, CommitTracer& tracer,
+                 MarkerHandler handle_marker)
     : context_(context),
       origin_(origin),
+      tracer_(tracer),
       handle_marker_(std::move(handle_marker)),
       state_(context.environment.storage.get_applied_state()),
       view_(decode_applied_view(state_)) {}
@@ -47,7 +50,12 @@ void Applier::apply_stable_batches() {
             return bytes.status();
           }
         }
-        return apply_batches(batches, std::move(state), boot, environment.storage, handle_marker_);
+        auto result =
+            apply_batches(batches, std::move(state), boot, environment.storage, handle_marker_);
+        if (result.ok()) {
+          result->first_send_time = origin_.complete_submissions(result->outcomes);
+        }
+        return result;
       },
       [this](absl::StatusOr<ReplayResult> result) { complete_apply(std::move(result)); });
 }
@@ -68,8 +76,9 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
                  view_.view_id, view_.sequence_number,
                  context_.group.get_node_name(view_.sequencer), view_.reason);
   }
-  for (auto& [counter, outcome] : result->outcomes) {
-    origin_.complete_submission(counter, std::move(outcome));
+  if (result->first_send_time) {
+    tracer_.record_ordering(*result->first_send_time,
+                            result->outcomes.front().second.sequence_number);
   }
   origin_.set_applied_epoch(state_.position.epoch);
 }

@@ -8,13 +8,15 @@
 
 namespace quorate {
 
+class CommitTracer;
 class Origin;
 
 // Feeds stable, durable batches to the storage, from the cache or else from the log, one task at a
-// time, and reports their outcomes to the origin.
+// time, and completes the origin's submissions from the same thread.
 class Applier {
  public:
-  Applier(ReplicaContext& context, Origin& origin, MarkerHandler handle_marker);
+  Applier(ReplicaContext& context, Origin& origin, CommitTracer& tracer,
+          MarkerHandler handle_marker);
 
   void apply_stable_batches();
   // Replaces the storage with the staged checkpoint, which is at `position`, unless the log has
@@ -45,6 +47,7 @@ class Applier {
 
   ReplicaContext& context_;
   Origin& origin_;
+  CommitTracer& tracer_;
   MarkerHandler handle_marker_;
   // The log may hold entries through this one that were never committed.
   std::atomic<SequenceNumber> installed_sequence_number_{};

@@ -6,6 +6,7 @@ namespace quorate {
 
 void Origin::add_submissions(std::vector<LocalSubmission> submissions) {
   std::vector<OutcomeCallback> barrier_callbacks;
+  const std::scoped_lock lock(mutex_);
   for (LocalSubmission& local : submissions) {
     if (local.submission.kind == SubmissionKind::barrier) {
       barrier_callbacks.push_back(std::move(local.callback));
@@ -23,66 +24,80 @@ void Origin::add_submissions(std::vector<LocalSubmission> submissions) {
   }
 }
 
-std::optional<SubmissionBatch> Origin::take_batch() {
-  if (pending_.empty() || applied_epoch_ != context_.group.get_promised_epoch() ||
-      !context_.group.has_live_sequencer()) {
+std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
+  const std::scoped_lock lock(mutex_);
+  if (pending_.empty() || applied_epoch_ != group_.get_promised_epoch() ||
+      !group_.has_live_sequencer()) {
     return std::nullopt;
   }
-  const ReplicaOptions& options = context_.options;
   SubmissionBatch batch{.epoch = applied_epoch_,
                         .lowest_pending_counter = first_counter_,
                         .first_counter = send_counter_};
   for (std::size_t byte_count = 0;
-       send_counter_ < get_end_counter() && byte_count < options.target_batch_size;
+       send_counter_ < get_end_counter() && byte_count < options_.target_batch_size;
        ++send_counter_) {
-    const Submission& submission = pending_[send_counter_ - first_counter_].submission;
+    auto& [submission, callback, send_time] = pending_[send_counter_ - first_counter_];
     if (send_counter_ == unsent_counter_) {
-      if (outstanding_byte_count_ >= options.max_outstanding_byte_count) {
+      if (outstanding_byte_count_ >= options_.max_outstanding_byte_count) {
         break;
       }
       outstanding_byte_count_ += submission.get_size();
       ++unsent_counter_;
+      send_time = current_time;
     }
     byte_count += submission.get_size();
     batch.submissions.push_back(submission);
   }
   // If the last message was lost, only a further one reveals the gap.
-  if (batch.submissions.empty() &&
-      context_.current_time - last_send_time_ < options.resend_timeout) {
+  if (batch.submissions.empty() && current_time - last_send_time_ < options_.resend_timeout) {
     return std::nullopt;
   }
-  last_send_time_ = context_.current_time;
+  last_send_time_ = current_time;
   return batch;
 }
 
-void Origin::handle_gap(const SubmissionGap& gap) {
+void Origin::handle_gap(const SubmissionGap& gap, MonotonicTime current_time) {
+  const std::scoped_lock lock(mutex_);
   // Every message behind a lost one reports the same gap.
-  if (gap.epoch == applied_epoch_ && gap.boot == context_.group.get_identity().boot &&
+  if (gap.epoch == applied_epoch_ && gap.boot == group_.get_identity().boot &&
       gap.expected_counter >= first_counter_ && gap.expected_counter < send_counter_ &&
-      context_.current_time >= next_resend_time_) {
+      current_time >= next_resend_time_) {
     send_counter_ = gap.expected_counter;
-    next_resend_time_ = context_.current_time + context_.options.resend_timeout;
+    next_resend_time_ = current_time + options_.resend_timeout;
   }
 }
 
-void Origin::complete_submission(std::uint64_t counter, Outcome outcome) {
-  if (counter < first_counter_) {
-    return;
+std::optional<MonotonicTime> Origin::complete_submissions(
+    std::span<std::pair<std::uint64_t, Outcome>> outcomes) {
+  std::vector<LocalSubmission> completed(outcomes.size());
+  std::unique_lock lock(mutex_);
+  for (std::size_t index = 0; index < outcomes.size(); ++index) {
+    if (const std::uint64_t counter = outcomes[index].first; counter >= first_counter_) {
+      std::swap(completed[index], pending_.at(counter - first_counter_));
+      outstanding_byte_count_ -= completed[index].submission.get_size();
+      // The sequencer accepts in order, so it has all earlier submissions. Should a late gap report
+      // still move send_counter_ back, the sequencer drops the emptied ones as duplicates.
+      send_counter_ = std::max(send_counter_, counter + 1);
+    }
   }
-  LocalSubmission completed = std::exchange(pending_.at(counter - first_counter_), {});
-  outstanding_byte_count_ -= completed.submission.get_size();
-  // The sequencer accepts in order, so it has all earlier submissions. Should a late gap report
-  // still move send_counter_ back, the sequencer drops the emptied ones as duplicates.
-  send_counter_ = std::max(send_counter_, counter + 1);
   while (!pending_.empty() && !pending_.front().callback) {
     pending_.pop_front();
     ++first_counter_;
   }
   send_counter_ = std::max(send_counter_, first_counter_);
-  completed.callback(std::move(outcome));
+  lock.unlock();
+  for (std::size_t index = 0; index < outcomes.size(); ++index) {
+    if (completed[index].callback) {
+      completed[index].callback(std::move(outcomes[index].second));
+    }
+  }
+  return !completed.empty() && completed.front().callback
+             ? std::optional(completed.front().send_time)
+             : std::nullopt;
 }
 
 std::deque<LocalSubmission> Origin::take_pending() {
+  const std::scoped_lock lock(mutex_);
   first_counter_ = send_counter_ = unsent_counter_ = get_end_counter();
   outstanding_byte_count_ = 0;
   return std::exchange(pending_, {});
@@ -101,6 +116,7 @@ void Origin::set_applied_epoch(Epoch epoch) {
         local.submission.kind == SubmissionKind::staged_write_set) {
       local.callback({.kind = OutcomeKind::snapshot_too_old});
     } else {
+      const std::scoped_lock lock(mutex_);
       pending_.push_back(std::move(local));
     }
   }

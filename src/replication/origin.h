@@ -2,55 +2,72 @@
 
 #include <cstdint>
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <vector>
 
-#include "replication/replica_context.h"
+#include "group/group_member.h"
+#include "replication/messages.h"
+#include "replication/options.h"
+#include "replication/submission.h"
 
 namespace quorate {
 
 struct LocalSubmission {
   Submission submission;
   OutcomeCallback callback;
+  MonotonicTime send_time;
 };
 
 // This node's submissions, from their arrival to their outcome. Each is sent in one epoch, again if
 // the sequencer reports a gap. Once a later epoch's entry is applied, those without an outcome were
 // never ordered, and never will be.
+//
+// The applier's thread calls complete_submissions(), and the protocol thread everything else.
 class Origin {
  public:
-  Origin(ReplicaContext& context, Epoch applied_epoch)
-      : context_(context), applied_epoch_(applied_epoch) {}
+  // `options` and `group` must outlive the origin.
+  Origin(const ReplicaOptions& options, const GroupMember& group, Epoch applied_epoch)
+      : options_(options), group_(group), applied_epoch_(applied_epoch) {}
 
   // Merges the barriers among `submissions` into one.
   void add_submissions(std::vector<LocalSubmission> submissions);
   // Returns the next message for the sequencer, if one is due.
-  [[nodiscard]] std::optional<SubmissionBatch> take_batch();
-  void handle_gap(const SubmissionGap& gap);
-  void complete_submission(std::uint64_t counter, Outcome outcome);
+  [[nodiscard]] std::optional<SubmissionBatch> take_batch(MonotonicTime current_time);
+  void handle_gap(const SubmissionGap& gap, MonotonicTime current_time);
+  // Takes outcomes by counter. Returns when the first of them was sent, unless it was abandoned.
+  std::optional<MonotonicTime> complete_submissions(
+      std::span<std::pair<std::uint64_t, Outcome>> outcomes);
   // Call it after the outcomes of the entries applied.
   void set_applied_epoch(Epoch epoch);
   // Ends every submission: with `unknown` if it may have an effect, otherwise with `refusal`.
   void abandon_submissions(OutcomeKind refusal);
 
-  [[nodiscard]] bool is_idle() const { return pending_.empty(); }
+  [[nodiscard]] bool is_idle() const {
+    const std::scoped_lock lock(mutex_);
+    return pending_.empty();
+  }
 
  private:
   [[nodiscard]] std::uint64_t get_end_counter() const { return first_counter_ + pending_.size(); }
   [[nodiscard]] std::deque<LocalSubmission> take_pending();
 
-  ReplicaContext& context_;
+  const ReplicaOptions& options_;
+  const GroupMember& group_;
   Epoch applied_epoch_;
+  // The first submission that was never sent.
+  std::uint64_t unsent_counter_ = 1;
+  MonotonicTime last_send_time_;
+  MonotonicTime next_resend_time_;
+
+  // Guards the members below. Not held during callbacks.
+  mutable std::mutex mutex_;
   // Indexed by counter - first_counter_. A completed submission has no callback.
   std::deque<LocalSubmission> pending_;
   std::uint64_t first_counter_ = 1;
   // The next one to send, which a gap moves back.
   std::uint64_t send_counter_ = 1;
-  // The first one that was never sent.
-  std::uint64_t unsent_counter_ = 1;
   std::size_t outstanding_byte_count_ = 0;
-  MonotonicTime last_send_time_;
-  MonotonicTime next_resend_time_;
 };
 
 }  // namespace quorate

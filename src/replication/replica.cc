@@ -46,8 +46,9 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
                          [this, task = std::move(task)]() mutable { run_event([&] { task(); }); });
                    },
                .fail = [this](absl::Status status) { fail(std::move(status)); }},
-      origin_(context_, environment.storage.get_applied_state().position.epoch),
-      applier_(context_, origin_, std::move(hooks_.handle_marker)),
+      origin_(context_.options, context_.group,
+              environment.storage.get_applied_state().position.epoch),
+      applier_(context_, origin_, tracer_, std::move(hooks_.handle_marker)),
       log_writer_(context_),
       donor_(context_),
       transfer_progress_(context_),
@@ -124,7 +125,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                      }
                    },
                    [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
-                   [&](SubmissionGap& gap) { origin_.handle_gap(gap); },
+                   [&](SubmissionGap& gap) { origin_.handle_gap(gap, context_.current_time); },
                    [&](FetchRequest& request) {
                      if (is_configured) {
                        donor_.handle_request(sender, request);
@@ -167,7 +168,7 @@ void Replica::Implementation::run_step() {
   update_peers();
   update_sequencer();
   node_state_.update_state();
-  if (has_inbox_submissions_) {
+  if (inbox_time_) {
     // The sequencer paces its own batches.
     const MonotonicTime drain_time =
         last_drain_time_ + context_.options.min_batch_interval / (sequencer_ ? 2 : 1);
@@ -186,6 +187,22 @@ void Replica::Implementation::run_step() {
   joiner_.send_due_requests();
   perform_group_effects();
   administration_.poll_operations();
+  trace_commits();
+}
+
+void Replica::Implementation::trace_commits() {
+  const GroupMember& group = context_.group;
+  const auto gap =
+      tracer_.record_progress({.epoch = group.get_promised_epoch(),
+                               .received = group.get_log().get_last_position().sequence_number,
+                               .durable = group.get_durable_sequence_number(),
+                               .stable = group.get_stable_sequence_number(),
+                               .applied = group.get_service_status().applied_sequence_number,
+                               .has_pending_submissions = !origin_.is_idle()},
+                              context_.current_time);
+  if (gap && node_state_.get_state() == NodeState::synced) {
+    gap_reporter_.report_gap(*gap, context_.current_time);
+  }
 }
 
 void Replica::Implementation::schedule_step_at(MonotonicTime time) {
@@ -218,13 +235,16 @@ void Replica::Implementation::submit(Submission submission, OutcomeCallback call
   QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
                  submission.get_size());
   if (inbox_.push({std::move(submission), std::move(callback)})) {
-    context_.post_event([this] { has_inbox_submissions_ = true; });
+    context_.post_event(
+        [this, time = context_.environment.clock.get_monotonic_time()] { inbox_time_ = time; });
   }
 }
 
 void Replica::Implementation::drain_inbox() {
   std::vector<LocalSubmission> submissions = inbox_.take_all();
-  has_inbox_submissions_ = false;
+  if (const auto time = std::exchange(inbox_time_, std::nullopt); time && !has_failed_) {
+    tracer_.record_submission_wait(context_.current_time - *time);
+  }
   last_drain_time_ = context_.current_time;
   const NodeState state = node_state_.get_state();
   if (state == NodeState::synced) {
@@ -239,12 +259,12 @@ void Replica::Implementation::drain_inbox() {
 
 void Replica::Implementation::send_submissions() {
   const GroupIdentity& identity = context_.group.get_identity();
-  while (std::optional<SubmissionBatch> batch = origin_.take_batch()) {
+  while (std::optional<SubmissionBatch> batch = origin_.take_batch(context_.current_time)) {
     if (!sequencer_) {
       context_.send(context_.group.get_sequencer(), *std::move(batch));
     } else if (const auto gap =
                    sequencer_->accept_batch(identity.node, identity.boot, *std::move(batch))) {
-      origin_.handle_gap(*gap);
+      origin_.handle_gap(*gap, context_.current_time);
     }
   }
 }

@@ -54,8 +54,8 @@ struct ReplicaHooks {
 };
 
 // One node of the replicated state machine. Every method is thread-safe and, unless it says so,
-// does not block. Callbacks run on the protocol thread. Stop the executors before destroying the
-// replica.
+// does not block. A StatusCallback runs on the protocol thread. Stop the executors before
+// destroying the replica.
 class Replica {
  public:
   using StatusCallback = absl::AnyInvocable<void(absl::Status)>;

@@ -7,6 +7,7 @@
 #include "replication/administration.h"
 #include "replication/applier.h"
 #include "replication/donor.h"
+#include "replication/gap_reporter.h"
 #include "replication/joiner.h"
 #include "replication/log_writer.h"
 #include "replication/origin.h"
@@ -36,6 +37,7 @@ class Replica::Implementation {
   void handle_message(NodeId sender, const SharedBytes& bytes);
   void handle_relayed_batch(const RelayedBatch& batch);
   void run_step();
+  void trace_commits();
   void schedule_step_at(MonotonicTime time);
   void update_sequencer();
   void update_peers();
@@ -48,6 +50,8 @@ class Replica::Implementation {
   ReplicaHooks hooks_;
   ForwardedRequestHandler handle_forwarded_requests_;
   ReplicaContext context_;
+  CommitTracer tracer_{context_.counters.stage_histograms};
+  GapReporter gap_reporter_{context_.group};
   Origin origin_;
   Applier applier_;
   LogWriter log_writer_;
@@ -66,7 +70,8 @@ class Replica::Implementation {
   SequenceNumber archive_pin_;
 
   SubmissionInbox inbox_;
-  bool has_inbox_submissions_ = false;
+  // When the oldest submission in inbox_ arrived.
+  std::optional<MonotonicTime> inbox_time_;
   MonotonicTime last_drain_time_;
 };
 

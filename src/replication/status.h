@@ -9,6 +9,7 @@
 #include "common/identifiers.h"
 #include "common/time.h"
 #include "group/view.h"
+#include "replication/commit_stages.h"
 
 namespace quorate {
 
@@ -58,6 +59,7 @@ struct ReplicaCounters {
   Duration log_sync_duration{0};
   std::uint64_t view_change_count = 0;
   std::uint64_t donated_byte_count = 0;
+  StageHistograms stage_histograms;
 };
 
 struct ReplicaStatus {

@@ -56,8 +56,8 @@ struct Outcome {
   std::string result;
 };
 
-// Invoked at most once, on the protocol thread, and must not block. Every callback is invoked
-// unless the replica is destroyed first.
+// Invoked at most once, on the applier's or the protocol thread, and must not block. Every callback
+// is invoked unless the replica is destroyed first.
 using OutcomeCallback = absl::AnyInvocable<void(Outcome)>;
 
 // A boot identifies the origin too.

@@ -30,6 +30,23 @@ class MetricSet {
     metric.counter.value = metric.gauge.value = to_double(value);
   }
 
+  // `counts` is not cumulative, and has one element more than upper_bounds.
+  void add_histogram(std::string_view name, std::string_view help,
+                     std::span<const int> upper_bounds, double units_per_second,
+                     std::span<const std::uint64_t> counts, Duration sum, Labels labels = {}) {
+    prometheus::ClientMetric& metric = add_metric(name, help, prometheus::MetricType::Histogram);
+    metric.label = std::move(labels);
+    auto& histogram = metric.histogram;
+    histogram.sample_sum = to_double(sum);
+    for (std::size_t index = 0; index < counts.size(); ++index) {
+      histogram.sample_count += counts[index];
+      histogram.bucket.push_back(
+          {histogram.sample_count, index < upper_bounds.size()
+                                       ? upper_bounds[index] / units_per_second
+                                       : std::numeric_limits<double>::infinity()});
+    }
+  }
+
   prometheus::ClientMetric& add_metric(std::string_view name, std::string_view help,
                                        prometheus::MetricType type) {
     auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
@@ -87,6 +104,12 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
   metrics.add_value("quorate_log_syncs_total", "Syncs of the log", counters.log_sync_count);
   metrics.add_value("quorate_log_sync_seconds_total", "Time spent writing and syncing the log",
                     counters.log_sync_duration);
+  for (std::size_t index = 0; index < commit_stage_names.size(); ++index) {
+    const StageHistogram& histogram = counters.stage_histograms[index];
+    metrics.add_histogram("quorate_commit_stage_seconds", "Time that commits spend in each stage",
+                          StageHistogram::bucket_microseconds, 1e6, histogram.counts, histogram.sum,
+                          {{"stage", std::string(commit_stage_names[index])}});
+  }
   metrics.add_value("quorate_view_changes_total", "View changes", counters.view_change_count);
   metrics.add_value("quorate_donated_bytes_total", "Bytes sent to nodes that catch up",
                     counters.donated_byte_count);
@@ -114,24 +137,11 @@ void add_link_metrics(const LinkStatistics& link, MetricSet& metrics) {
                     link.retransmitted_packet_count, labels);
 }
 
-void add_commit_wait_histogram(const TransactionStatistics& statistics, MetricSet& metrics) {
-  auto& histogram =
-      metrics
-          .add_metric("quorate_commit_wait_seconds", "Time from submitting a commit to its outcome",
-                      prometheus::MetricType::Histogram)
-          .histogram;
-  histogram.sample_sum = to_double(statistics.commit_wait_sum);
-  for (std::size_t index = 0; index < commit_wait_bucket_count; ++index) {
-    histogram.sample_count += statistics.commit_wait_counts[index];
-    histogram.bucket.push_back(
-        {histogram.sample_count, index < commit_wait_bucket_milliseconds.size()
-                                     ? commit_wait_bucket_milliseconds[index] / 1000.0
-                                     : std::numeric_limits<double>::infinity()});
-  }
-}
-
 void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
-  add_commit_wait_histogram(report.transactions, metrics);
+  metrics.add_histogram(
+      "quorate_commit_wait_seconds", "Time from submitting a commit to its outcome",
+      commit_wait_bucket_milliseconds, 1e3, report.transactions.commit_wait_counts,
+      report.transactions.commit_wait_sum);
   metrics.add_value("quorate_commits_total", "Commits of this node's clients",
                     report.transactions.commit_count);
   metrics.add_value("quorate_conflicts_total", "Certifications lost by this node's clients",

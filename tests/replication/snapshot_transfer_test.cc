@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "log/log.h"
+#include "replication/commit_tracer.h"
 #include "replication/donor.h"
 #include "replication/origin.h"
 #include "replication/snapshot_receiver.h"
@@ -122,8 +123,9 @@ class SnapshotTransferTest : public testing::Test {
   TestNode donor_node{"donor", "joiner"};
   TestNode joiner_node{"joiner", "donor"};
   Donor donor{donor_node.context};
-  Origin origin{joiner_node.context, {}};
-  Applier applier{joiner_node.context, origin, nullptr};
+  Origin origin{joiner_node.context.options, joiner_node.context.group, {}};
+  CommitTracer tracer{joiner_node.context.counters.stage_histograms};
+  Applier applier{joiner_node.context, origin, tracer, nullptr};
   TransferProgress progress{joiner_node.context};
   std::shared_ptr<SnapshotReceiver> receiver;
   CheckpointManifest manifest;
