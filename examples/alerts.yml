@@ -45,6 +45,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is stalled or full."
+      - alert: QuorateDiskFilling
+        expr: quorate_disk_available_bytes + quorate_log_bytes < quorate_storage_disk_bytes / 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has room for under 20% more data."
+      - alert: QuorateDiskFull
+        expr: increase(quorate_disk_refusals_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes, because no quorum has disk space."
+      - alert: QuorateStorageOverloaded
+        expr: quorate_storage_compaction_debt > 0.8 or quorate_storage_flush_debt > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The storage of {{ $labels.instance }} is close to stalling commits."
       - alert: QuorateLinkDown
         expr: quorate_link_connected == 0 or quorate_link_relayed == 1
         for: 2m

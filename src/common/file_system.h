@@ -10,6 +10,8 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
+#include "common/disk_reserve.h"
+
 namespace quorate {
 
 // An open regular file. It stays usable after it is renamed or removed. Thread-safe.
@@ -44,11 +46,6 @@ enum class OpenMode : std::uint8_t { existing, create_if_missing };
 struct DirectoryEntry {
   std::string name;
   std::uint64_t size = 0;
-};
-
-struct DiskSpace {
-  std::uint64_t total_bytes = 0;
-  std::uint64_t free_bytes = 0;
 };
 
 // One directory of regular files. Until sync_directory(), a power loss may undo any subset of the

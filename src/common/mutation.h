@@ -20,6 +20,8 @@ inline constexpr std::string_view key_space_end = "\xFF";
 inline constexpr std::size_t max_key_size = 8192;
 // Snapshots track the last change to the keys that start with this byte.
 inline constexpr char catalog_key_prefix = '\0';
+// Lesser keys hold the catalog, sequences and other small state of the system.
+inline constexpr std::string_view first_row_key = "\x02";
 // The deadline of a row that does not expire. A row is absent once timestamp >= deadline.
 inline constexpr WallTime no_expiry = WallTime::max();
 

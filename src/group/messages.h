@@ -12,6 +12,7 @@
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
 #include "common/time.h"
+#include "group/node_load.h"
 
 namespace quorate {
 
@@ -49,6 +50,8 @@ struct ServiceStatus {
   // Its storage is too slow or stalled, so it should not be the sequencer.
   bool is_lagging = false;
   bool is_leaving = false;
+  // In the heartbeat's extension.
+  NodeLoad load;
 
   void serialize(auto& archive) {
     archive(applied_sequence_number, is_synced, is_lagging, is_leaving);
@@ -140,7 +143,7 @@ struct Heartbeat {
             stream_start);
     has_extension = archive.has_trailing_fields(has_extension);
     if (has_extension) {
-      archive(status.supported_cluster_version);
+      archive(status.supported_cluster_version, status.service.load);
     }
   }
 };

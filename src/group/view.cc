@@ -53,16 +53,16 @@ bool View::is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const
   return 2 * selected_weight > configured_weight && 2 * selected_count > configured_count;
 }
 
-SequenceNumber View::find_quorum_sequence_number(
-    absl::FunctionRef<SequenceNumber(const ViewNode&)> get_sequence_number) const {
-  absl::InlinedVector<SequenceNumber, max_weighted_node_count + 1> sequence_numbers;
+std::uint64_t View::find_quorum_value(
+    absl::FunctionRef<std::uint64_t(const ViewNode&)> get_value) const {
+  absl::InlinedVector<std::uint64_t, max_weighted_node_count + 1> values;
   for (const ViewNode& node : nodes) {
-    sequence_numbers.push_back(get_sequence_number(node));
+    values.push_back(get_value(node));
   }
-  SequenceNumber result;
-  for (const SequenceNumber candidate : sequence_numbers) {
+  std::uint64_t result = 0;
+  for (const std::uint64_t candidate : values) {
     if (candidate > result && is_quorum([&](const ViewNode& node) {
-          return sequence_numbers[&node - nodes.data()] >= candidate;
+          return values[&node - nodes.data()] >= candidate;
         })) {
       result = candidate;
     }

@@ -75,8 +75,13 @@ struct View {
   // configured nodes.
   [[nodiscard]] bool is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const;
   // The highest value that a quorum has reached.
+  [[nodiscard]] std::uint64_t find_quorum_value(
+      absl::FunctionRef<std::uint64_t(const ViewNode&)> get_value) const;
   [[nodiscard]] SequenceNumber find_quorum_sequence_number(
-      absl::FunctionRef<SequenceNumber(const ViewNode&)> get_sequence_number) const;
+      absl::FunctionRef<SequenceNumber(const ViewNode&)> get_sequence_number) const {
+    return {
+        find_quorum_value([&](const ViewNode& node) { return get_sequence_number(node).value; })};
+  }
   // How many of the available nodes, whichever they are, can fail and leave a quorum. -1 if the
   // available nodes are no quorum.
   [[nodiscard]] int count_tolerated_failures(

@@ -75,7 +75,8 @@ void NodeStateTracker::update_state() {
       {.applied_sequence_number = parts_.applier.get_sequence_number(),
        .is_synced = state == NodeState::synced,
        .is_lagging = is_lagging(),
-       .is_leaving = is_leaving_});
+       .is_leaving = is_leaving_,
+       .load = parts_.context.load});
   if (parts_.status_publisher.is_outdated()) {
     parts_.status_publisher.publish_status(state);
   }

@@ -43,10 +43,7 @@ struct ReplicaOptions {
   std::size_t conflict_index_byte_count = std::size_t{32} << 20U;
 
   std::uint64_t log_retention_byte_count = std::uint64_t{64} << 30U;
-  // Retention yields to keep this share of the disk free. Pins do so for at most 1 GiB.
-  double min_free_disk_fraction = 0.05;
-  // With less free space the node stops writing, and so withdraws, until space is freed.
-  std::uint64_t reserved_disk_byte_count = std::uint64_t{256} << 20U;
+  // Of log eviction, and of measuring the node's load.
   Duration maintenance_interval = std::chrono::milliseconds(25);
 
   std::size_t transfer_chunk_size = std::size_t{2} << 20U;

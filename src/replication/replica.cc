@@ -53,7 +53,8 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
       donor_(context_),
       transfer_progress_(context_),
       joiner_(context_, applier_, transfer_progress_, std::move(hooks_.request_data_discard)),
-      status_publisher_(context_, applier_, transfer_progress_),
+      status_publisher_(context_, applier_, transfer_progress_,
+                        std::move(hooks_.handle_cluster_load)),
       node_state_({context_, applier_, joiner_, origin_, transfer_progress_, status_publisher_},
                   std::move(hooks_.handle_state_change)),
       administration_(context_, applier_, origin_, node_state_, status_publisher_) {}
@@ -92,7 +93,7 @@ void Replica::Implementation::handle_tick() {
   if (archive_pin_) {
     pin = std::min(pin.value_or(archive_pin_), archive_pin_);
   }
-  log_writer_.maintain_log(pin);
+  disk_maintenance_.start_pass_if_due(pin);
   context_.environment.protocol_executor.post_after(
       context_.options.tick_interval, [this] { run_event([this] { handle_tick(); }); });
 }

@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/executor.h"
+#include "replication/cluster_load.h"
 #include "replication/options.h"
 #include "replication/status.h"
 #include "replication/submission.h"
@@ -30,8 +31,10 @@ struct ReplicaEnvironment {
   Executor& protocol_executor;
   Executor& log_executor;
   Executor& apply_executor;
-  // Donors' reads, checkpoints, staging, and log eviction.
+  // Donors' reads, checkpoints and staging.
   Executor& background_executor;
+  // Log eviction, and measuring the disk's free space and the storage's debt.
+  Executor& maintenance_executor;
 };
 
 using MarkerHandler =
@@ -51,6 +54,8 @@ struct ReplicaHooks {
   // synced quorum. Stop the replica, call Storage::discard_all() and open a new replica, which
   // takes a new incarnation and resumes the transfer. Invoked on the protocol thread, repeatedly.
   absl::AnyInvocable<void()> request_data_discard;
+  // Invoked on the protocol thread: every few ticks while the node is synced, and once afterwards.
+  absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load;
 };
 
 // One node of the replicated state machine. Every method is thread-safe and, unless it says so,

@@ -22,6 +22,7 @@ struct ReplicaContext {
   BatchCache cache;
   LagMeter lag_meter{environment.clock.get_monotonic_time(), 2 * options.max_lag};
   ReplicaCounters counters;
+  NodeLoad load;
   MonotonicTime current_time;
   // Thread-safe. Runs the task on the protocol thread as an event of the replica: the clock is read
   // before it, and all parts act on the new state after it.

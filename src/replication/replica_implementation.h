@@ -6,6 +6,7 @@
 
 #include "replication/administration.h"
 #include "replication/applier.h"
+#include "replication/disk_maintenance.h"
 #include "replication/donor.h"
 #include "replication/gap_reporter.h"
 #include "replication/joiner.h"
@@ -55,6 +56,7 @@ class Replica::Implementation {
   Origin origin_;
   Applier applier_;
   LogWriter log_writer_;
+  DiskMaintenance disk_maintenance_{context_, log_writer_};
   Donor donor_;
   TransferProgress transfer_progress_;
   Joiner joiner_;

@@ -8,6 +8,7 @@
 
 #include "common/identifiers.h"
 #include "common/time.h"
+#include "group/node_load.h"
 #include "group/view.h"
 #include "replication/commit_stages.h"
 
@@ -77,6 +78,7 @@ struct ReplicaStatus {
   SequenceNumber applied_sequence_number;
   // How long ago the storage last had every stable entry.
   Duration lag{0};
+  NodeLoad load;
   std::uint64_t log_byte_count = 0;
   bool is_disk_stalled = false;
   std::optional<TransferStatus> last_transfer;

@@ -11,6 +11,10 @@ constexpr int ticks_per_status = 4;
 
 void StatusPublisher::publish_status(NodeState state) {
   next_status_time_ = context_.current_time + ticks_per_status * context_.options.tick_interval;
+  // Writes that wait for admission when the node leaves `synced` must go on to be refused.
+  if (handle_cluster_load_ && (state == NodeState::synced || status_.state == NodeState::synced)) {
+    handle_cluster_load_(state == NodeState::synced ? collect_cluster_load() : ClusterLoad());
+  }
   const GroupMember& group = context_.group;
   const LogIndex& log = group.get_log();
   ReplicaStatus status{
@@ -26,6 +30,7 @@ void StatusPublisher::publish_status(NodeState state) {
       .stable_sequence_number = group.get_stable_sequence_number(),
       .applied_sequence_number = applier_.get_sequence_number(),
       .lag = applier_.get_lag(),
+      .load = context_.load,
       .log_byte_count = context_.environment.log.get_size(),
       .is_disk_stalled = group.is_disk_stalled(),
       .last_transfer = transfer_progress_.get_status(),
@@ -45,6 +50,22 @@ void StatusPublisher::publish_status(NodeState state) {
   }
   const std::scoped_lock lock(mutex_);
   std::swap(status_, status);
+}
+
+ClusterLoad StatusPublisher::collect_cluster_load() const {
+  const GroupMember& group = context_.group;
+  std::map<NodeId, MemberLoad> members;
+  members[group.get_identity().node] = {
+      .load = context_.load, .lag = applier_.get_lag(), .is_synced = true};
+  for (const auto& [node, peer] : group.get_peers()) {
+    if (const MemberStatus& status = peer.get_status(); peer.is_reachable()) {
+      members[node] = {.load = status.service.load,
+                       .lag = context_.compute_lag(status.service.applied_sequence_number),
+                       .is_synced = status.service.is_synced,
+                       .is_disk_stalled = status.is_disk_stalled};
+    }
+  }
+  return compute_cluster_load(group.get_log().get_latest_view(), members, context_.options.max_lag);
 }
 
 ReplicaStatus StatusPublisher::get_status() const {

@@ -7,12 +7,18 @@
 
 namespace quorate {
 
-// Copies the protocol thread's state into a ReplicaStatus that any thread can read.
+// Copies the protocol thread's state into a ReplicaStatus that any thread can read, and reports
+// the cluster's load.
 class StatusPublisher {
  public:
+  // `handle_cluster_load` may be empty.
   StatusPublisher(const ReplicaContext& context, const Applier& applier,
-                  const TransferProgress& transfer_progress)
-      : context_(context), applier_(applier), transfer_progress_(transfer_progress) {}
+                  const TransferProgress& transfer_progress,
+                  absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load)
+      : context_(context),
+        applier_(applier),
+        transfer_progress_(transfer_progress),
+        handle_cluster_load_(std::move(handle_cluster_load)) {}
 
   void publish_status(NodeState state);
   // True once the published status is a few ticks old.
@@ -21,9 +27,12 @@ class StatusPublisher {
   [[nodiscard]] ReplicaStatus get_status() const;
 
  private:
+  [[nodiscard]] ClusterLoad collect_cluster_load() const;
+
   const ReplicaContext& context_;
   const Applier& applier_;
   const TransferProgress& transfer_progress_;
+  absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load_;
   MonotonicTime next_status_time_;
   mutable std::mutex mutex_;
   ReplicaStatus status_;

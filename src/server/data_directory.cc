@@ -81,6 +81,8 @@ void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy pol
       .memory_budget = resources.get_storage_memory(),
       .page_cache_size = resources.page_cache_size,
       .background_thread_count = static_cast<int>(resources.storage_thread_count),
+      .reserved_disk_size =
+          DiskReserve(require_value(root_files_->get_disk_space()).total_bytes).transfer_limit,
       .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size,
                           get_table_prefix_size},
       .measure_free_memory = [budget =

@@ -187,6 +187,29 @@ void add_storage_metrics(const NodeReport& report, MetricSet& metrics) {
                     "Peers' checksums and indexes that differed", report.verifier.mismatch_count);
 }
 
+void add_admission_metrics(const NodeReport& report, MetricSet& metrics) {
+  const AdmissionStatistics& admission = report.admission;
+  metrics.add_value("quorate_storage_compaction_debt",
+                    "0 while compaction keeps up, 1 when it stops flushes",
+                    report.storage.compaction_debt);
+  metrics.add_value("quorate_storage_flush_debt",
+                    "0 while flushes keep up, 1 when they stop commits", report.storage.flush_debt);
+  metrics.add_value("quorate_admission_pressure",
+                    "Highest load of any member; bulk writes slow down from 0.27 and stop at 1",
+                    admission.load.pressure);
+  metrics.add_value("quorate_admission_waiters", "Bulk write-sets that await admission",
+                    admission.waiter_count);
+  metrics.add_value("quorate_admitted_bulk_bytes_total", "Bytes of admitted bulk write-sets",
+                    admission.admitted_byte_count);
+  metrics.add_value("quorate_admission_wait_seconds_total",
+                    "Time that bulk write-sets awaited admission", admission.wait_duration);
+  metrics.add_value("quorate_disk_available_bytes",
+                    "Free space on this node's disk beyond the reserve",
+                    report.replica.load.new_data_capacity);
+  metrics.add_value("quorate_disk_refusals_total", "Writes refused with 53100",
+                    admission.disk_refusal_count);
+}
+
 void add_process_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_value("quorate_build_info", "The running release", 1, {{"version", QUORATE_VERSION}});
   metrics.add_value("quorate_certificate_expiry_timestamp_seconds", "When the certificate expires",
@@ -216,6 +239,7 @@ std::string format_metrics(const NodeReport& report) {
   }
   add_client_metrics(report, metrics);
   add_storage_metrics(report, metrics);
+  add_admission_metrics(report, metrics);
   add_process_metrics(report, metrics);
   return metrics.format_text();
 }

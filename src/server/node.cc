@@ -133,6 +133,9 @@ void Node::open_replica() {
       request_restart_();
     }
   };
+  hooks.handle_cluster_load = [this](ClusterLoad load) {
+    transaction_manager_->get_admission_queue().set_cluster_load(std::move(load));
+  };
   replica_ = require_value(Replica::open(make_replica_options(),
                                          {.clock = clock_,
                                           .network = *network_,
@@ -141,7 +144,8 @@ void Node::open_replica() {
                                           .protocol_executor = protocol_thread_,
                                           .log_executor = log_thread_,
                                           .apply_executor = apply_thread_,
-                                          .background_executor = background_thread_},
+                                          .background_executor = background_thread_,
+                                          .maintenance_executor = maintenance_thread_},
                                          std::move(hooks)));
 }
 
@@ -228,6 +232,7 @@ void Node::stop_threads() {
   log_thread_.stop();
   apply_thread_.stop();
   background_thread_.stop();
+  maintenance_thread_.stop();
 }
 
 NodeReport Node::collect_report() const {
@@ -237,6 +242,7 @@ NodeReport Node::collect_report() const {
           .links = network_->get_link_statistics(),
           .storage = data_directory_.get_storage().get_statistics(),
           .transactions = transaction_manager_->get_statistics(),
+          .admission = transaction_manager_->get_admission_queue().get_statistics(),
           .engine = engine_->get_statistics(),
           .sql_server = sql_server_->get_statistics(),
           .verifier = verifier_->get_statistics(),

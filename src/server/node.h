@@ -53,6 +53,7 @@ class Node {
   WorkerThread log_thread_{"log"};
   WorkerThread apply_thread_{"apply"};
   WorkerThread background_thread_{"background"};
+  WorkerThread maintenance_thread_{"maintenance"};
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<TransactionManager> transaction_manager_;

@@ -23,6 +23,13 @@ Json describe_transfer(const std::optional<TransferStatus>& transfer) {
                                     : Json()}};
 }
 
+Json describe_admission(const AdmissionStatistics& admission) {
+  return {{"pressure", admission.load.pressure},
+          {"limiting_node", admission.load.limiting_node},
+          {"limiting_resource", admission.load.limiting_resource},
+          {"waiter_count", admission.waiter_count}};
+}
+
 Json describe_member(const MemberSummary& member) {
   return {{"name", member.descriptor.name},
           {"site", member.descriptor.site},
@@ -115,6 +122,7 @@ std::string format_status_json(const NodeReport& report) {
       {"lag_seconds", to_seconds(status.lag)},
       {"is_disk_stalled", status.is_disk_stalled},
       {"is_row_expiry_paused", report.is_row_expiry_paused},
+      {"admission", describe_admission(report.admission)},
       {"last_transfer", describe_transfer(status.last_transfer)},
       {"log_byte_count", status.log_byte_count},
       {"storage_byte_count", report.storage.disk_byte_count},

@@ -7,6 +7,7 @@
 #include "replication/status.h"
 #include "server/verifier.h"
 #include "sql/session/engine.h"
+#include "transaction/admission_queue.h"
 #include "transaction/transaction_manager.h"
 #include "transport/peer_network.h"
 
@@ -20,6 +21,7 @@ struct NodeReport {
   std::vector<LinkStatistics> links;
   StorageStatistics storage;
   TransactionStatistics transactions;
+  AdmissionStatistics admission;
   sql::EngineStatistics engine;
   SqlServerStatistics sql_server;
   VerifierStatistics verifier;

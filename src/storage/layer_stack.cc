@@ -369,6 +369,18 @@ void LayerStack::add_statistics(StorageStatistics& statistics) const {
   statistics.memory_byte_count +=
       statistics.unflushed_byte_count + retired_.get_memory_usage() + cache_->get_memory_usage();
   statistics.stall_duration = stall_duration_;
+  // One table may be unflushed without debt. A staged commit needs a sealed table of its own.
+  const double table_count =
+      static_cast<double>(std::min(sealed_.size(), max_sealed_table_count)) +
+      static_cast<double>(active_.used_size) / static_cast<double>(flush_threshold_);
+  statistics.flush_debt =
+      !can_seal_staged_table()
+          ? 1
+          : std::max((table_count - 1) / max_sealed_table_count,
+                     static_cast<double>(sealed_.size()) / max_staged_table_count);
+  for (const UnflushedTable& table : sealed_) {
+    statistics.unflushed_byte_count += table.staged_rows ? table.staged_rows->estimate_size({}) : 0;
+  }
 }
 
 }  // namespace quorate

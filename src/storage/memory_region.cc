@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "common/assert.h"
+#include "common/disk_reserve.h"
 #include "common/page_population.h"
 
 namespace quorate {
@@ -62,6 +63,11 @@ absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
     return make_error();
   }
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  if (!has_room_for_temporary_data(descriptor, used_size)) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the disk of {} has no room for {} bytes beyond its reserve",
+                    directory.string(), used_size));
+  }
   for (std::size_t offset = 0; offset < used_size;) {
     const std::size_t size = std::min(used_size - offset, WritePacer::piece_size);
     if (pacer != nullptr) {

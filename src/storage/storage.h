@@ -77,6 +77,10 @@ struct StorageStatistics {
   std::uint64_t memory_byte_count = 0;
   std::uint64_t unflushed_byte_count = 0;
   std::uint64_t pending_compaction_byte_count = 0;
+  // Each rises steadily from 0, while that work keeps up, to 1, where apply() must wait for it.
+  // Every node slows its bulk writes from about 0.25 on.
+  double compaction_debt = 0;
+  double flush_debt = 0;
   // Total time that apply() waited for flushes or compactions.
   Duration stall_duration{0};
 };
@@ -111,6 +115,7 @@ class Storage {
   virtual void request_flush() = 0;
   // Blocks until what has been applied is flushed.
   virtual absl::Status flush() = 0;
+  // Does not wait for the disk.
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
 
   // The checkpoint is at or after the position applied before the call. Blocks for a flush.

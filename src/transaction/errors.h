@@ -70,6 +70,11 @@ class WriteMemoryError : public TransactionError {
   explicit WriteMemoryError(const std::string& message) : TransactionError("53200", message) {}
 };
 
+class DiskFullError : public TransactionError {
+ public:
+  explicit DiskFullError(const std::string& message) : TransactionError("53100", message) {}
+};
+
 class StorageReadError : public TransactionError {
  public:
   explicit StorageReadError(const std::string& message) : TransactionError("58030", message) {}

@@ -23,6 +23,7 @@ StagedCommit::StagedCommit(Transaction::State& state)
   StagedMutationsBuilder builder(generate_random_id(), expiry_, {});
   state.writes.visit_discards([&](const Mutation& discard) { builder.add_mutation(discard); });
   KeyCover cover(max_read_set_size / 2);
+  std::size_t committed_size = 0;
   WriteIndex::Reader reader = state.writes.get_index().read_entries();
   for (auto next = reader.read_next(); next || builder.get_pending_size() > 0;) {
     std::string fragments;
@@ -40,7 +41,11 @@ StagedCommit::StagedCommit(Transaction::State& state)
       }
       fragments = builder.take_fragments(fragment_write_set_size);
     });
+    // Committed fragments have taken half of their space.
+    state.manager.admission->require_disk_space(
+        state.writes.get_encoded_size() - committed_size / 2, state.adds_rows);
     commit_fragments(fragments);
+    committed_size += fragments.size();
   }
   run_on_reader_thread([&] {
     encoded_staged_mutations_ = encode(builder.get_staged_mutations());
@@ -54,6 +59,8 @@ StagedCommit::StagedCommit(Transaction::State& state)
 }
 
 void StagedCommit::commit_fragments(const std::string& mutations) {
+  const AdmissionPermit permit =
+      state_.manager.admission->acquire_permit(mutations.size(), state_.client);
   OutcomeKind outcome = OutcomeKind::snapshot_too_old;
   while (outcome == OutcomeKind::snapshot_too_old) {
     state_.throw_if_interrupted();

@@ -59,6 +59,12 @@ void add_write(Transaction::State& state, const Mutation& mutation,
                std::string_view increment = {}) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   state.count_operation();
+  if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
+    state.manager.admission->require_disk_space(
+        state.writes.get_encoded_size() + mutation.key.size() + mutation.value.size(),
+        /*adds_rows=*/true);
+    state.adds_rows = true;
+  }
   state.writes.add(mutation, increment);
   if (increment.empty() && mutation.kind != MutationKind::discard_range) {
     state.reads.drop_last_read(mutation.key);
@@ -386,16 +392,18 @@ SequenceNumber Transaction::commit() {
   if (state.writes.is_empty() && !state.requires_certification) {
     return {};
   }
+  const std::size_t byte_count = state.writes.get_encoded_size();
+  const bool is_staged =
+      byte_count > (state.allows_revalidation ? staging_threshold : max_direct_mutations_size);
+  const AdmissionPermit permit =
+      is_staged ? nullptr : state.manager.admission->acquire_permit(byte_count, state.client);
   const MonotonicTime submission_time = SystemClock().get_monotonic_time();
   CommitReservation reservation(state, submission_time);
   reservation.wait_for_reserved_keys();
   SequenceNumber last_entry;
   try {
     const SequenceNumber sequence_number =
-        state.writes.get_encoded_size() >
-                (state.allows_revalidation ? staging_threshold : max_direct_mutations_size)
-            ? commit_in_stages(state, reservation)
-            : commit_directly(state, last_entry);
+        is_staged ? commit_in_stages(state, reservation) : commit_directly(state, last_entry);
     state.manager.count_commit(submission_time);
     return sequence_number;
   } catch (ConflictError& conflict) {

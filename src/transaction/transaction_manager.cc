@@ -107,6 +107,10 @@ bool TransactionManager::handle_marker(std::string_view payload) {
   return apply_reservation_marker(*state_, payload);
 }
 
+AdmissionQueue& TransactionManager::get_admission_queue() const {
+  return *state_->admission;
+}
+
 TransactionStatistics TransactionManager::get_statistics() const {
   TransactionStatistics statistics{.conflict_count = state_->conflict_count,
                                    .revalidation_count = state_->revalidation_count,

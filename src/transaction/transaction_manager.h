@@ -15,6 +15,7 @@
 
 namespace quorate {
 
+class AdmissionQueue;
 class CommitChannel;
 class Replica;
 class Storage;
@@ -108,6 +109,7 @@ class TransactionManager {
   // Call from ReplicaHooks::handle_marker. Returns false if the marker is another module's.
   bool handle_marker(std::string_view payload);
 
+  [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.
   [[nodiscard]] std::vector<KeyConflictCount> get_most_conflicting_keys() const;

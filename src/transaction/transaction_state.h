@@ -13,6 +13,7 @@
 
 #include "storage/expiry_history.h"
 #include "storage/storage.h"
+#include "transaction/admission_queue.h"
 #include "transaction/commit_channel.h"
 #include "transaction/contention_tracker.h"
 #include "transaction/loss_table.h"
@@ -37,6 +38,7 @@ struct TransactionManager::State {
   ReservationTable reservations;
   LossTable losses;
   WriteMemoryPool write_memory;
+  std::shared_ptr<AdmissionQueue> admission = std::make_shared<AdmissionQueue>();
 
   alignas(64) std::atomic<Duration::rep> commit_wait_microseconds = 0;
   std::array<std::atomic<std::uint64_t>, commit_wait_bucket_count> commit_wait_counts{};
@@ -123,6 +125,8 @@ struct Transaction::State {
   // The current command has added to query_reads.
   bool has_command_queried = false;
   bool certifies_queries = false;
+  // Has put a row or an index entry, so it may not use the disk's reserve.
+  bool adds_rows = false;
   bool is_finished = false;
   bool is_forwarded = false;
   // A forwarded transaction that exceeded its operation limit.

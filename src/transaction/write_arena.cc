@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include <spdlog/spdlog.h>
-
+#include "transaction/errors.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -46,11 +45,15 @@ std::string_view WriteArena::copy_bytes(std::string_view bytes) {
 }
 
 void WriteArena::spill_next_region(const std::filesystem::path& directory) {
-  Region& region = regions_[spilled_region_count_++];
-  if (const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
-      !status.ok()) {
-    spdlog::warn("uncommitted writes stay in memory error={}", status.ToString());
+  Region& region = regions_[spilled_region_count_];
+  const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
+  if (absl::IsResourceExhausted(status)) {
+    throw DiskFullError(std::string(status.message()));
   }
+  if (!status.ok()) {
+    throw StorageReadError(std::string(status.message()));
+  }
+  ++spilled_region_count_;
 }
 
 void WriteArena::spill_full_regions(const std::filesystem::path& directory) {

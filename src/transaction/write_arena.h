@@ -26,8 +26,8 @@ class WriteArena final : public std::pmr::memory_resource {
   [[nodiscard]] std::size_t get_requested_size() const { return requested_size_; }
 
   [[nodiscard]] bool has_full_region() const { return spilled_region_count_ + 1 < regions_.size(); }
-  // Blocks. Makes the full regions read-only, and lets the kernel evict them. A region that cannot
-  // be written to `directory` stays in memory.
+  // Blocks. Makes the full regions read-only, and lets the kernel evict them. Throws
+  // TransactionError if one cannot be written to `directory`.
   void spill_full_regions(const std::filesystem::path& directory);
   // The same for every region. Nothing may be allocated afterwards.
   void spill_all_regions(const std::filesystem::path& directory);

@@ -48,7 +48,7 @@ struct TestNode {
       : id(make_node_id(name)),
         context{.options = {.transfer_chunk_size = 1000},
                 .environment = {clock, network, *log, *storage, executor, executor, apply_executor,
-                                executor},
+                                executor, executor},
                 .group = {{.node = id},
                           {},
                           {.promised_epoch = {1}},

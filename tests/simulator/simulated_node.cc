@@ -53,6 +53,7 @@ struct SimulatedNode::Process {
         log_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         apply_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         background_thread(make_thread(node, node.environment_.parameters.disk_latency)),
+        maintenance_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         flush_thread(make_thread(node, {200ms})),
         endpoint(node.environment_.network, node.index_, *protocol_thread),
         file_system(
@@ -67,7 +68,7 @@ struct SimulatedNode::Process {
 
   ~Process() {
     for (const auto& thread : {protocol_thread, rerun_thread, log_thread, apply_thread,
-                               background_thread, flush_thread}) {
+                               background_thread, maintenance_thread, flush_thread}) {
       thread->stop();
     }
   }
@@ -86,6 +87,7 @@ struct SimulatedNode::Process {
   std::shared_ptr<SimulatedExecutor> log_thread;
   std::shared_ptr<SimulatedExecutor> apply_thread;
   std::shared_ptr<SimulatedExecutor> background_thread;
+  std::shared_ptr<SimulatedExecutor> maintenance_thread;
   std::shared_ptr<SimulatedExecutor> flush_thread;
   SimulatedNetwork::Endpoint endpoint;
   std::unique_ptr<FileSystem> file_system;
@@ -137,7 +139,8 @@ absl::Status SimulatedNode::open_replica() {
   auto replica = Replica::open(
       options,
       {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
-       *process.log_thread, *process.apply_thread, *process.background_thread},
+       *process.log_thread, *process.apply_thread, *process.background_thread,
+       *process.maintenance_thread},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
        .handle_state_change = [this](NodeState state) { handle_state_change(state); },
        .handle_marker =
@@ -200,7 +203,7 @@ void SimulatedNode::set_disk_hung(bool is_hung) {
   Random& random = environment_.scheduler.get_random();
   hung_threads_ = !is_hung                  ? 0
                   : random.draw_percent(40) ? ~0U
-                                            : 1U << random.draw_below(random.draw_between(1, 5));
+                                            : 1U << random.draw_below(random.draw_between(1, 6));
   update_blocked_threads();
 }
 
@@ -245,7 +248,7 @@ void SimulatedNode::update_blocked_threads() {
   std::uint64_t thread_bit = 1;
   for (const auto& thread :
        {process_->log_thread, process_->apply_thread, process_->background_thread,
-        process_->flush_thread, process_->rerun_thread}) {
+        process_->flush_thread, process_->rerun_thread, process_->maintenance_thread}) {
     thread->set_blocked(is_paused_ || (hung_threads_ & thread_bit) != 0);
     thread_bit <<= 1U;
   }

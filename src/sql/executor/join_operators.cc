@@ -371,7 +371,7 @@ class OuterHashJoinOperator final : public HashingOperator {
   bool mark_next_match() {
     const std::uint32_t index = find_next_match(join_.conditions);
     if (index != no_row) {
-      is_matched_[index] = true;
+      is_matched_.set_element(index, true);
     }
     return index != no_row;
   }

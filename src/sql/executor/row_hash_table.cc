@@ -32,21 +32,22 @@ std::uint32_t RowHashTable::hash_key(std::span<const Value> key) const {
   return static_cast<std::uint32_t>(hash ^ (hash >> 32U));
 }
 
-RowHashTable::Entry& RowHashTable::find_entry(std::span<const Value> key, std::uint32_t hash) {
+std::size_t RowHashTable::find_entry_index(std::span<const Value> key, std::uint32_t hash) {
   const std::size_t entry_count = entries_.get_size();
   for (std::size_t index = get_home_index(hash, entry_count);;
        index = (index + 1) & (entry_count - 1)) {
-    Entry& entry = entries_[index];
+    const Entry& entry = entries_[index];
     if (entry.first_row_number == 0 ||
         (entry.hash == hash &&
          are_rows_equal(key.first(key_width_), rows_.get_row(entry.first_row_number - 1)))) {
-      return entry;
+      return index;
     }
   }
 }
 
 std::uint32_t RowHashTable::find_row(std::span<const Value> key) {
-  return key_count_ == 0 ? no_row : find_entry(key, hash_key(key)).first_row_number - 1;
+  return key_count_ == 0 ? no_row
+                         : entries_[find_entry_index(key, hash_key(key))].first_row_number - 1;
 }
 
 void RowHashTable::grow_entries() {
@@ -66,13 +67,13 @@ void RowHashTable::grow_entries() {
       while (grown[index].first_row_number != 0) {
         index = (index + 1) & (entry_count - 1);
       }
-      grown[index] = entry;
+      grown.set_element(index, entry);
     }
   }
   entries_.swap_elements(grown);
 }
 
-std::pair<RowHashTable::Entry*, bool> RowHashTable::find_or_insert(std::span<const Value> row) {
+std::pair<std::size_t, bool> RowHashTable::find_or_insert(std::span<const Value> row) {
   if (rows_.get_row_count() >= no_row) {
     throw_sql_error(SqlState::program_limit_exceeded, "a hash table cannot hold more than {} rows",
                     no_row);
@@ -81,31 +82,33 @@ std::pair<RowHashTable::Entry*, bool> RowHashTable::find_or_insert(std::span<con
     grow_entries();
   }
   const std::uint32_t hash = hash_key(row);
-  Entry& entry = find_entry(row, hash);
-  if (entry.first_row_number != 0) {
-    return {&entry, false};
+  const std::size_t index = find_entry_index(row, hash);
+  if (entries_[index].first_row_number != 0) {
+    return {index, false};
   }
   rows_.append_row(row);
   const auto row_number = static_cast<std::uint32_t>(rows_.get_row_count());
-  entry = {hash, row_number, row_number};
+  entries_.set_element(index, {hash, row_number, row_number});
   ++key_count_;
-  return {&entry, true};
+  return {index, true};
 }
 
 std::pair<std::uint32_t, bool> RowHashTable::insert_unique_row(std::span<const Value> row) {
-  const auto [entry, is_new] = find_or_insert(row);
-  return {entry->first_row_number - 1, is_new};
+  const auto [index, is_new] = find_or_insert(row);
+  return {entries_[index].first_row_number - 1, is_new};
 }
 
 void RowHashTable::insert_row(std::span<const Value> row) {
-  const auto [entry, is_new] = find_or_insert(row);
+  const auto [index, is_new] = find_or_insert(row);
   if (is_new) {
     return;
   }
   next_row_numbers_.grow_to(rows_.get_row_count());
   rows_.append_row(row);
   const auto row_number = static_cast<std::uint32_t>(rows_.get_row_count());
-  next_row_numbers_[std::exchange(entry->last_row_number, row_number) - 1] = row_number;
+  Entry entry = entries_[index];
+  next_row_numbers_.set_element(std::exchange(entry.last_row_number, row_number) - 1, row_number);
+  entries_.set_element(index, entry);
 }
 
 void RowHashTable::clear() {

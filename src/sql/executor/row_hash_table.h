@@ -43,11 +43,11 @@ class RowHashTable {
   };
 
   [[nodiscard]] std::uint32_t hash_key(std::span<const Value> key) const;
-  // The key's entry, or the free entry where it belongs. Precondition: there are entries.
-  Entry& find_entry(std::span<const Value> key, std::uint32_t hash);
+  // Of the key's entry, or the free entry where it belongs. Precondition: there are entries.
+  std::size_t find_entry_index(std::span<const Value> key, std::uint32_t hash);
   void grow_entries();
-  // Appends `row` if its key is new.
-  std::pair<Entry*, bool> find_or_insert(std::span<const Value> row);
+  // Appends `row` if its key is new. Returns the index of its entry, and whether it is new.
+  std::pair<std::size_t, bool> find_or_insert(std::span<const Value> row);
 
   PlanInstance& instance_;
   std::size_t key_width_;

@@ -60,7 +60,7 @@ class CountingSetOperator final : public SetOperator {
   void open() override {
     reset();
     for (inputs[1]->open(); read_row(1, row_);) {
-      ++get_counter();
+      increment_counter();
     }
     inputs[0]->open();
   }
@@ -82,23 +82,26 @@ class CountingSetOperator final : public SetOperator {
   }
 
  private:
-  std::uint64_t& get_counter() {
+  // Returns the previous count of row_.
+  std::uint64_t increment_counter() {
     const auto [index, is_new] = rows_.insert_unique_row(row_);
     if (is_new) {
-      counters_.append_element(0);
+      counters_.grow_to(index + 1);
     }
-    return counters_[index];
+    const std::uint64_t count = counters_[index];
+    counters_.set_element(index, count + 1);
+    return count;
   }
 
   bool accept_row() {
     const bool is_intersection = operation.kind == SetOperationKind::intersect;
     if (!is_intersection && !operation.keeps_duplicates) {
-      return get_counter()++ == 0;
+      return increment_counter() == 0;
     }
     const std::uint32_t index = rows_.find_row(row_);
     const bool is_matched = index != RowHashTable::no_row && counters_[index] > 0;
     if (is_matched) {
-      counters_[index] = operation.keeps_duplicates ? counters_[index] - 1 : 0;
+      counters_.set_element(index, operation.keeps_duplicates ? counters_[index] - 1 : 0);
     }
     return is_matched == is_intersection;
   }

@@ -5,8 +5,12 @@
 #include <system_error>
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/statfs.h>
 #include <unistd.h>
+
+#include "common/disk_reserve.h"
 
 namespace quorate::sql {
 namespace {
@@ -17,13 +21,6 @@ constexpr std::size_t write_buffer_size = std::size_t{64} << 10U;
   throw_sql_error(error_number == ENOSPC ? SqlState::disk_full : SqlState::io_error,
                   "could not {} a temporary file: {}", operation,
                   std::generic_category().message(error_number));
-}
-
-void check_file_size(std::uint64_t size) {
-  if (size > max_spill_file_size) {
-    throw_sql_error(SqlState::configuration_limit_exceeded,
-                    "temporary file size exceeds the limit of {} bytes", max_spill_file_size);
-  }
 }
 
 }  // namespace
@@ -48,26 +45,51 @@ void SpillFile::append(std::string_view bytes) {
   }
 }
 
-void SpillFile::flush() {
-  check_file_size(get_size());
-  for (std::string_view remaining = write_buffer_; !remaining.empty();) {
-    const ssize_t written_size = write(descriptor_, remaining.data(), remaining.size());
+void SpillFile::require_space(std::uint64_t size) const {
+  if (size > max_spill_file_size) {
+    throw_sql_error(SqlState::configuration_limit_exceeded,
+                    "temporary file size exceeds the limit of {} bytes", max_spill_file_size);
+  }
+  if (!has_room_for_temporary_data(descriptor_, size - flushed_size_)) {
+    throw_sql_error(
+        SqlState::disk_full,
+        "this node's disk has no room beyond its reserve for a temporary file of {} bytes", size);
+  }
+}
+
+void SpillFile::write_bytes(std::uint64_t offset, std::string_view bytes) const {
+  for (std::size_t done_size = 0; done_size < bytes.size();) {
+    const ssize_t written_size = pwrite(descriptor_, &bytes[done_size], bytes.size() - done_size,
+                                        static_cast<off_t>(offset + done_size));
     if (written_size < 0 && errno != EINTR) {
       throw_file_error("write", errno);
     }
-    remaining.remove_prefix(std::max<ssize_t>(written_size, 0));
+    done_size += std::max<ssize_t>(written_size, 0);
   }
+}
+
+void SpillFile::flush() {
+  require_space(get_size());
+  write_bytes(flushed_size_, write_buffer_);
   flushed_size_ += write_buffer_.size();
   write_buffer_.clear();
 }
 
+bool SpillFile::is_overwritten_in_place() const {
+  struct statfs file_system{};
+  return fstatfs(descriptor_, &file_system) == 0 &&
+         (file_system.f_type == EXT4_SUPER_MAGIC || file_system.f_type == XFS_SUPER_MAGIC ||
+          file_system.f_type == TMPFS_MAGIC);
+}
+
 void* SpillFile::map_bytes(std::size_t size) const {
-  check_file_size(size);
-  // Without allocated blocks, a full disk would be reported as SIGBUS at a later store.
+  require_space(size);
   if (const int error_number = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
     throw_file_error("extend", error_number);
   }
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  void* address =
+      mmap(nullptr, size, is_overwritten_in_place() ? PROT_READ | PROT_WRITE : PROT_READ,
+           MAP_SHARED, descriptor_, 0);
   if (address == MAP_FAILED) {
     throw_file_error("map", errno);
   }

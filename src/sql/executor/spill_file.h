@@ -24,11 +24,18 @@ class SpillFile {
   // Appends the file's bytes at [offset, offset + size) to `output`.
   void read(std::uint64_t offset, std::size_t size, std::string& output);
   [[nodiscard]] std::uint64_t get_size() const { return flushed_size_ + write_buffer_.size(); }
-  // Returns a writable mapping of `size` zero bytes, which outlives the object and which the caller
-  // unmaps. Precondition: the file is empty.
+  // False on a file system that may need new blocks to overwrite allocated ones, such as btrfs. A
+  // store to a mapping would then report a full disk as SIGBUS.
+  [[nodiscard]] bool is_overwritten_in_place() const;
+  // Returns a mapping of `size` zero bytes, which outlives the object and which the caller unmaps.
+  // It is writable only if is_overwritten_in_place(). Precondition: the file is empty.
   [[nodiscard]] void* map_bytes(std::size_t size) const;
+  // Changes mapped bytes.
+  void write_bytes(std::uint64_t offset, std::string_view bytes) const;
 
  private:
+  // For growing the file to `size` bytes.
+  void require_space(std::uint64_t size) const;
   void flush();
 
   int descriptor_;

@@ -1,13 +1,11 @@
 #include "sql/executor/spillable_array.h"
 
 #include <cstdlib>
-#include <cstring>
 #include <new>
 
 #include <sys/mman.h>
 
 #include "sql/executor/plan_instance.h"
-#include "sql/executor/spill_file.h"
 
 namespace quorate::sql {
 
@@ -16,7 +14,11 @@ void SpillableBuffer::grow_to(std::size_t byte_count) {
   grown.byte_count_ = byte_count;
   grown.is_mapped_ = byte_count >= min_charged_size && instance_->memory.should_map(byte_count);
   if (grown.is_mapped_) {
-    grown.data_ = SpillFile(instance_->get_context()).map_bytes(byte_count);
+    auto file = std::make_unique<SpillFile>(instance_->get_context());
+    grown.data_ = file->map_bytes(byte_count);
+    if (!file->is_overwritten_in_place()) {
+      grown.read_only_file_ = std::move(file);
+    }
   } else {
     if (byte_count >= min_charged_size) {
       instance_->memory.add_bytes(byte_count);
@@ -30,8 +32,8 @@ void SpillableBuffer::grow_to(std::size_t byte_count) {
   constexpr std::size_t copy_step_size = std::size_t{64} << 10U;
   for (std::size_t offset = 0; offset < byte_count_; offset += copy_step_size) {
     instance_->get_context().check_interrupts(offset == 0 ? 1 : 256);
-    std::memcpy(static_cast<char*>(grown.data_) + offset, static_cast<char*>(data_) + offset,
-                std::min(copy_step_size, byte_count_ - offset));
+    grown.write_bytes(offset, static_cast<char*>(data_) + offset,
+                      std::min(copy_step_size, byte_count_ - offset));
   }
   swap_bytes(grown);
 }
@@ -46,6 +48,15 @@ void SpillableBuffer::release_bytes() {
   data_ = nullptr;
   byte_count_ = 0;
   is_mapped_ = false;
+  read_only_file_.reset();
+}
+
+void SpillableBuffer::clear_bytes() {
+  if (byte_count_ < min_charged_size) {
+    std::fill_n(static_cast<char*>(data_), byte_count_, 0);
+  } else {
+    release_bytes();
+  }
 }
 
 }  // namespace quorate::sql

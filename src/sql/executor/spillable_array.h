@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstring>
+#include <memory>
 #include <type_traits>
 #include <utility>
+
+#include "sql/executor/spill_file.h"
 
 namespace quorate::sql {
 
@@ -28,8 +32,19 @@ class SpillableBuffer {
     std::swap(data_, other.data_);
     std::swap(byte_count_, other.byte_count_);
     std::swap(is_mapped_, other.is_mapped_);
+    std::swap(read_only_file_, other.read_only_file_);
   }
-  [[nodiscard]] void* get_data() const { return data_; }
+  // Throws SqlError.
+  void write_bytes(std::size_t offset, const void* source, std::size_t size) {
+    if (read_only_file_ != nullptr) [[unlikely]] {
+      read_only_file_->write_bytes(offset, {static_cast<const char*>(source), size});
+    } else {
+      std::memcpy(static_cast<char*>(data_) + offset, source, size);
+    }
+  }
+  // Releases a charged buffer, and fills a smaller one with zeros.
+  void clear_bytes();
+  [[nodiscard]] const void* get_data() const { return data_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -37,6 +52,8 @@ class SpillableBuffer {
   void* data_ = nullptr;
   std::size_t byte_count_ = 0;
   bool is_mapped_ = false;
+  // Null unless data_ is a read-only mapping of it.
+  std::unique_ptr<SpillFile> read_only_file_;
 };
 
 // A growing array for what an operator keeps per row and accesses at random. New elements are zero.
@@ -46,8 +63,11 @@ class SpillableArray {
  public:
   explicit SpillableArray(PlanInstance& instance) : buffer_(instance) {}
 
-  [[nodiscard]] Element& operator[](std::size_t index) const {
-    return static_cast<Element*>(buffer_.get_data())[index];
+  [[nodiscard]] const Element& operator[](std::size_t index) const {
+    return static_cast<const Element*>(buffer_.get_data())[index];
+  }
+  void set_element(std::size_t index, Element element) {
+    buffer_.write_bytes(index * sizeof(Element), &element, sizeof(Element));
   }
   [[nodiscard]] std::size_t get_size() const { return size_; }
   // Precondition: size >= get_size().
@@ -59,18 +79,14 @@ class SpillableArray {
   }
   void append_element(Element element) {
     grow_to(size_ + 1);
-    (*this)[size_ - 1] = element;
+    set_element(size_ - 1, element);
   }
   void swap_elements(SpillableArray& other) {
     buffer_.swap_bytes(other.buffer_);
     std::swap(size_, other.size_);
   }
   void clear() {
-    if (buffer_.get_byte_count() < SpillableBuffer::min_charged_size) {
-      std::fill_n(static_cast<Element*>(buffer_.get_data()), size_, Element());
-    } else {
-      buffer_.release_bytes();
-    }
+    buffer_.clear_bytes();
     size_ = 0;
   }
 

@@ -373,11 +373,16 @@ void RocksDatabase::adjust_background_rates() {
 StorageStatistics RocksDatabase::get_statistics() const {
   using Properties = rocksdb::DB::Properties;
   rocksdb::DB& database = *rocksdb_;
+  constexpr double max_usual_file_count = 10;
+  const double excess_file_count =
+      static_cast<double>(count_level_zero_files(database)) - max_usual_file_count;
   return {.disk_byte_count = get_integer_property(database, Properties::kTotalSstFilesSize),
           .memory_byte_count = get_integer_property(database, Properties::kBlockCacheUsage) +
                                get_integer_property(database, Properties::kEstimateTableReadersMem),
           .pending_compaction_byte_count =
-              get_integer_property(database, Properties::kEstimatePendingCompactionBytes)};
+              get_integer_property(database, Properties::kEstimatePendingCompactionBytes),
+          .compaction_debt = std::max(
+              0.0, excess_file_count / (max_level_zero_file_count - max_usual_file_count))};
 }
 
 std::size_t RocksDatabase::resize_caches(std::size_t cache_size) {

@@ -57,3 +57,20 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{value: 1}]
+  - name: the rules for disk space and storage debt fire on the affected node only
+    interval: 1m
+    input_series:
+      - {series: 'quorate_state{instance="a",state="synced"}', values: 1x10}
+      - {series: 'quorate_disk_available_bytes{instance="a"}', values: 5x10}
+      - {series: 'quorate_disk_available_bytes{instance="b"}', values: 5x10}
+      - {series: 'quorate_log_bytes{instance="a"}', values: 5x10}
+      - {series: 'quorate_log_bytes{instance="b"}', values: 50x10}
+      - {series: 'quorate_storage_disk_bytes{instance="a"}', values: 100x10}
+      - {series: 'quorate_storage_disk_bytes{instance="b"}', values: 100x10}
+      - {series: 'quorate_disk_refusals_total{instance="a"}', values: 0+1x10}
+      - {series: 'quorate_storage_compaction_debt{instance="a"}', values: 0.9x10}
+      - {series: 'quorate_storage_flush_debt{instance="b"}', values: 0.5x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="a"}', value: 3}]

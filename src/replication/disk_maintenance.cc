@@ -1,0 +1,143 @@
+#include "replication/disk_maintenance.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include <spdlog/spdlog.h>
+
+#include "log/log.h"
+
+namespace quorate {
+namespace {
+
+// Frequent small flushes hurt the storage, so the log may exceed a small retention by this much.
+constexpr std::uint64_t max_unflushed_log_size = std::uint64_t{256} << 20U;
+constexpr Duration min_flush_interval = std::chrono::seconds(2);
+// From DiskReserve::log_retention_limit to new_data_limit. Eviction and merges then keep up.
+constexpr double min_disk_pressure = 0.3;
+constexpr double max_disk_pressure = 0.65;
+
+std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+std::uint8_t to_percent(double fraction) {
+  return static_cast<std::uint8_t>(100 * std::clamp(fraction, 0.0, 1.0));
+}
+
+}  // namespace
+
+EvictionPlan plan_eviction(EvictionPlan configured,
+                           std::optional<SequenceNumber> pinned_sequence_number,
+                           const DiskUsage& usage) {
+  const DiskSpace& space = usage.space;
+  const DiskReserve reserve(space.total_bytes);
+  // Merges need room in proportion to the data. Other programs' files do not count.
+  const std::uint64_t min_free_size = std::max(
+      reserve.log_retention_limit, (space.free_bytes + usage.log_size + usage.storage_size) / 20);
+  EvictionPlan plan = configured;
+  if (space.free_bytes < min_free_size) {
+    plan.retention_byte_count =
+        std::min(plan.retention_byte_count,
+                 subtract_saturating(usage.log_size, min_free_size - space.free_bytes));
+  }
+  // A joiner that loses its pinned range needs another snapshot, so pins yield last.
+  if (pinned_sequence_number && space.free_bytes >= reserve.pinned_log_limit) {
+    plan.first_required_sequence_number =
+        std::min(plan.first_required_sequence_number, *pinned_sequence_number);
+  }
+  return plan;
+}
+
+NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space) {
+  const DiskReserve reserve(space.total_bytes);
+  const std::uint64_t free_size =
+      subtract_saturating(space.free_bytes, storage.unflushed_byte_count);
+  NodeLoad load{.compaction_debt_percent = to_percent(storage.compaction_debt),
+                .flush_debt_percent = to_percent(storage.flush_debt),
+                .new_data_capacity = subtract_saturating(free_size, reserve.new_data_limit),
+                .log_capacity = subtract_saturating(free_size, reserve.log_write_limit)};
+  if (space.free_bytes < reserve.log_retention_limit) {
+    load.disk_pressure_percent = to_percent(
+        std::lerp(max_disk_pressure, min_disk_pressure,
+                  static_cast<double>(load.new_data_capacity) /
+                      static_cast<double>(reserve.log_retention_limit - reserve.new_data_limit)));
+  }
+  return load;
+}
+
+void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number) {
+  if (is_running_ || context_.current_time < next_pass_time_) {
+    return;
+  }
+  is_running_ = true;
+  next_pass_time_ = context_.current_time + context_.options.maintenance_interval;
+  // Read here, so that a checkpoint that is requested later is at or after it.
+  // A snapshot can move the flushed position past a truncation that the disk has yet to perform.
+  const SequenceNumber flushed_sequence_number =
+      context_.environment.storage.get_flushed_position().sequence_number;
+  const SequenceNumber first_unflushed_sequence_number =
+      std::min(flushed_sequence_number,
+               log_writer_.get_pending_truncation().value_or(flushed_sequence_number)) +
+      1;
+  context_.run_async(
+      context_.environment.maintenance_executor,
+      [=, this] { return run_pass(first_unflushed_sequence_number, pinned_sequence_number); },
+      [this](const absl::StatusOr<PassResult>& result) {
+        if (result.ok()) {
+          complete_pass(*result);
+        } else {
+          context_.fail(result.status());
+        }
+      });
+}
+
+absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
+    SequenceNumber first_unflushed_sequence_number,
+    std::optional<SequenceNumber> pinned_sequence_number) const {
+  Log& log = context_.environment.log;
+  const absl::StatusOr<DiskSpace> space = log.get_disk_space();
+  if (!space.ok()) {
+    return space.status();
+  }
+  const StorageStatistics storage = context_.environment.storage.get_statistics();
+  const EvictionPlan plan =
+      plan_eviction({context_.options.log_retention_byte_count, first_unflushed_sequence_number},
+                    pinned_sequence_number, {*space, log.get_size(), storage.disk_byte_count});
+  if (absl::Status status =
+          log.evict(plan.retention_byte_count, plan.first_required_sequence_number);
+      !status.ok() && !absl::IsResourceExhausted(status)) {
+    return status;
+  }
+  const NodeLoad load = compute_node_load(storage, *space);
+  const bool is_log_too_long =
+      log.get_size() > 2 * context_.options.log_retention_byte_count + max_unflushed_log_size &&
+      plan.first_required_sequence_number == first_unflushed_sequence_number;
+  return PassResult{
+      .base_position = log.get_base_position(),
+      .space = *space,
+      .load = load,
+      .needs_flush = is_log_too_long || load.new_data_capacity == 0 ||
+                     space->free_bytes < DiskReserve(space->total_bytes).pinned_log_limit};
+}
+
+void DiskMaintenance::complete_pass(const PassResult& result) {
+  is_running_ = false;
+  context_.group.handle_log_eviction(result.base_position);
+  context_.load = result.load;
+  if (result.needs_flush && context_.current_time >= next_flush_time_ &&
+      flushed_commit_count_ != context_.counters.applied_commit_count) {
+    flushed_commit_count_ = context_.counters.applied_commit_count;
+    next_flush_time_ = context_.current_time + min_flush_interval;
+    context_.environment.storage.request_flush();
+  }
+  const std::uint64_t reserved_size = DiskReserve(result.space.total_bytes).log_write_limit;
+  const bool is_disk_full = result.space.free_bytes < reserved_size;
+  if (std::exchange(is_disk_full_, is_disk_full) != is_disk_full) {
+    spdlog::warn("log writes {}: free_bytes={} reserved_bytes={}",
+                 is_disk_full ? "suspended" : "resumed", result.space.free_bytes, reserved_size);
+    log_writer_.set_suspended(is_disk_full);
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/disk_reserve.h"
+#include "replication/log_writer.h"
+
+namespace quorate {
+
+// The arguments of Log::evict().
+struct EvictionPlan {
+  std::uint64_t retention_byte_count = 0;
+  SequenceNumber first_required_sequence_number;
+};
+
+struct DiskUsage {
+  DiskSpace space;
+  std::uint64_t log_size = 0;
+  std::uint64_t storage_size = 0;
+};
+
+// Lowers `configured` as far as the disk demands.
+[[nodiscard]] EvictionPlan plan_eviction(EvictionPlan configured,
+                                         std::optional<SequenceNumber> pinned_sequence_number,
+                                         const DiskUsage& usage);
+[[nodiscard]] NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space);
+
+// Keeps the log within its retention and the disk, and measures this node's load. The work runs on
+// the maintenance executor, where nothing else can delay it.
+class DiskMaintenance {
+ public:
+  DiskMaintenance(ReplicaContext& context, LogWriter& log_writer)
+      : context_(context), log_writer_(log_writer) {}
+
+  // Evicts no entry from pinned_sequence_number on while space allows.
+  void start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number);
+
+ private:
+  struct PassResult {
+    LogPosition base_position;
+    DiskSpace space;
+    NodeLoad load;
+    // A flush would free space, by allowing eviction or by removing dropped tables.
+    bool needs_flush = false;
+  };
+
+  // Blocks. Uses only the thread-safe members of the context.
+  [[nodiscard]] absl::StatusOr<PassResult> run_pass(
+      SequenceNumber first_unflushed_sequence_number,
+      std::optional<SequenceNumber> pinned_sequence_number) const;
+  void complete_pass(const PassResult& result);
+
+  ReplicaContext& context_;
+  LogWriter& log_writer_;
+  bool is_running_ = false;
+  bool is_disk_full_ = false;
+  MonotonicTime next_pass_time_;
+  MonotonicTime next_flush_time_;
+  // ReplicaCounters::applied_commit_count at the last requested flush.
+  std::uint64_t flushed_commit_count_ = 0;
+};
+
+}  // namespace quorate

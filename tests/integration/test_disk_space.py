@@ -1,0 +1,116 @@
+"""Nodes whose disks fill with rows, log and temporary files."""
+
+import contextlib
+import itertools
+import os
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+from cluster import wait_until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
+
+DISK_SIZE = 640 << 20
+CREATE_BLOBS = "CREATE TABLE blobs (id int PRIMARY KEY, body bytea)"
+BODY = os.urandom(1 << 20)
+
+
+@pytest.fixture
+def mount_disk():
+    """A function that mounts a node's data directory with the given arguments of mount."""
+    with contextlib.ExitStack() as stack:
+
+        def mount_directory(node, *arguments):
+            node.data_directory.mkdir(parents=True)
+            subprocess.run(["mount", *arguments, node.data_directory], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", node.data_directory], check=True)
+
+        yield mount_directory
+
+
+@pytest.fixture
+def start_small_cluster(create_cluster, mount_disk):
+    def start_cluster(node_count):
+        cluster = create_cluster(node_count=node_count)
+        for node in cluster.nodes:
+            mount_disk(node, "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs")
+        cluster.initialize_cluster().nodes[0].execute_sql(CREATE_BLOBS)
+        return cluster
+
+    return start_cluster
+
+
+def write_blob(connection, key):
+    upsert = "INSERT INTO blobs VALUES (%s, %b) ON CONFLICT (id) DO UPDATE SET body = excluded.body"
+    connection.execute(upsert, [key, BODY])
+
+
+def try_write_blob(connection, key):
+    try:
+        write_blob(connection, key)
+    except psycopg.errors.DiskFull:
+        return False
+    return True
+
+
+def test_full_disks_refuse_new_rows_and_allow_their_removal(start_small_cluster):
+    cluster = start_small_cluster(node_count=3)
+    filler_paths = [node.data_directory / "filler" for node in cluster.nodes]
+    for path in filler_paths:
+        path.write_bytes(bytes(DISK_SIZE // 2))
+    with cluster.nodes[0].open_connection() as connection:
+        with pytest.raises(psycopg.errors.DiskFull, match=r"the disk of node \w+-1 is full"):
+            for row_count in itertools.count():
+                write_blob(connection, row_count)
+        assert row_count * len(BODY) > DISK_SIZE / 16
+        for key, node in enumerate(cluster.nodes):
+            assert node.execute_sql("SELECT count(*) FROM blobs") == [(row_count - key,)]
+            node.execute_sql("DELETE FROM blobs WHERE id = %s", [key])
+        connection.execute("TRUNCATE blobs")
+        for path in filler_paths:
+            path.unlink()
+        wait_until(lambda: try_write_blob(connection, 0), "a row is accepted")
+    cluster.verify_data()
+
+
+def test_the_retained_log_yields_to_rows(start_small_cluster):
+    node = start_small_cluster(node_count=1).nodes[0]
+    with node.open_connection() as connection:
+        for index in range(DISK_SIZE // len(BODY)):
+            write_blob(connection, index % 4)
+
+
+def test_temporary_files_leave_room_for_commits(start_small_cluster):
+    node = start_small_cluster(node_count=1).nodes[0]
+    query = "SELECT repeat(md5(i::text), 1000) FROM generate_series(1, 2000) i ORDER BY 1"
+    with contextlib.ExitStack() as stack:
+        with pytest.raises(psycopg.errors.DiskFull, match="temporary file"):
+            for _ in range(20):
+                connection = stack.enter_context(node.open_connection(autocommit=False))
+                connection.execute("SET quorate.statement_memory_limit = '4MB'")
+                connection.execute(f"DECLARE sorted CURSOR FOR {query}; FETCH sorted")
+        write_blob(stack.enter_context(node.open_connection()), 0)
+
+
+@pytest.mark.skipif("btrfs" not in Path("/proc/filesystems").read_text(), reason="needs btrfs")
+def test_a_hash_index_on_btrfs_is_never_mapped_writable(create_cluster, mount_disk, tmp_path):
+    """A store to such a mapping needs a new block, and gets SIGBUS if the disk is full."""
+    cluster = create_cluster(node_count=1)
+    node = cluster.nodes[0]
+    image_path = tmp_path / "btrfs.img"
+    with image_path.open("wb") as image:
+        image.truncate(2 << 30)
+    subprocess.run(["mkfs.btrfs", "--quiet", image_path], check=True)
+    mount_disk(node, "-o", "loop", image_path)
+    image_path.unlink()
+    cluster.initialize_cluster()
+    series = "SELECT i % 20000 FROM generate_series(1, {}) i"
+    query = f"{series.format(50_000)} EXCEPT ALL {series.format(30_000)}"
+    with node.open_connection(autocommit=False) as connection:
+        connection.execute("SET quorate.statement_memory_limit = '1MB'")
+        connection.execute(f"DECLARE remaining CURSOR FOR {query}; FETCH remaining")
+        mappings = Path(f"/proc/{node.process.pid}/maps").read_text().splitlines()
+        assert {line.split()[1] for line in mappings if "/spill-" in line} == {"r--s"}
+        assert connection.execute("MOVE ALL FROM remaining").rowcount == 19_999
