@@ -19,8 +19,16 @@ class File {
  public:
   virtual ~File() = default;
 
-  // Returns fewer than max_size bytes only at the end of the file.
+  // Returns fewer than max_size bytes only at the end of the file. DataLoss: a bad sector.
   virtual absl::StatusOr<std::string> read(std::uint64_t offset, std::size_t max_size) = 0;
+  // The same into `buffer`. Returns the byte count.
+  virtual absl::StatusOr<std::size_t> read_into(std::uint64_t offset, std::span<char> buffer) {
+    const absl::StatusOr<std::string> bytes = read(offset, buffer.size());
+    if (!bytes.ok()) {
+      return bytes.status();
+    }
+    return bytes->copy(buffer.data(), buffer.size());
+  }
   // Writes the concatenation of `parts`. Until sync(), a power loss may keep any subset of the
   // affected 512-byte sectors. Returns ResourceExhausted if the disk is full.
   virtual absl::Status write(std::uint64_t offset, std::span<const std::string_view> parts) = 0;
@@ -34,6 +42,8 @@ class File {
   virtual absl::StatusOr<std::uint64_t> get_identity() = 0;
   // Advises the kernel to drop the range from the page cache.
   virtual void drop_cache(std::uint64_t offset, std::uint64_t size) = 0;
+  // For direct and asynchronous I/O. Negative unless the file is the kernel's.
+  [[nodiscard]] virtual int get_descriptor() const { return -1; }
 
   absl::Status write_bytes(std::uint64_t offset, std::string_view bytes) {
     return write(offset, {&bytes, 1});

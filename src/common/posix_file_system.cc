@@ -45,9 +45,15 @@ class PosixFile final : public File {
 
   absl::StatusOr<std::string> read(std::uint64_t offset, std::size_t max_size) override {
     std::string bytes(max_size, '\0');
+    QUORATE_DECLARE_OR_RETURN(size, read_into(offset, bytes));
+    bytes.resize(size);
+    return bytes;
+  }
+
+  absl::StatusOr<std::size_t> read_into(std::uint64_t offset, std::span<char> buffer) override {
     std::size_t size = 0;
-    while (size < max_size) {
-      const ssize_t count = ::pread(descriptor_.get(), bytes.data() + size, max_size - size,
+    while (size < buffer.size()) {
+      const ssize_t count = ::pread(descriptor_.get(), buffer.data() + size, buffer.size() - size,
                                     static_cast<off_t>(offset + size));
       if (count == 0) {
         break;
@@ -60,8 +66,7 @@ class PosixFile final : public File {
         return make_system_error(errno, "read", path_);
       }
     }
-    bytes.resize(size);
-    return bytes;
+    return size;
   }
 
   absl::Status write(std::uint64_t offset, std::span<const std::string_view> parts) override {
@@ -130,6 +135,8 @@ class PosixFile final : public File {
     ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
                     POSIX_FADV_DONTNEED);
   }
+
+  [[nodiscard]] int get_descriptor() const override { return descriptor_.get(); }
 
  private:
   absl::StatusOr<struct statx> get_attributes() const {

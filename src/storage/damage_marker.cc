@@ -21,11 +21,16 @@ absl::Status DamageMarker::record_if_damaged(absl::Status status) {
       spdlog::error("storage is damaged: error=\"{}\"", std::string(status.message()));
       std::ofstream(directory_ / marker_file_name) << status.message() << '\n';
     });
-    if (handle_damage_) {
-      handle_damage_();
-    }
+    is_damaged_ = true;
+    repeat_report();
   }
   return status;
+}
+
+void DamageMarker::repeat_report() const {
+  if (is_damaged_ && handle_damage_) {
+    handle_damage_();
+  }
 }
 
 absl::Status check_damage_marker(const fs::path& directory,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <mutex>
@@ -20,11 +21,14 @@ class DamageMarker {
 
   // Returns `status`, which may have any code.
   absl::Status record_if_damaged(absl::Status status);
+  // Invokes `handle_damage` if a failure has been recorded.
+  void repeat_report() const;
 
  private:
   const std::filesystem::path directory_;
   const std::function<void()> handle_damage_;
   std::once_flag is_written_;
+  std::atomic<bool> is_damaged_ = false;
 };
 
 // If `directory` has a record, verifies the files that it names, or else all files. Returns

@@ -13,6 +13,7 @@ class KeyHash {
   KeyHash() = default;
   explicit KeyHash(std::string_view key);
 
+  [[nodiscard]] std::uint64_t get_bits() const { return bits_; }
   // Uniform below `size`.
   [[nodiscard]] std::size_t get_index(std::size_t size) const {
     return static_cast<std::size_t>((static_cast<unsigned __int128>(bits_) * size) >> 64U);

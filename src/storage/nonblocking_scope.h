@@ -2,6 +2,8 @@
 
 #include <absl/status/status.h>
 
+#include "common/file_read.h"
+
 namespace quorate {
 
 // While one exists on a thread, a snapshot read that would wait for the disk, or skip a long run of
@@ -12,7 +14,9 @@ class NonblockingScope {
   // Rows that one read_next() may skip within a scope.
   static constexpr int max_skipped_row_count = 1000;
 
-  NonblockingScope() {
+  // With `file_reader`, a read waits for the disk through that function instead.
+  explicit NonblockingScope(FileReader file_reader = nullptr) {
+    file_reader_on_thread = file_reader;
     is_active_on_thread = true;
     has_disk_read_on_thread = false;
   }
@@ -22,12 +26,24 @@ class NonblockingScope {
 
   [[nodiscard]] static bool is_active() { return is_active_on_thread; }
   [[nodiscard]] static absl::Status make_error() { return absl::UnavailableError(""); }
+  [[nodiscard]] static bool can_read_files() {
+    return is_active() && file_reader_on_thread != nullptr;
+  }
+  // Leaves the scope while the thread runs other fibers. Precondition: can_read_files().
+  static void read_files(std::span<FileRead> reads) {
+    const FileReader file_reader = file_reader_on_thread;
+    is_active_on_thread = false;
+    file_reader(reads);
+    is_active_on_thread = true;
+    file_reader_on_thread = file_reader;
+  }
   static void record_disk_read() { has_disk_read_on_thread = true; }
   // Whether the thread's latest scope has asked the kernel for pages that a read missed. Repeating
   // that read in a new scope then gets further once they have arrived.
   [[nodiscard]] static bool has_started_disk_read() { return has_disk_read_on_thread; }
 
  private:
+  static constinit inline thread_local FileReader file_reader_on_thread = nullptr;
   static constinit inline thread_local bool has_disk_read_on_thread = false;
   static constinit inline thread_local bool is_active_on_thread = false;
 };

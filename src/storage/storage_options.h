@@ -35,6 +35,8 @@ struct RetainedEntries {
   }
 };
 
+enum class StorageEngine : std::uint8_t { rocksdb, table_files };
+
 struct DiskStorageOptions {
   // Created if missing. Storage owns everything in it.
   std::filesystem::path directory;
@@ -60,6 +62,9 @@ struct DiskStorageOptions {
   // Optional, and called on the thread of every read that meets a damaged or unreadable block. The
   // next opening fails with DataLoss, unless the block has become readable.
   std::function<void()> handle_damage;
+  // Table files need less CPU and I/O for data that exceeds the memory. They become the only engine
+  // if they win the comparison in journal/table-files.md.
+  StorageEngine engine = StorageEngine::rocksdb;
 };
 
 // The shares of DiskStorageOptions::memory_budget.

@@ -6,9 +6,11 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <unistd.h>
 
 #include "runtime/fiber.h"
 #include "runtime/offload.h"
+#include "runtime/read_ring.h"
 #include "runtime/thread_name.h"
 #include "storage/nonblocking_scope.h"
 #include "transaction/errors.h"
@@ -41,10 +43,23 @@ bool is_loop_busy_with_disk_reads() {
   return is_busy;
 }
 
+void read_files(std::span<FileRead> reads) {
+  if (try_read_through_ring(reads)) {
+    return;
+  }
+  run_on_reader_thread([reads] {
+    for (FileRead& read : reads) {
+      const ssize_t size = pread(read.descriptor, read.buffer.data(), read.buffer.size(),
+                                 static_cast<off_t>(read.offset));
+      read.result = size < 0 ? -errno : size;
+    }
+  });
+}
+
 // Calls `read` here, and if that would block, again later or `repeat` on a reader thread.
 void run_read(const auto& read, const auto& repeat) {
   const auto read_without_blocking = [&] {
-    const NonblockingScope scope;
+    const NonblockingScope scope(read_files);
     return read();
   };
   absl::Status status = get_current_fiber() == nullptr ? read() : read_without_blocking();

@@ -107,8 +107,9 @@ SimulatedNode::SimulatedNode(const Environment& environment, std::size_t index)
 SimulatedNode::~SimulatedNode() = default;
 
 void SimulatedNode::wipe_disk() {
-  disk_ = {std::make_unique<SimulatedFileSystem>(environment_.scheduler.get_random().draw_bits()),
-           make_memory_storage()};
+  const std::uint64_t seed = environment_.scheduler.get_random().draw_bits();
+  disk_ = {std::make_unique<SimulatedFileSystem>(seed), make_memory_storage(),
+           std::make_unique<TableFiles>(seed)};
   is_disk_full_ = is_disk_damaged_ = false;
 }
 
@@ -187,7 +188,7 @@ void SimulatedNode::crash(bool loses_power) {
   ++generation_;
   process_.reset();
   is_paused_ = false;
-  disk_.storage->drop_unflushed_state();
+  disk_.table_files->crash(*disk_.storage, loses_power);
   disk_.log_directory->clear_failure();
   if (loses_power) {
     disk_.log_directory->lose_power();

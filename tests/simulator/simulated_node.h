@@ -9,6 +9,7 @@
 #include "simulated_file_system.h"
 #include "simulated_network.h"
 #include "storage/memory_storage.h"
+#include "table_files.h"
 
 namespace quorate::simulation {
 
@@ -24,6 +25,7 @@ struct Environment {
 struct Disk {
   std::unique_ptr<SimulatedFileSystem> log_directory;
   std::unique_ptr<MemoryStorage> storage;
+  std::unique_ptr<TableFiles> table_files;
 };
 
 // One machine, running at most one process with the production Replica and Log. Only the

@@ -1,0 +1,3 @@
+# Table files instead of RocksDB
+
+The comparison is in progress.

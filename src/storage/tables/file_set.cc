@@ -1,0 +1,64 @@
+#include "storage/tables/file_set.h"
+
+#include <utility>
+
+namespace quorate::tables {
+
+void FileSet::add_file(std::shared_ptr<TableFile> file) {
+  const std::scoped_lock lock(mutex_);
+  file->set_direct_io(context_.uses_direct_io);
+  files_.push_back(std::move(file));
+}
+
+std::vector<std::shared_ptr<TableFile>> FileSet::list_files() const {
+  const std::scoped_lock lock(mutex_);
+  return files_;
+}
+
+FileSet::Totals FileSet::get_totals() const {
+  Totals totals;
+  const std::scoped_lock lock(mutex_);
+  for (const std::shared_ptr<TableFile>& file : files_) {
+    const TableDescriptor& descriptor = file->get_descriptor();
+    totals.file_size += descriptor.file_size;
+    totals.index_size += descriptor.index.get_size();
+    totals.filter_size += (descriptor.key_filter.word_count + descriptor.prefix_filter.word_count) *
+                          sizeof(std::uint64_t) * RibbonFilter::max_plane_count;
+  }
+  return totals;
+}
+
+void FileSet::set_direct_io(bool is_enabled) {
+  const std::scoped_lock lock(mutex_);
+  if (context_.uses_direct_io.exchange(is_enabled) != is_enabled) {
+    for (const std::shared_ptr<TableFile>& file : files_) {
+      file->set_direct_io(is_enabled);
+    }
+  }
+}
+
+void FileSet::delete_unused_files() {
+  std::vector<FileNumber> numbers;
+  std::unique_lock lock(mutex_);
+  std::erase_if(files_, [&](const std::shared_ptr<TableFile>& file) {
+    const bool is_unused = file.use_count() == 1;
+    if (is_unused) {
+      numbers.push_back(file->get_descriptor().number);
+    }
+    return is_unused;
+  });
+  lock.unlock();
+  for (const FileNumber number : numbers) {
+    delete_file(number);
+  }
+}
+
+void FileSet::delete_file(FileNumber number) const {
+  if (delete_file_) {
+    delete_file_(format_table_name(number));
+  } else {
+    context_.file_system.remove_file(format_table_name(number)).IgnoreError();
+  }
+}
+
+}  // namespace quorate::tables

@@ -1,0 +1,107 @@
+#include "storage/tables/filter_allocator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace quorate::tables {
+
+struct FilterAllocator::Candidate {
+  // Each plane prevents half as many reads as the one before. The margin keeps noise in the probe
+  // counts from loading and freeing the same plane again and again.
+  [[nodiscard]] std::size_t choose_plane_count(double min_score) const {
+    constexpr double margin = 0.25;
+    const double count =
+        std::clamp(static_cast<double>(filter->planes.get_plane_count()),
+                   std::floor(score - min_score - margin), std::floor(score - min_score + margin));
+    return static_cast<std::size_t>(std::clamp<double>(count, 0, RibbonFilter::max_plane_count));
+  }
+
+  const TableFile* file;
+  ResidentFilter* filter;
+  ProbeHistory* history;
+  // The binary logarithm of the filter's share of all futile probes, per byte of a plane.
+  double score = 0;
+};
+
+std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
+    std::span<const std::shared_ptr<TableFile>> files) {
+  std::vector<Candidate> candidates;
+  auto previous_histories = std::exchange(histories_, {});
+  double new_probe_count = 0;
+  for (const std::shared_ptr<TableFile>& file : files) {
+    const FileNumber number = file->get_descriptor().number;
+    histories_.insert(previous_histories.extract(number));
+    ProbeHistory* history = histories_[number].data();
+    for (ResidentFilter* filter : {&file->key_filter, &file->prefix_filter}) {
+      const std::uint32_t counter = filter->futile_probe_count.load(std::memory_order_relaxed);
+      // A lost increment can make the counter fall.
+      const auto count = std::max(
+          static_cast<std::int32_t>(counter - std::exchange(history->last_counter, counter)), 0);
+      history->own_count += count;
+      new_probe_count += count;
+      if (filter->planes.get_word_count() > 0) {
+        candidates.push_back({file.get(), filter, history});
+      }
+      ++history;
+    }
+  }
+  const auto filter_count = static_cast<double>(candidates.size());
+  const double window_size = 2000 * filter_count;
+  for (Candidate& candidate : candidates) {
+    ProbeHistory& history = *candidate.history;
+    history.total_count += new_probe_count;
+    if (history.total_count > window_size) {
+      history.own_count *= window_size / std::exchange(history.total_count, window_size);
+    }
+    // Until it has been probed, a filter counts as average.
+    const double share = (history.own_count + 4) / (history.total_count + 4 * filter_count);
+    candidate.score =
+        std::log2(share / static_cast<double>(candidate.filter->planes.get_plane_size()));
+  }
+  return candidates;
+}
+
+std::size_t FilterAllocator::allocate_planes(TableContext& context,
+                                             std::span<const std::shared_ptr<TableFile>> files,
+                                             std::size_t budget, std::size_t max_read_size) {
+  std::vector<Candidate> candidates = rate_filters(files);
+  double min_score = 0;
+  for (int exponent = 6; exponent >= -6; --exponent) {
+    const double lower_score = min_score - std::exp2(exponent);
+    std::size_t size = 0;
+    for (const Candidate& candidate : candidates) {
+      size += candidate.choose_plane_count(lower_score) * candidate.filter->planes.get_plane_size();
+    }
+    min_score = size <= budget ? lower_score : min_score;
+  }
+
+  std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
+    return candidate.score - static_cast<double>(candidate.filter->planes.get_plane_count());
+  });
+  std::size_t read_size = 0;
+  std::size_t resident_size = 0;
+  for (const Candidate& candidate : candidates) {
+    RibbonFilter& filter = candidate.filter->planes;
+    const std::size_t plane_count = candidate.choose_plane_count(min_score);
+    // Freed after the lock is released.
+    std::vector<RibbonFilter::Plane> planes;
+    if (plane_count > filter.get_plane_count() && read_size < max_read_size) {
+      planes = candidate.file->read_planes(candidate.filter->location, filter.get_plane_count(),
+                                           plane_count);
+      read_size += planes.size() * filter.get_plane_size();
+      const std::scoped_lock lock(context.filter_mutex);
+      for (RibbonFilter::Plane& plane : planes) {
+        filter.push_plane(std::move(plane));
+      }
+    } else if (plane_count < filter.get_plane_count()) {
+      planes.resize(filter.get_plane_count() - plane_count);
+      const std::scoped_lock lock(context.filter_mutex);
+      std::ranges::generate(planes, [&] { return filter.pop_plane(); });
+    }
+    resident_size += filter.get_plane_count() * filter.get_plane_size();
+  }
+  return resident_size;
+}
+
+}  // namespace quorate::tables

@@ -1,0 +1,210 @@
+#include "storage/tables/merge_policy.h"
+
+#include <algorithm>
+#include <map>
+
+namespace quorate::tables {
+namespace {
+
+// The upper runs join the base at this share of its size. That bounds the space of outdated rows,
+// and each byte costs its inverse in rewritten bytes.
+constexpr double max_upper_share = 0.4;
+// Of a partition. A table whose rows expire as fast as they arrive reaches both limits together.
+constexpr double max_expired_share = 0.3;
+// An extent with less is not rewritten for that reason alone.
+constexpr double min_expired_share = max_expired_share / 2;
+constexpr double usual_run_count = 24;
+constexpr double max_run_count = 64;
+
+class JobChooser {
+ public:
+  JobChooser(const Partition& partition, std::span<const Region> busy_regions,
+             std::uint64_t max_file_size)
+      : partition_(partition), negligible_size_(static_cast<double>(max_file_size) / 64) {
+    for (const Run extents : partition.runs) {
+      RunSummary& run = runs_.emplace_back(RunSummary{extents, extents.front().run});
+      run.is_busy = std::ranges::any_of(busy_regions, [&](const Region& region) {
+        return region.has_run(run.number) && do_ranges_overlap(region.get_range(), partition.range);
+      });
+      for (const Extent& extent : extents) {
+        run.size += static_cast<double>(extent.size);
+        run.expired_size += static_cast<double>(extent.size) * extent.file->expired_share;
+        run.row_count += extent.scale_count(extent.file->get_descriptor().row_count);
+        run.removal_count += extent.scale_count(extent.file->get_descriptor().removal_count);
+      }
+    }
+  }
+
+  [[nodiscard]] std::optional<MergeJob> choose_base_merge() const {
+    const RunSummary& base = runs_.back();
+    const double row_size = base.size / std::max(base.row_count, 1.0);
+    double size = 0;
+    double expired_size = 0;
+    double removed_size = 0;
+    auto run = runs_.rbegin();
+    for (; run != runs_.rend() && !run->is_busy; ++run) {
+      size += run->size;
+      expired_size += run->expired_size;
+      removed_size += run->removal_count * row_size;
+    }
+    if (size - base.size + removed_size < std::max(max_upper_share * base.size, negligible_size_) &&
+        expired_size < std::max(max_expired_share * size, negligible_size_)) {
+      return std::nullopt;
+    }
+    return make_job(base, *std::prev(run));
+  }
+
+  // The most runs whose total size is several times that of the largest. A byte is then rewritten
+  // only a logarithmic number of times.
+  [[nodiscard]] std::optional<MergeJob> choose_tier_merge() const {
+    const auto idle_count = std::ranges::count(runs_, false, &RunSummary::is_busy);
+    const double min_growth = idle_count <= 18 ? 6 : idle_count <= 22 ? 3 : 2;
+    std::span<const RunSummary> best;
+    for (auto newest = runs_.begin(); newest != runs_.end(); ++newest) {
+      double total_size = 0;
+      double largest_size = negligible_size_;
+      for (auto oldest = newest; oldest != runs_.end() && !oldest->is_busy; ++oldest) {
+        total_size += std::max(oldest->size, negligible_size_);
+        largest_size = std::max(largest_size, oldest->size);
+        if (total_size >= min_growth * largest_size && oldest - newest >= std::ssize(best)) {
+          best = {newest, oldest + 1};
+        }
+      }
+    }
+    return best.empty() ? std::nullopt : std::optional(make_job(best.back(), best.front()));
+  }
+
+  // A file that has mostly expired, or whose extents cover little of it or are many.
+  [[nodiscard]] std::optional<MergeJob> choose_file_rewrite() const {
+    constexpr double min_live_share = 0.5;
+    constexpr std::size_t max_extent_count = 16;
+    struct FileUse {
+      const Extent* first = nullptr;
+      const Extent* last = nullptr;
+      double size = 0;
+      std::size_t extent_count = 0;
+    };
+    for (const RunSummary& run : runs_) {
+      std::map<FileNumber, FileUse> uses;
+      for (const Extent& extent : run.is_busy ? Run() : run.extents) {
+        FileUse& use =
+            uses.try_emplace(extent.file->get_descriptor().number, FileUse{&extent}).first->second;
+        use.last = &extent;
+        use.size += static_cast<double>(extent.size) * (1 - extent.file->expired_share);
+        ++use.extent_count;
+      }
+      for (const auto& [number, use] : uses) {
+        const auto size = static_cast<double>(use.first->file->get_descriptor().get_data_size());
+        if (use.extent_count > max_extent_count ||
+            (use.size < min_live_share * size && size - use.size >= negligible_size_)) {
+          return MergeJob{{use.first->begin, use.last->end, run.number, run.number}, true};
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct RunSummary {
+    Run extents;
+    RunNumber number = 0;
+    bool is_busy = false;
+    double size = 0;
+    double expired_size = 0;
+    double row_count = 0;
+    double removal_count = 0;
+  };
+
+  [[nodiscard]] MergeJob make_job(const RunSummary& oldest, const RunSummary& newest) const {
+    return {{std::string(partition_.range.begin), std::string(partition_.range.end), oldest.number,
+             newest.number}};
+  }
+
+  const Partition& partition_;
+  // Smaller runs count as equal, and less garbage is left alone.
+  double negligible_size_;
+  // Newest first.
+  std::vector<RunSummary> runs_;
+};
+
+// Lowers region.end, to the start of an extent if that leaves min_size. Returns false if it cannot.
+bool halve_region(const Layout& layout, Region& region, std::uint64_t min_size) {
+  const std::vector<Extent> slices = layout.list_slices(region);
+  Region half = region;
+  half.end = slices[slices.size() / 2].begin;
+  if (layout.measure_region(half) < min_size) {
+    const Extent& largest = *std::ranges::max_element(slices, {}, &Extent::size);
+    const std::shared_ptr<const BlockIndex> index = largest.file->load_index();
+    const std::size_t first_block = index->find_block(largest.begin);
+    const std::size_t last_block = index->find_block(largest.end);
+    if (last_block < first_block + 2) {
+      return false;
+    }
+    half.end = index->get_lower_bound((first_block + last_block) / 2);
+  }
+  region = std::move(half);
+  return true;
+}
+
+StepAction choose_step_action(const Layout& layout, const Region& region, bool is_forced,
+                              std::uint64_t min_moved_size) {
+  const std::vector<Extent> slices = layout.list_slices(region);
+  const bool drops_removals = !layout.has_older_rows(region);
+  StepAction action = StepAction::skip;
+  for (std::size_t index = 0; index < slices.size(); ++index) {
+    const Extent& slice = slices[index];
+    if (is_forced || (index > 0 && slice.begin < slices[index - 1].end) ||
+        (slices.size() > 1 && slice.size < min_moved_size) ||
+        slice.file->expired_share >= min_expired_share ||
+        (drops_removals && slice.file->get_descriptor().removal_count > 0)) {
+      return StepAction::rewrite;
+    }
+    action = slice.run == region.oldest_run ? action : StepAction::move;
+  }
+  return action;
+}
+
+}  // namespace
+
+std::optional<MergeJob> choose_merge_job(const Partition& partition,
+                                         std::span<const Region> busy_regions,
+                                         std::uint64_t max_file_size) {
+  if (partition.runs.empty()) {
+    return std::nullopt;
+  }
+  const JobChooser chooser(partition, busy_regions, max_file_size);
+  std::optional<MergeJob> job = chooser.choose_base_merge();
+  job = job ? job : chooser.choose_tier_merge();
+  return job ? job : chooser.choose_file_rewrite();
+}
+
+StepPlan plan_merge_step(const Layout& layout, const MergeJob& job, std::uint64_t max_file_size) {
+  Region region = job.region;
+  const std::vector<Run> runs = layout.find_runs(region);
+  if (runs.empty()) {
+    return {std::move(region)};
+  }
+  // Ending with an extent of the largest run frees its file.
+  const Run largest_run = *std::ranges::max_element(runs, {}, sum_sizes);
+  for (const Extent& extent : largest_run) {
+    region.end = &extent == &largest_run.back() ? job.region.end : extent.end;
+    if (layout.measure_region(region) >= max_file_size / 2) {
+      break;
+    }
+  }
+  while (layout.measure_region(region) > 2 * max_file_size &&
+         halve_region(layout, region, max_file_size / 4)) {
+  }
+  return {region, choose_step_action(layout, region, job.is_forced, max_file_size / 16),
+          layout.measure_region(region)};
+}
+
+double compute_merge_debt(const Layout& layout) {
+  double run_count = 0;
+  for (const Partition& partition : layout.get_partitions()) {
+    run_count = std::max(run_count, static_cast<double>(partition.runs.size()));
+  }
+  return std::clamp((run_count - usual_run_count) / (max_run_count - usual_run_count), 0.0, 1.0);
+}
+
+}  // namespace quorate::tables

@@ -1,0 +1,45 @@
+#pragma once
+
+// Decides what to merge. A partition has a base run, and tiers of smaller runs above it. See
+// journal/table-files.md.
+
+#include <optional>
+#include <span>
+
+#include "storage/tables/layout.h"
+
+namespace quorate::tables {
+
+// Turns a region into one run, its oldest, in steps over consecutive key ranges.
+struct MergeJob {
+  Region region;
+  // Rewrites extents even where nothing overlaps them.
+  bool is_forced = false;
+};
+
+// The most useful job in `partition` that involves no run of `busy_regions`.
+[[nodiscard]] std::optional<MergeJob> choose_merge_job(const Partition& partition,
+                                                       std::span<const Region> busy_regions,
+                                                       std::uint64_t max_file_size);
+
+enum class StepAction : std::uint8_t {
+  skip,
+  // Assigns the extents to the oldest run, without copying them.
+  move,
+  rewrite,
+};
+
+struct StepPlan {
+  Region region;
+  StepAction action = StepAction::skip;
+  std::uint64_t input_size = 0;
+};
+
+// The first step of `job`, which reads at most about twice max_file_size. May read indexes.
+[[nodiscard]] StepPlan plan_merge_step(const Layout& layout, const MergeJob& job,
+                                       std::uint64_t max_file_size);
+
+// Zero while merges keep up, and one when a partition must get no further run.
+[[nodiscard]] double compute_merge_debt(const Layout& layout);
+
+}  // namespace quorate::tables

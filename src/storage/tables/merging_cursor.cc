@@ -1,0 +1,70 @@
+#include "storage/tables/merging_cursor.h"
+
+#include <algorithm>
+
+namespace quorate::tables {
+
+MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDirection direction,
+                             ReadPurpose purpose)
+    : is_forward_(direction == ScanDirection::forward) {
+  cursors_.reserve(runs.size());
+  absl::InlinedVector<ChunkRead, 16> reads;
+  for (const Run run : runs) {
+    if (const auto read =
+            cursors_.emplace_back(run, range, direction, purpose).prepare_first_read()) {
+      reads.push_back(*read);
+    }
+  }
+  read_chunks(reads);
+  for (RunCursor& cursor : cursors_) {
+    if (cursor.advance()) {
+      order_.insert(order_.begin(), &cursor);
+      restore_order(0);
+    }
+  }
+}
+
+bool MergingCursor::has_rows(std::size_t run_index) const {
+  return std::ranges::find(order_, &cursors_[run_index]) != order_.end();
+}
+
+// A linear search mispredicts one branch where a heap mispredicts several, and takes one comparison
+// while a large run supplies row after row.
+void MergingCursor::restore_order(std::size_t position) {
+  const std::span order(order_.data(), order_.size());
+  RunCursor* cursor = order[position];
+  const std::string_view key = cursor->get_row().key;
+  const auto is_before = [this](std::string_view left, std::string_view right) {
+    return is_forward_ ? is_key_less(left, right) : is_key_less(right, left);
+  };
+  for (; position + 1 < order.size(); ++position) {
+    RunCursor* other = order[position + 1];
+    const std::string_view other_key = other->get_row().key;
+    if (!is_before(other_key, key) && !(other < cursor && other_key == key)) {
+      break;
+    }
+    order[position] = other;
+  }
+  order[position] = cursor;
+}
+
+void MergingCursor::advance_cursor(std::size_t position) {
+  if (order_[position]->advance()) {
+    restore_order(position);
+  } else {
+    order_.erase(order_.begin() + position);
+  }
+}
+
+const StoredRow* MergingCursor::read_next() {
+  if (is_started_ && !order_.empty()) {
+    while (order_.size() > 1 && order_[1]->get_row().key == order_[0]->get_row().key) {
+      advance_cursor(1);
+    }
+    advance_cursor(0);
+  }
+  is_started_ = true;
+  return order_.empty() ? nullptr : &order_[0]->get_row();
+}
+
+}  // namespace quorate::tables

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "storage/tables/run_cursor.h"
+
+namespace quorate::tables {
+
+// The newest version, or the removal, of each key that some runs hold in a key range. Throws
+// TableError.
+class MergingCursor {
+ public:
+  // Of two runs that overlap, the newer comes first. See RunCursor for the other requirements.
+  // Reads the first block of each run.
+  MergingCursor(std::span<const Run> runs, KeyRange range, ScanDirection direction,
+                ReadPurpose purpose);
+  MergingCursor(const MergingCursor&) = delete;
+  MergingCursor& operator=(const MergingCursor&) = delete;
+
+  // Null at the end. The row is valid until the next call.
+  const StoredRow* read_next();
+  // Whether runs[run_index] has a row in the range. Call before read_next().
+  [[nodiscard]] bool has_rows(std::size_t run_index) const;
+
+ private:
+  void advance_cursor(std::size_t position);
+  void restore_order(std::size_t position);
+
+  std::vector<RunCursor> cursors_;
+  // The cursors that have a row: by key in the scan's direction, and newest first.
+  absl::InlinedVector<RunCursor*, 16> order_;
+  bool is_forward_;
+  bool is_started_ = false;
+};
+
+}  // namespace quorate::tables

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "storage/tables/block.h"
+#include "storage/tables/layout.h"
+
+namespace quorate::tables {
+
+enum class ReadPurpose : std::uint8_t {
+  // Starts with single blocks through the cache, and reads further ahead as it goes on.
+  query,
+  // Reads far ahead, past the cache.
+  merge,
+};
+
+// Reads the rows and removals of one run within a key range. Throws TableError.
+class RunCursor {
+ public:
+  // `extents` is not empty, and each overlaps `range`. Both must outlive the cursor, which must not
+  // be moved after its first use.
+  RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadPurpose purpose);
+
+  // Call once, first. Pass the result, if any, to read_chunks() before advance(). This lets the
+  // cursors of several runs wait for the disk together.
+  std::optional<ChunkRead> prepare_first_read();
+  // Moves to the next row, or returns false at the end.
+  bool advance() {
+    if (is_in_block_ && (is_forward_ ? reader_.move_to_next() : reader_.move_to_previous()) &&
+        is_row_within_bounds()) [[likely]] {
+      return true;
+    }
+    return advance_to_next_block();
+  }
+  // Valid until advance().
+  [[nodiscard]] const StoredRow& get_row() const { return reader_.get_row(); }
+
+ private:
+  [[nodiscard]] bool is_row_within_bounds() const {
+    return block_index_ != last_block_index_ ||
+           (is_forward_ ? is_key_less(get_row().key, bounds_.end)
+                        : !is_key_less(get_row().key, bounds_.begin));
+  }
+  bool advance_to_next_block();
+  void open_next_extent();
+  std::optional<ChunkRead> prepare_block();
+  bool enter_block();
+
+  Run remaining_extents_;
+  KeyRange range_;
+  bool is_forward_;
+  // Counts from a high value for merges.
+  std::size_t visited_block_count_;
+
+  // The current extent. Its blocks are first and last in the direction of the scan.
+  const TableFile* file_ = nullptr;
+  std::shared_ptr<const BlockIndex> index_;
+  KeyRange bounds_;
+  std::size_t first_block_index_ = 0;
+  std::size_t last_block_index_ = 0;
+  std::size_t block_index_ = 0;
+
+  // The current block is in the first of these that is not null.
+  std::shared_ptr<const Chunk> cached_chunk_;
+  std::shared_ptr<Chunk> read_chunk_;
+  bool is_in_block_ = false;
+  BlockReader reader_;
+};
+
+}  // namespace quorate::tables

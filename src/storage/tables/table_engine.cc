@@ -1,0 +1,199 @@
+#include "storage/tables/table_engine.h"
+
+#include <utility>
+
+#include "common/status_macros.h"
+#include "storage/damage_marker.h"
+#include "storage/periodic_thread.h"
+#include "storage/tables/merge_workers.h"
+#include "storage/tables/migration.h"
+
+namespace quorate {
+namespace {
+
+namespace fs = std::filesystem;
+using tables::TableStore;
+
+constexpr Duration maintenance_interval = std::chrono::milliseconds(250);
+
+// Each merging thread needs this much memory, and up to twice as much disk space.
+std::uint64_t choose_max_file_size(const DiskStorageOptions& options) {
+  std::error_code error;  // Makes the capacity the greatest integer.
+  const std::uint64_t disk_size = fs::space(options.directory, error).capacity;
+  return std::clamp(std::min(options.memory_budget / 16, disk_size / 256),
+                    std::uint64_t{256} << 10U, std::uint64_t{64} << 20U);
+}
+
+class TableDatabase final : public Database, public std::enable_shared_from_this<TableDatabase> {
+ public:
+  TableDatabase(fs::path directory, DiskStorageOptions options, std::shared_ptr<BackgroundIo> io)
+      : directory_(std::move(directory)), options_(std::move(options)), io_(std::move(io)) {}
+  ~TableDatabase() override {
+    threads_.clear();
+    workers_.reset();
+    store_.reset();
+    if (is_obsolete_) {
+      io_->remover.remove_directory(directory_);
+    }
+  }
+
+  absl::Status open() {
+    QUORATE_DECLARE_OR_RETURN(file_system, open_posix_file_system(directory_));
+    file_system_ = std::move(file_system);
+    tables::TableStoreOptions options{.key_prefix_rule = options_.key_prefix_rule,
+                                      .max_file_size = choose_max_file_size(options_),
+                                      .reserved_disk_size = options_.reserved_disk_size / 2};
+    if (tables::is_rocksdb_directory(directory_)) {
+      QUORATE_RETURN_IF_ERROR(
+          tables::convert_rocksdb_directory(directory_, *file_system_, options));
+    }
+    options.flush_pacer = &io_->flush_pacer;
+    options.merge_pacer = &merge_pacer_;
+    options.delete_file = [this](const std::string& name) {
+      io_->remover.remove_file(directory_ / name);
+    };
+    options.handle_damage = [this](const absl::Status& status) {
+      damage_marker_.record_if_damaged(status).IgnoreError();
+    };
+    QUORATE_DECLARE_OR_RETURN(store, TableStore::open(*file_system_, std::move(options)));
+    store_ = std::move(store);
+    if (store_->get_state().position.sequence_number) {
+      tables::remove_rocksdb_files(directory_, io_->remover);
+    }
+    start_threads();
+    return absl::OkStatus();
+  }
+
+  absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                      const StorageState& state) override {
+    absl::Status status = store_->ingest(rows, discarded_ranges, state);
+    poll_backlog();
+    return status;
+  }
+  [[nodiscard]] StorageState get_state() const override { return store_->get_state(); }
+  [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry) override {
+    return store_->take_snapshot(std::move(expiry), shared_from_this());
+  }
+  absl::StatusOr<std::vector<std::string>> write_checkpoint(const fs::path& directory) override {
+    const std::shared_ptr<const tables::Layout> layout = store_->get_layout();
+    std::vector<std::string> names;
+    const absl::Status status = tables::catch_error([&] {
+      const std::unique_ptr<FileSystem> destination = open_posix_file_system(directory).value();
+      tables::ManifestFiles(*destination).store_manifest(make_manifest(*layout, get_state()));
+      for (const tables::TableFile* file : layout->list_files()) {
+        const std::string& name =
+            names.emplace_back(tables::format_table_name(file->get_descriptor().number));
+        std::error_code error;
+        fs::create_hard_link(directory_ / name, directory / name, error);
+        tables::throw_if_error(absl::ErrnoToStatus(error.value(), "cannot link " + name));
+      }
+    });
+    if (!status.ok()) {
+      io_->remover.remove_directory(directory);
+      return status;
+    }
+    return names;
+  }
+
+  [[nodiscard]] const fs::path& get_directory() const override { return directory_; }
+  [[nodiscard]] StorageStatistics get_statistics() const override {
+    const tables::TableStoreStatistics statistics = store_->get_statistics();
+    return {.disk_byte_count = statistics.disk_byte_count,
+            .memory_byte_count = statistics.memory_byte_count,
+            .pending_compaction_byte_count = statistics.pending_merge_byte_count};
+  }
+  std::size_t resize_caches(std::size_t cache_size) override {
+    return store_->resize_caches(cache_size);
+  }
+  void stop_background_work() override { workers_->request_stop(); }
+  void mark_obsolete() override { is_obsolete_ = true; }
+
+ private:
+  void start_threads() {
+    choose_io_mode();
+    workers_.emplace(*store_, merge_pacer_, options_.background_thread_count);
+    threads_.push_back(start_periodic_thread(
+        "storage-filter", std::min(maintenance_interval, options_.reclamation_interval), [this] {
+          choose_io_mode();
+          store_->run_maintenance();
+          poll_backlog();
+        }));
+    threads_.push_back(
+        start_periodic_thread("storage-expiry", options_.reclamation_interval, [this] {
+          store_->estimate_expired_shares();
+          // A merge meets its damaged input only once.
+          damage_marker_.repeat_report();
+        }));
+  }
+  // A page cache that holds a small part of the data saves fewer reads than its eviction costs.
+  void choose_io_mode() {
+    store_->set_direct_io(store_->get_statistics().disk_byte_count / 4 > options_.page_cache_size);
+  }
+  void poll_backlog() {
+    workers_->poll_backlog(get_free_disk_size(directory_) / 4 < options_.reserved_disk_size);
+  }
+
+  const fs::path directory_;
+  const DiskStorageOptions options_;
+  const std::shared_ptr<BackgroundIo> io_;
+  DamageMarker damage_marker_{directory_, options_.handle_damage};
+  WritePacer merge_pacer_;
+  std::atomic<bool> is_obsolete_ = false;
+  std::unique_ptr<FileSystem> file_system_;
+  std::unique_ptr<TableStore> store_;
+  std::optional<tables::MergeWorkers> workers_;
+  std::vector<std::jthread> threads_;
+};
+
+class TableEngine final : public DatabaseEngine {
+ public:
+  TableEngine(DiskStorageOptions options, std::shared_ptr<BackgroundIo> io)
+      : options_(std::move(options)), io_(std::move(io)) {}
+
+  absl::Status create_database(const fs::path& directory) override {
+    QUORATE_DECLARE_OR_RETURN(file_system, open_posix_file_system(directory));
+    return TableStore::create(*file_system);
+  }
+  absl::StatusOr<StorageState> validate_database(const fs::path& directory,
+                                                 const RetainedEntries& entries) override {
+    if (tables::is_rocksdb_directory(directory)) {
+      return tables::validate_rocksdb_directory(directory, entries);
+    }
+    QUORATE_DECLARE_OR_RETURN(file_system,
+                              open_posix_file_system(directory, AccessMode::read_only));
+    QUORATE_DECLARE_OR_RETURN(store,
+                              TableStore::open(*file_system, {.access_mode = AccessMode::read_only,
+                                                              .retained_entries = entries}));
+    return store->get_state();
+  }
+  absl::StatusOr<std::shared_ptr<Database>> open_database(const fs::path& directory) override {
+    auto database = std::make_shared<TableDatabase>(directory, options_, io_);
+    QUORATE_RETURN_IF_ERROR(database->open());
+    return database;
+  }
+  absl::Status verify_file(const fs::path& path) override {
+    const std::optional<tables::FileNumber> number =
+        tables::parse_table_name(path.filename().native());
+    if (!number) {
+      return tables::verify_rocksdb_file(path);
+    }
+    QUORATE_DECLARE_OR_RETURN(file_system,
+                              open_posix_file_system(path.parent_path(), AccessMode::read_only));
+    tables::TableContext context(*file_system);
+    return tables::catch_error(
+        [&] { tables::TableFile::open_unlisted(context, *number)->verify_sections(); });
+  }
+
+ private:
+  const DiskStorageOptions options_;
+  const std::shared_ptr<BackgroundIo> io_;
+};
+
+}  // namespace
+
+std::shared_ptr<DatabaseEngine> make_table_engine(const DiskStorageOptions& options,
+                                                  std::shared_ptr<BackgroundIo> io) {
+  return std::make_shared<TableEngine>(options, std::move(io));
+}
+
+}  // namespace quorate

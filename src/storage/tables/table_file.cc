@@ -1,0 +1,220 @@
+#include "storage/tables/table_file.h"
+
+#include <cstring>
+
+#include <absl/container/inlined_vector.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include "common/read_error.h"
+#include "storage/nonblocking_scope.h"
+#include "storage/tables/block.h"
+
+namespace quorate::tables {
+namespace {
+
+bool read_from_page_cache(int descriptor, const Chunk& chunk) {
+  const std::span<char> bytes = chunk.buffer.get_bytes();
+  const iovec buffer{bytes.data(), bytes.size()};
+  return preadv2(descriptor, &buffer, 1, static_cast<off_t>(chunk.offset), RWF_NOWAIT) ==
+         std::ssize(bytes);
+}
+
+}  // namespace
+
+void read_chunks(std::span<const ChunkRead> reads) {
+  absl::InlinedVector<FileRead, 8> file_reads;
+  absl::InlinedVector<ChunkRead, 8> started_reads;
+  absl::InlinedVector<ChunkRead, 8> blocking_reads;
+  for (const auto& [file, chunk] : reads) {
+    file->context_.read_count.fetch_add(1, std::memory_order_relaxed);
+    const int descriptor = file->file_->get_descriptor();
+    if (!NonblockingScope::can_read_files() || descriptor < 0) {
+      blocking_reads.push_back({file, chunk});
+    } else if (file->uses_direct_io_ || !read_from_page_cache(descriptor, *chunk)) {
+      file_reads.push_back({descriptor, chunk->offset, chunk->buffer.get_bytes()});
+      started_reads.push_back({file, chunk});
+    }
+  }
+  if (!file_reads.empty()) {
+    NonblockingScope::read_files(file_reads);
+  }
+  for (std::size_t index = 0; index < file_reads.size(); ++index) {
+    const FileRead& read = file_reads[index];
+    if (const auto error_number = static_cast<int>(-read.result); is_media_error(error_number)) {
+      throw_damage(
+          started_reads[index].file->get_path(),
+          fmt::format("is unreadable at offset {}: {}", read.offset, std::strerror(error_number)));
+    }
+    if (read.result != std::ssize(read.buffer)) {
+      blocking_reads.push_back(started_reads[index]);
+    }
+  }
+  for (const auto& [file, chunk] : blocking_reads) {
+    const std::span<char> bytes = chunk->buffer.get_bytes();
+    if (file->file_->read_into(chunk->offset, bytes).value() != bytes.size()) {
+      throw_damage(file->get_path(), "is truncated");
+    }
+  }
+}
+
+void set_direct_io(const File& file, bool is_enabled) {
+  if (file.get_descriptor() >= 0) {
+    fcntl(file.get_descriptor(), F_SETFL, O_NOATIME | (is_enabled ? O_DIRECT : 0));
+  }
+}
+
+TableFile::TableFile(TableContext& context, TableDescriptor descriptor, std::shared_ptr<File> file)
+    : key_filter{RibbonFilter(descriptor.key_filter.word_count), descriptor.key_filter},
+      prefix_filter{RibbonFilter(descriptor.prefix_filter.word_count), descriptor.prefix_filter},
+      context_(context),
+      descriptor_(std::move(descriptor)),
+      file_(std::move(file)) {
+  // Cursors read ahead by themselves.
+  if (file_->get_descriptor() >= 0) {
+    posix_fadvise(file_->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  }
+}
+
+TableFile::~TableFile() {
+  context_.index_cache.erase(descriptor_.number);
+}
+
+std::unique_ptr<TableFile> TableFile::open_unlisted(TableContext& context, FileNumber number) {
+  const std::shared_ptr<File> file =
+      context.file_system.open_file(format_table_name(number), OpenMode::existing).value();
+  const TableFile table(context, {.number = number}, file);
+  const std::uint64_t file_size = file->get_size().value();
+  if (file_size == 0 || file_size % page_size != 0) {
+    throw_damage(table.get_path(), "is truncated");
+  }
+  const Section ending{file_size - checksum_size - sizeof(std::uint32_t), file_size};
+  const auto footer_size =
+      Decoder(table.read_chunk(ending).get_bytes(ending)).read_fixed<std::uint32_t>();
+  const Section footer{file_size - std::min<std::uint64_t>(footer_size, file_size), file_size};
+  const Chunk chunk = table.read_chunk(footer);
+  Decoder decoder(table.verify_section(chunk, footer));
+  if (const std::uint64_t version = decoder.read_varint(); version != format_version) {
+    throw TableError(absl::FailedPreconditionError(fmt::format(
+        "\"{}\" has format version {}, expected {}", table.get_path(), version, format_version)));
+  }
+  TableDescriptor descriptor;
+  decoder(descriptor);
+  descriptor.file_size = file_size;
+  return std::make_unique<TableFile>(context, std::move(descriptor), file);
+}
+
+std::string TableFile::get_path() const {
+  return context_.file_system.get_path(format_table_name(descriptor_.number));
+}
+
+void TableFile::set_direct_io(bool is_enabled) {
+  tables::set_direct_io(*file_, is_enabled);
+  uses_direct_io_ = is_enabled;
+}
+
+Chunk TableFile::read_chunk(Section section) const {
+  Chunk chunk(section);
+  read_chunks({{{this, &chunk}}});
+  return chunk;
+}
+
+std::string_view TableFile::verify_section(const Chunk& chunk, Section section) const {
+  if (section.get_size() >= checksum_size) {
+    Decoder decoder(chunk.get_bytes(section));
+    const std::string_view contents = decoder.read_raw(section.get_size() - checksum_size);
+    if (decoder.read_fixed<std::uint64_t>() ==
+        compute_section_checksum(descriptor_.number, section.begin, contents)) {
+      return contents;
+    }
+  }
+  throw_damage(get_path(), fmt::format("has a wrong checksum at offset {}", section.begin));
+}
+
+std::shared_ptr<const Chunk> TableFile::find_cached_block(Section block) const {
+  return context_.block_cache.find({descriptor_.number, block.begin});
+}
+
+void TableFile::cache_block(Section block, std::shared_ptr<const Chunk> chunk) const {
+  context_.block_cache.insert({descriptor_.number, block.begin}, std::move(chunk));
+}
+
+std::shared_ptr<const BlockIndex> TableFile::load_index() const {
+  std::shared_ptr<const BlockIndex> index = context_.index_cache.find(descriptor_.number);
+  if (index == nullptr) [[unlikely]] {
+    index = std::make_shared<BlockIndex>(
+        BlockIndex::parse(verify_section(read_chunk(descriptor_.index), descriptor_.index)));
+    context_.index_cache.insert(descriptor_.number, index);
+  }
+  return index;
+}
+
+std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string* value) const {
+  const std::shared_ptr<const BlockIndex> index = load_index();
+  const Section block = index->locate_block(index->find_block(key));
+  std::shared_ptr<const Chunk> chunk = find_cached_block(block);
+  if (chunk == nullptr) {
+    chunk = std::make_shared<Chunk>(read_chunk(block));
+    verify_section(*chunk, block);
+    cache_block(block, chunk);
+  }
+  BlockReader reader;
+  reader.open_block(chunk->get_bytes({block.begin, block.end - checksum_size}));
+  if (!reader.seek_first_at_or_after(key) || reader.get_row().key != key) {
+    return std::nullopt;
+  }
+  if (value != nullptr) {
+    value->assign(reader.get_row().value);
+  }
+  return reader.get_row().version;
+}
+
+std::uint64_t TableFile::measure_range(KeyRange range) const {
+  const std::shared_ptr<const BlockIndex> index = load_index();
+  return index->locate_block(index->find_block(range.end)).begin -
+         index->locate_block(index->find_block(range.begin)).begin;
+}
+
+std::vector<RowSample> TableFile::read_samples() const {
+  return decode<std::vector<RowSample>>(
+      verify_section(read_chunk(descriptor_.samples), descriptor_.samples));
+}
+
+std::vector<RibbonFilter::Plane> TableFile::read_planes(FilterLocation location,
+                                                        std::size_t first_index,
+                                                        std::size_t end_index) const {
+  const Chunk chunk = read_chunk(
+      {location.locate_plane(first_index).begin, location.locate_plane(end_index).begin});
+  std::vector<RibbonFilter::Plane> planes;
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    const std::string_view bytes = verify_section(chunk, location.locate_plane(index));
+    planes.push_back(std::make_unique_for_overwrite<std::uint64_t[]>(location.word_count));
+    std::memcpy(planes.back().get(), bytes.data(), bytes.size());
+  }
+  return planes;
+}
+
+void TableFile::verify_sections() const {
+  constexpr std::uint64_t read_ahead_size = std::uint64_t{1} << 20U;
+  const std::shared_ptr<const BlockIndex> index = load_index();
+  Chunk chunk({});
+  for (std::size_t block_index = 0; block_index < index->get_block_count(); ++block_index) {
+    const Section block = index->locate_block(block_index);
+    if (!chunk.contains(block)) {
+      chunk = read_chunk(
+          {block.begin, std::min(block.end + read_ahead_size, descriptor_.get_data_size())});
+    }
+    if (!chunk.contains(block)) {
+      throw_damage(get_path(), "has a block after its data");
+    }
+    verify_section(chunk, block);
+  }
+  std::ignore = read_samples();
+  for (const FilterLocation location : {descriptor_.key_filter, descriptor_.prefix_filter}) {
+    if (location.word_count > 0) {
+      std::ignore = read_planes(location, 0, RibbonFilter::max_plane_count);
+    }
+  }
+}
+
+}  // namespace quorate::tables

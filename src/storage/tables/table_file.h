@@ -1,0 +1,119 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <shared_mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/file_system.h"
+#include "storage/tables/block_index.h"
+#include "storage/tables/lru_cache.h"
+#include "storage/tables/page_buffer.h"
+#include "storage/tables/ribbon_filter.h"
+#include "storage/tables/table_error.h"
+
+namespace quorate::tables {
+
+// What the table files of one directory share. Must outlive them.
+struct TableContext {
+  explicit TableContext(FileSystem& directory) : file_system(directory) {}
+
+  // By file and offset. Only verified blocks.
+  LruCache<std::pair<FileNumber, std::uint64_t>, Chunk, 32> block_cache;
+  LruCache<FileNumber, BlockIndex, 8> index_cache;
+  FileSystem& file_system;
+  // Shared to probe any filter, exclusive to add or remove planes. Never held during I/O.
+  std::shared_mutex filter_mutex;
+  // For new files.
+  std::atomic<bool> uses_direct_io = false;
+  std::atomic<std::uint64_t> read_count = 0;
+  std::atomic<std::uint64_t> written_byte_count = 0;
+};
+
+// The planes of a file's filter that are in memory.
+struct ResidentFilter {
+  // Reads that the file has, or would have, answered with nothing. Increments may be lost.
+  void count_futile_probe() const {
+    futile_probe_count.store(futile_probe_count.load(std::memory_order_relaxed) + 1,
+                             std::memory_order_relaxed);
+  }
+
+  RibbonFilter planes;
+  FilterLocation location;
+  alignas(cache_line_size) mutable std::atomic<std::uint32_t> futile_probe_count = 0;
+};
+
+class TableFile;
+
+struct ChunkRead {
+  const TableFile* file;
+  Chunk* chunk;
+};
+
+// Fills the chunks. In a NonblockingScope, they are read concurrently while the fiber is suspended.
+void read_chunks(std::span<const ChunkRead> reads);
+
+// An open, immutable table file. Methods that read throw TableError. Thread-safe.
+class TableFile {
+ public:
+  TableFile(TableContext& context, TableDescriptor descriptor, std::shared_ptr<File> file);
+  ~TableFile();
+  // Takes the descriptor from the file's footer.
+  static std::unique_ptr<TableFile> open_unlisted(TableContext& context, FileNumber number);
+
+  [[nodiscard]] const TableDescriptor& get_descriptor() const { return descriptor_; }
+
+  // Nullopt if the file has neither the row nor its removal. Assigns to `*value` unless it is null,
+  // and only after its last read.
+  [[nodiscard]] std::optional<RowVersion> find_row(std::string_view key, std::string* value) const;
+  // The bytes of the rows in `range`, to within a block. Adjacent ranges add up.
+  [[nodiscard]] std::uint64_t measure_range(KeyRange range) const;
+  // Requires TableContext::filter_mutex.
+  [[nodiscard]] bool may_contain_prefix(KeyHash hash) const {
+    return prefix_filter.planes.may_contain(hash) ||
+           (descriptor_.has_keys_equal_to_prefix && key_filter.planes.may_contain(hash));
+  }
+  void count_futile_scan() const {
+    prefix_filter.count_futile_probe();
+    if (descriptor_.has_keys_equal_to_prefix) {
+      key_filter.count_futile_probe();
+    }
+  }
+
+  [[nodiscard]] std::shared_ptr<const BlockIndex> load_index() const;
+  [[nodiscard]] std::vector<RowSample> read_samples() const;
+  [[nodiscard]] std::vector<RibbonFilter::Plane> read_planes(FilterLocation location,
+                                                             std::size_t first_index,
+                                                             std::size_t end_index) const;
+  // Reads and checks every section before the footer.
+  void verify_sections() const;
+
+  // Returns the contents of a section that `chunk` contains, if they match their checksum.
+  std::string_view verify_section(const Chunk& chunk, Section section) const;
+  [[nodiscard]] std::shared_ptr<const Chunk> find_cached_block(Section block) const;
+  void cache_block(Section block, std::shared_ptr<const Chunk> chunk) const;
+  void set_direct_io(bool is_enabled);
+
+  ResidentFilter key_filter;
+  ResidentFilter prefix_filter;
+  // Of the data, as last estimated from the samples.
+  std::atomic<double> expired_share = 0;
+
+ private:
+  friend void read_chunks(std::span<const ChunkRead> reads);
+
+  [[nodiscard]] Chunk read_chunk(Section section) const;
+  [[nodiscard]] std::string get_path() const;
+
+  TableContext& context_;
+  const TableDescriptor descriptor_;
+  const std::shared_ptr<File> file_;
+  std::atomic<bool> uses_direct_io_ = false;
+};
+
+// Makes `file` bypass the page cache or use it, if its file system has the choice.
+void set_direct_io(const File& file, bool is_enabled);
+
+}  // namespace quorate::tables

@@ -1,0 +1,43 @@
+#include "storage/tables/table_format.h"
+
+#include <bit>
+#include <cstring>
+
+#include <absl/strings/numbers.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace quorate::tables {
+
+std::string format_table_name(FileNumber number) {
+  return fmt::format("{:09}.table", number);
+}
+
+std::optional<FileNumber> parse_table_name(std::string_view name) {
+  FileNumber number = 0;
+  const bool is_number = absl::SimpleAtoi(std::string(name.substr(0, name.find('.'))), &number);
+  return is_number && name == format_table_name(number) ? std::optional(number) : std::nullopt;
+}
+
+std::uint32_t compute_prefix_rule_id(const KeyPrefixRule& rule) {
+  return rule.get_prefix_size == nullptr ? 0 : XXH32(rule.name.data(), rule.name.size(), 0) | 1U;
+}
+
+std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
+                                       std::string_view contents) {
+  return XXH3_64bits(contents.data(), contents.size()) ^ std::rotl(number, 32) ^ offset;
+}
+
+std::size_t count_shared_bytes(std::string_view left, std::string_view right) {
+  const std::size_t max_count = std::min(left.size(), right.size());
+  std::size_t count = 0;
+  while (count + 8 <= max_count && std::memcmp(&left[count], &right[count], 8) == 0) {
+    count += 8;
+  }
+  while (count < max_count && left[count] == right[count]) {
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace quorate::tables

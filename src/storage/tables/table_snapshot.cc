@@ -1,0 +1,209 @@
+#include "storage/tables/table_snapshot.h"
+
+#include <algorithm>
+
+#include "storage/tables/merging_cursor.h"
+
+namespace quorate::tables {
+namespace {
+
+class TableIterator final : public RowIterator {
+ public:
+  TableIterator(SnapshotSource& source, std::uint32_t prefix_rule_id,
+                std::shared_ptr<const Layout> layout, const ExpiryState& expiry, KeyRange range,
+                ScanDirection direction)
+      : source_(source),
+        prefix_rule_id_(prefix_rule_id),
+        layout_(std::move(layout)),
+        expiry_(expiry),
+        begin_(range.begin),
+        end_(range.end),
+        direction_(direction),
+        remaining_partitions_(layout_->find_partitions(range)) {}
+
+  const StoredRow* read_next() override {
+    const StoredRow* row = nullptr;
+    if (status_.ok()) {
+      if (absl::Status status = catch_error([&] {
+            row = read_stored_row();
+            track_garbage(row);
+          });
+          !status.ok()) {
+        status_ = source_.report_error(std::move(status));
+      }
+    }
+    return row;
+  }
+  [[nodiscard]] absl::Status get_status() const override { return status_; }
+
+ private:
+  // Shorter gaps do not cost a copy of their first key.
+  static constexpr std::size_t min_gap_row_count = 4;
+  static constexpr std::size_t min_garbage_row_count = 1000;
+
+  // `row` is null at the end.
+  void track_garbage(const StoredRow* row) {
+    if (row != nullptr && !expiry_.is_live(*row)) {
+      if (++gap_row_count_ == min_gap_row_count) {
+        gap_start_ = row->key;
+      }
+    } else if (std::exchange(gap_row_count_, 0) >= min_garbage_row_count) [[unlikely]] {
+      source_.report_garbage(*layout_,
+                             direction_ == ScanDirection::forward
+                                 ? Region{gap_start_, row != nullptr ? std::string(row->key) : end_}
+                                 : Region{row != nullptr ? make_successor(row->key) : begin_,
+                                          make_successor(gap_start_)});
+    }
+  }
+
+  const StoredRow* read_stored_row() {
+    const StoredRow* row = cursor_ ? cursor_->read_next() : nullptr;
+    while (row == nullptr && !remaining_partitions_.empty()) {
+      const bool is_forward = direction_ == ScanDirection::forward;
+      open_partition(is_forward ? remaining_partitions_.front() : remaining_partitions_.back());
+      remaining_partitions_ =
+          remaining_partitions_.subspan(is_forward ? 1 : 0, remaining_partitions_.size() - 1);
+      row = cursor_->read_next();
+    }
+    return row;
+  }
+
+  void open_partition(const Partition& partition) {
+    absl::InlinedVector<Run, 24> runs;
+    const std::optional<KeyHash> prefix_hash = hash_common_prefix();
+    for (const Run run : partition.runs) {
+      if (const Run extents = find_overlapping_extents(run, {begin_, end_}); !extents.empty()) {
+        runs.push_back(extents);
+        if (prefix_hash) {
+          extents.front().file->prefix_filter.planes.prefetch_planes(*prefix_hash);
+        }
+      }
+    }
+    if (prefix_hash) {
+      const std::shared_lock lock(source_.get_context().filter_mutex);
+      const auto lacks_prefix = [&](Run extents) {
+        const TableFile& file = *extents.front().file;
+        if (extents.size() > 1 || file.get_descriptor().prefix_rule_id != prefix_rule_id_ ||
+            file.may_contain_prefix(*prefix_hash)) {
+          return false;
+        }
+        file.count_futile_scan();
+        return true;
+      };
+      runs.erase(std::remove_if(runs.begin(), runs.end(), lacks_prefix), runs.end());
+    }
+    cursor_.emplace(runs, KeyRange{begin_, end_}, direction_, ReadPurpose::query);
+    for (std::size_t index = 0; prefix_hash && index < runs.size(); ++index) {
+      if (!cursor_->has_rows(index)) {
+        runs[index].front().file->count_futile_scan();
+      }
+    }
+  }
+
+  [[nodiscard]] std::optional<KeyHash> hash_common_prefix() const {
+    const KeyPrefixRule& rule = source_.get_prefix_rule();
+    const std::string_view prefix(
+        begin_.data(), rule.get_prefix_size != nullptr ? rule.get_prefix_size(begin_) : 0);
+    return !prefix.empty() && end_.starts_with(prefix) ? std::optional(KeyHash(prefix))
+                                                       : std::nullopt;
+  }
+
+  SnapshotSource& source_;
+  const std::uint32_t prefix_rule_id_;
+  const std::shared_ptr<const Layout> layout_;
+  const ExpiryState& expiry_;
+  const std::string begin_;
+  const std::string end_;
+  const ScanDirection direction_;
+  std::span<const Partition> remaining_partitions_;
+  std::optional<MergingCursor> cursor_;
+  // The removed and expired rows since the last live one.
+  std::size_t gap_row_count_ = 0;
+  std::string gap_start_;
+  absl::Status status_;
+};
+
+class TableSnapshot final : public Snapshot {
+ public:
+  TableSnapshot(std::shared_ptr<SnapshotSource> source, std::shared_ptr<const FlushedState> flushed,
+                ExpiryState expiry)
+      : source_(std::move(source)), flushed_(std::move(flushed)), expiry_(std::move(expiry)) {}
+
+  [[nodiscard]] SequenceNumber get_sequence_number() const override {
+    return flushed_->get_state().position.sequence_number;
+  }
+  [[nodiscard]] WallTime get_timestamp() const override { return flushed_->get_state().timestamp; }
+  [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
+    return get_sequence_number();
+  }
+  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
+                                               std::string* value) const override {
+    RowVersion version;
+    if (absl::Status status = catch_error([&] { version = find_row(key, value); }); !status.ok()) {
+      return source_->report_error(std::move(status));
+    }
+    return version;
+  }
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                  ScanDirection direction) const override {
+    return std::make_unique<TableIterator>(*source_, prefix_rule_id_, flushed_->get_layout(),
+                                           expiry_, range, direction);
+  }
+  [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
+    std::uint64_t size = 0;
+    catch_error([&] {
+      size = flushed_->get_layout()->measure_region(
+          {std::string(range.begin), std::string(range.end)});
+    }).IgnoreError();
+    return size;
+  }
+
+ private:
+  RowVersion find_row(std::string_view key, std::string* value) const {
+    const std::shared_ptr<const Layout> layout = flushed_->get_layout();
+    const KeyHash hash(key);
+    absl::InlinedVector<const TableFile*, 24> files;
+    {
+      // The first pass lets the cache misses of all filters overlap.
+      const std::shared_lock lock(source_->get_context().filter_mutex);
+      for (const Run run : layout->find_partition(key).runs) {
+        const auto extent = std::ranges::upper_bound(run, key, is_key_less, &Extent::end);
+        if (extent != run.end() && !is_key_less(key, extent->begin)) {
+          extent->file->key_filter.planes.prefetch_planes(hash);
+          files.push_back(extent->file.get());
+        }
+      }
+      const auto lacks_key = [hash](const TableFile* file) {
+        if (file->key_filter.planes.may_contain(hash)) {
+          return false;
+        }
+        file->key_filter.count_futile_probe();
+        return true;
+      };
+      files.erase(std::remove_if(files.begin(), files.end(), lacks_key), files.end());
+    }
+    for (const TableFile* file : files) {
+      if (const std::optional<RowVersion> version = file->find_row(key, value)) {
+        return *version;
+      }
+      file->key_filter.count_futile_probe();
+    }
+    return {};
+  }
+
+  // Declared first, because the files of flushed_ refer to its context.
+  const std::shared_ptr<SnapshotSource> source_;
+  const std::shared_ptr<const FlushedState> flushed_;
+  const ExpiryState expiry_;
+  const std::uint32_t prefix_rule_id_ = compute_prefix_rule_id(source_->get_prefix_rule());
+};
+
+}  // namespace
+
+std::shared_ptr<const Snapshot> make_table_snapshot(std::shared_ptr<SnapshotSource> source,
+                                                    std::shared_ptr<const FlushedState> flushed,
+                                                    ExpiryState expiry) {
+  return std::make_shared<TableSnapshot>(std::move(source), std::move(flushed), std::move(expiry));
+}
+
+}  // namespace quorate::tables

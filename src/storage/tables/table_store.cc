@@ -1,0 +1,308 @@
+#include "storage/tables/table_store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/status_macros.h"
+#include "storage/tables/merging_cursor.h"
+#include "storage/tables/recovery.h"
+
+namespace quorate::tables {
+namespace {
+
+bool may_hold_key(const Partition& partition, std::string_view key) {
+  return std::any_of(partition.runs.rbegin(), partition.runs.rend(), [key](Run run) {
+    return !is_key_less(key, run.front().begin) && is_key_less(key, run.back().end);
+  });
+}
+
+bool frees_space(const Layout& layout, const DiscardedRanges& discarded_ranges) {
+  return std::ranges::any_of(discarded_ranges.get_ranges(), [&](const DiscardedRange& range) {
+    return !range.begin.starts_with(fragment_key_prefix) &&
+           !layout.find_runs({range.begin, range.end}).empty();
+  });
+}
+
+std::vector<Extent> move_extents(const MergeStep& step) {
+  std::vector<Extent> extents = step.layout->list_slices(step.plan.region);
+  for (Extent& extent : extents) {
+    extent.run = step.plan.region.oldest_run;
+  }
+  return extents;
+}
+
+}  // namespace
+
+absl::Status TableStore::create(FileSystem& file_system) {
+  return catch_error([&] { ManifestFiles(file_system).store_manifest({}); });
+}
+
+absl::StatusOr<std::unique_ptr<TableStore>> TableStore::open(FileSystem& file_system,
+                                                             TableStoreOptions options) {
+  std::unique_ptr<TableStore> store(new TableStore(file_system, std::move(options)));
+  QUORATE_RETURN_IF_ERROR(catch_error([&] { store->recover(); }));
+  return store;
+}
+
+TableStore::TableStore(FileSystem& file_system, TableStoreOptions options)
+    : context_(file_system), options_(std::move(options)) {}
+
+TableStore::~TableStore() {
+  if (flushed_ != nullptr) {
+    files_.delete_unused_files();
+  }
+}
+
+void TableStore::recover() {
+  const Manifest manifest = manifest_files_.load_manifest();
+  RecoveredLayout recovered = recover_layout(manifest, options_.retained_entries, files_);
+  for (const Extent& extent : recovered.layout->get_extents()) {
+    last_run_ = std::max(last_run_, extent.run);
+  }
+  if (options_.access_mode == AccessMode::read_write) {
+    // The older copy of the manifest may list the files that the newer one does not.
+    manifest_files_.store_manifest(manifest);
+    for (const FileNumber number : recovered.unlisted_numbers) {
+      files_.delete_file(number);
+    }
+    throw_if_error(context_.file_system.sync_directory());
+  }
+  flushed_ = std::make_shared<FlushedState>(manifest.state, std::move(recovered.layout));
+}
+
+std::shared_ptr<FlushedState> TableStore::get_flushed_state() const {
+  const std::scoped_lock lock(state_mutex_);
+  return flushed_;
+}
+
+ExpiryState TableStore::get_expiry() const {
+  const std::scoped_lock lock(state_mutex_);
+  return expiry_;
+}
+
+std::shared_ptr<const Snapshot> TableStore::take_snapshot(ExpiryState expiry,
+                                                          const std::shared_ptr<void>& owner) {
+  const std::scoped_lock lock(state_mutex_);
+  if (expiry.timestamp >= expiry_.timestamp) {
+    expiry_ = expiry;
+  }
+  return make_table_snapshot({owner, this}, flushed_, std::move(expiry));
+}
+
+RunWriter TableStore::make_writer(WritePacer* pacer, RunNumber run, SequenceNumber sequence_number,
+                                  std::uint64_t file_size) {
+  // Keeps the memory that builds a file's filters below max_file_size.
+  constexpr std::uint64_t memory_per_row = 28;
+  return {files_,
+          {options_.key_prefix_rule, pacer, run, sequence_number, file_size,
+           options_.max_file_size / memory_per_row}};
+}
+
+std::shared_ptr<const Layout> TableStore::store_layout(std::vector<Extent> extents,
+                                                       const StorageState& state) {
+  throw_if_error(failure_);
+  std::vector<std::string> boundaries = choose_boundaries(extents, options_.max_file_size / 4);
+  auto layout = std::make_shared<const Layout>(std::move(extents), std::move(boundaries));
+  uncertain_layouts_.push_back(layout);
+  manifest_files_.store_manifest(make_manifest(*layout, state));
+  uncertain_layouts_.clear();
+  return layout;
+}
+
+std::vector<Extent> TableStore::write_flushed_run(RowIterator& rows,
+                                                  const DiscardedRanges& discarded_ranges,
+                                                  SequenceNumber sequence_number) {
+  const std::shared_ptr<const Layout> layout = get_layout();
+  RunWriter writer =
+      make_writer(options_.flush_pacer, ++last_run_, sequence_number, options_.max_file_size);
+  const Partition* partition = layout->get_partitions().data();
+  while (const StoredRow* row = rows.read_next()) {
+    if (!is_key_less(row->key, partition->range.end)) {
+      writer.end_file();
+      partition = &layout->find_partition(row->key);
+    }
+    if (!discarded_ranges.hides_row(*row) &&
+        (row->version.is_present() || may_hold_key(*partition, row->key))) {
+      writer.add_row(*row);
+    }
+  }
+  throw_if_error(rows.get_status());
+  return writer.finish_run();
+}
+
+absl::Status TableStore::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                                const StorageState& state) {
+  // A discard may free the space that merges are waiting for.
+  if (compute_merge_debt(*get_layout()) >= 1 && !frees_space(*get_layout(), discarded_ranges)) {
+    const std::scoped_lock lock(commit_mutex_);
+    return failure_.ok() ? absl::UnavailableError("merges are behind") : failure_;
+  }
+  absl::Status status = catch_error([&] {
+    const std::vector<Extent> new_extents =
+        write_flushed_run(rows, discarded_ranges, state.position.sequence_number);
+    const std::scoped_lock lock(commit_mutex_);
+    std::vector<Extent> extents = get_layout()->get_extents();
+    for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
+      remove_region(extents, {range.begin, range.end});
+    }
+    extents.insert(extents.end(), new_extents.begin(), new_extents.end());
+    auto flushed = std::make_shared<FlushedState>(state, store_layout(std::move(extents), state));
+    for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
+      scheduler_.record_discard({range.begin, range.end});
+    }
+    flushed_size_ += sum_sizes(new_extents);
+    const std::scoped_lock state_lock(state_mutex_);
+    flushed_.swap(flushed);
+  });
+  files_.delete_unused_files();
+  return report_error(std::move(status));
+}
+
+MergeStep* TableStore::begin_merge_step() {
+  const std::scoped_lock lock(commit_mutex_);
+  if (is_cancelled_ || !failure_.ok()) {
+    return nullptr;
+  }
+  std::unique_lock state_lock(state_mutex_);
+  std::vector<Region> garbage_regions = std::exchange(garbage_regions_, {});
+  state_lock.unlock();
+  MergeStep* step = nullptr;
+  report_error(catch_error([&] {
+    const std::shared_ptr<const Layout> layout = get_layout();
+    for (Region& region : garbage_regions) {
+      scheduler_.add_garbage_job(*layout, std::move(region));
+    }
+    const std::uint64_t free_size = context_.file_system.get_disk_space().value().free_bytes;
+    step =
+        scheduler_.begin_step(layout, free_size - std::min(free_size, options_.reserved_disk_size));
+  })).IgnoreError();
+  if (step != nullptr) {
+    step->expiry = get_expiry();
+  }
+  pending_merge_size_ = scheduler_.get_pending_size();
+  return step;
+}
+
+std::vector<Extent> TableStore::write_merged_run(const MergeStep& step) {
+  const Region& region = step.plan.region;
+  const bool keeps_removals = step.layout->has_older_rows(region);
+  // Equal files, with a margin so that the last rows do not get one more.
+  const std::uint64_t file_count = step.plan.input_size / options_.max_file_size + 1;
+  RunWriter writer =
+      make_writer(options_.merge_pacer, region.oldest_run, get_state().position.sequence_number,
+                  step.plan.input_size / file_count + options_.max_file_size / 16);
+  MergingCursor rows(step.layout->find_runs(region), region.get_range(), ScanDirection::forward,
+                     ReadPurpose::merge);
+  while (const StoredRow* row = rows.read_next()) {
+    if (step.expiry.is_live(*row)) {
+      writer.add_row(*row);
+    } else if (keeps_removals) {
+      writer.add_row({.key = row->key});
+    }
+    if (is_cancelled_.load(std::memory_order_relaxed)) {
+      throw TableError(absl::CancelledError("the database is closing"));
+    }
+  }
+  return writer.finish_run();
+}
+
+absl::Status TableStore::complete_merge_step(MergeStep& step) {
+  std::unique_lock lock(commit_mutex_, std::defer_lock);
+  absl::Status status = catch_error([&] {
+    std::vector<Extent> new_extents =
+        step.plan.action == StepAction::move ? move_extents(step) : write_merged_run(step);
+    lock.lock();
+    for (const Region& region : step.discarded_regions) {
+      remove_region(new_extents, region);
+    }
+    const std::shared_ptr<FlushedState> flushed = get_flushed_state();
+    std::vector<Extent> extents = flushed->get_layout()->get_extents();
+    remove_region(extents, step.plan.region);
+    std::ranges::move(new_extents, std::back_inserter(extents));
+    flushed->replace_layout(store_layout(std::move(extents), flushed->get_state()));
+  });
+  if (!lock) {
+    lock.lock();
+  }
+  if (absl::IsDataLoss(status)) {
+    scheduler_.exclude_step(step);
+  } else {
+    scheduler_.end_step(step);
+    if (!absl::IsResourceExhausted(status) && !absl::IsCancelled(status)) {
+      failure_.Update(status);
+    }
+  }
+  pending_merge_size_ = scheduler_.get_pending_size();
+  lock.unlock();
+  files_.delete_unused_files();
+  return report_error(std::move(status));
+}
+
+absl::Status TableStore::report_error(absl::Status status) {
+  if (absl::IsDataLoss(status) && options_.handle_damage) {
+    options_.handle_damage(status);
+  }
+  return status;
+}
+
+void TableStore::report_garbage(const Layout& layout, Region region) {
+  constexpr std::size_t max_region_count = 64;
+  const std::scoped_lock lock(state_mutex_);
+  if (garbage_regions_.size() < max_region_count && flushed_->get_layout().get() == &layout) {
+    garbage_regions_.push_back(std::move(region));
+  }
+}
+
+// An index or a filter plane prevents more disk reads than the same memory in rows or blocks.
+std::size_t TableStore::resize_caches(std::size_t cache_size) {
+  const FileSet::Totals totals = files_.get_totals();
+  context_.index_cache.set_capacity(cache_size / 2);
+  const std::size_t index_size = std::min<std::size_t>(
+      std::max<std::size_t>(totals.index_size, context_.index_cache.get_memory_size()),
+      cache_size / 2);
+  filter_budget_ = cache_size / 8 * 7 - std::min(cache_size / 8 * 7, index_size);
+  const std::size_t filter_size = std::min<std::size_t>(totals.filter_size, filter_budget_);
+  const std::size_t remaining_size = cache_size - index_size - filter_size;
+  const std::size_t block_size = std::min<std::size_t>(remaining_size / 3, totals.file_size);
+  context_.block_cache.set_capacity(block_size);
+  return remaining_size - block_size;
+}
+
+void TableStore::run_maintenance() {
+  constexpr std::size_t max_read_size = std::size_t{256} << 20U;
+  files_.delete_unused_files();
+  report_error(catch_error([&] {
+    filter_memory_size_ = filter_allocator_.allocate_planes(context_, files_.list_files(),
+                                                            filter_budget_, max_read_size);
+  })).IgnoreError();
+}
+
+void TableStore::estimate_expired_shares() {
+  const ExpiryState expiry = get_expiry();
+  const auto has_expired = [&](const RowSample& sample) {
+    return sample.version.is_present() && !expiry.is_live(sample.key_prefix, sample.version);
+  };
+  auto previous_samples = std::exchange(samples_, {});
+  for (const std::shared_ptr<TableFile>& file : files_.list_files()) {
+    samples_.insert(previous_samples.extract(file->get_descriptor().number));
+    std::vector<RowSample>& samples = samples_[file->get_descriptor().number];
+    if (!samples.empty() ||
+        report_error(catch_error([&] { samples = file->read_samples(); })).ok()) {
+      file->expired_share = static_cast<double>(std::ranges::count_if(samples, has_expired)) /
+                            static_cast<double>(samples.size());
+    }
+  }
+}
+
+TableStoreStatistics TableStore::get_statistics() const {
+  return {.disk_byte_count = files_.get_totals().file_size,
+          .memory_byte_count = context_.block_cache.get_memory_size() +
+                               context_.index_cache.get_memory_size() + filter_memory_size_,
+          .pending_merge_byte_count = pending_merge_size_,
+          .merge_debt = compute_merge_debt(*get_layout()),
+          .flushed_byte_count = flushed_size_,
+          .written_byte_count = context_.written_byte_count,
+          .read_count = context_.read_count};
+}
+
+}  // namespace quorate::tables

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "storage/discarded_ranges.h"
+#include "storage/tables/filter_allocator.h"
+#include "storage/tables/manifest.h"
+#include "storage/tables/merge_scheduler.h"
+#include "storage/tables/run_writer.h"
+#include "storage/tables/table_snapshot.h"
+
+namespace quorate::tables {
+
+struct TableStoreOptions {
+  KeyPrefixRule key_prefix_rule;
+  // Also bounds the memory and the disk space of a merge step.
+  std::uint64_t max_file_size = std::uint64_t{64} << 20U;
+  // Merges leave this much of the disk free.
+  std::uint64_t reserved_disk_size = 0;
+  // With read_only, nothing may be ingested or merged.
+  AccessMode access_mode = AccessMode::read_write;
+  RetainedEntries retained_entries;
+  // The rest is optional.
+  WritePacer* flush_pacer = nullptr;
+  WritePacer* merge_pacer = nullptr;
+  FileSet::FileDeleter delete_file;
+  // Called for every read that fails with DataLoss.
+  std::function<void(const absl::Status&)> handle_damage;
+};
+
+struct TableStoreStatistics {
+  std::uint64_t disk_byte_count = 0;
+  std::uint64_t memory_byte_count = 0;
+  std::uint64_t pending_merge_byte_count = 0;
+  // See compute_merge_debt().
+  double merge_debt = 0;
+  // Since opening.
+  std::uint64_t flushed_byte_count = 0;
+  std::uint64_t written_byte_count = 0;
+  std::uint64_t read_count = 0;
+};
+
+// Sorted rows in one directory of immutable table files and a manifest. It has no thread and reads
+// no clock: its owner decides when to merge and to maintain it. Thread-safe.
+class TableStore final : public SnapshotSource {
+ public:
+  // Precondition: the directory is empty.
+  static absl::Status create(FileSystem& file_system);
+  // Reads only the manifest. `file_system` must outlive the store. DataLoss: nothing was changed.
+  static absl::StatusOr<std::unique_ptr<TableStore>> open(FileSystem& file_system,
+                                                          TableStoreOptions options);
+  ~TableStore() override;
+
+  // See Database::ingest().
+  absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                      const StorageState& state);
+  [[nodiscard]] StorageState get_state() const { return get_flushed_state()->get_state(); }
+  [[nodiscard]] std::shared_ptr<const Layout> get_layout() const {
+    return get_flushed_state()->get_layout();
+  }
+  // Lets merges drop the rows that have expired in `expiry`, which must be the state after the last
+  // ingest() or an earlier one. The snapshot holds `owner`, which must keep the store alive.
+  std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry,
+                                                const std::shared_ptr<void>& owner = nullptr);
+  [[nodiscard]] TableStoreStatistics get_statistics() const;
+
+  // Null if there is nothing to merge. Otherwise pass the step to complete_merge_step(). Any number
+  // of steps may be in progress.
+  MergeStep* begin_merge_step();
+  // After a failure other than a full disk or damaged input, ingest() fails too.
+  absl::Status complete_merge_step(MergeStep& step);
+  // Makes present and future steps fail soon.
+  void cancel_merges() { is_cancelled_ = true; }
+
+  // Takes what indexes, filters and blocks need of cache_size bytes, and returns the rest.
+  std::size_t resize_caches(std::size_t cache_size);
+  void set_direct_io(bool is_enabled) { files_.set_direct_io(is_enabled); }
+  // One thread at a time calls these two. The first deletes unused files, and loads and frees
+  // filter planes. The second finds the files whose rows have expired.
+  void run_maintenance();
+  void estimate_expired_shares();
+
+ private:
+  TableStore(FileSystem& file_system, TableStoreOptions options);
+  void recover();
+  [[nodiscard]] std::shared_ptr<FlushedState> get_flushed_state() const;
+  [[nodiscard]] ExpiryState get_expiry() const;
+  [[nodiscard]] RunWriter make_writer(WritePacer* pacer, RunNumber run,
+                                      SequenceNumber sequence_number, std::uint64_t file_size);
+  std::vector<Extent> write_flushed_run(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                                        SequenceNumber sequence_number);
+  std::vector<Extent> write_merged_run(const MergeStep& step);
+  // Requires commit_mutex_.
+  std::shared_ptr<const Layout> store_layout(std::vector<Extent> extents,
+                                             const StorageState& state);
+
+  [[nodiscard]] TableContext& get_context() override { return context_; }
+  [[nodiscard]] const KeyPrefixRule& get_prefix_rule() const override {
+    return options_.key_prefix_rule;
+  }
+  absl::Status report_error(absl::Status status) override;
+  void report_garbage(const Layout& layout, Region region) override;
+
+  TableContext context_;
+  const TableStoreOptions options_;
+  FileSet files_{context_, options_.delete_file};
+  // Belongs to ingest().
+  RunNumber last_run_ = 0;
+
+  // Held during I/O, and locked before state_mutex_.
+  std::mutex commit_mutex_;
+  ManifestFiles manifest_files_{context_.file_system};
+  MergeScheduler scheduler_{options_.max_file_size};
+  // Of failed manifest writes. A restart may find any of them, so their files must stay.
+  std::vector<std::shared_ptr<const Layout>> uncertain_layouts_;
+  absl::Status failure_;
+
+  mutable std::mutex state_mutex_;
+  std::shared_ptr<FlushedState> flushed_;
+  ExpiryState expiry_;
+  std::vector<Region> garbage_regions_;
+
+  // Belong to the maintaining thread.
+  FilterAllocator filter_allocator_;
+  std::map<FileNumber, std::vector<RowSample>> samples_;
+
+  std::atomic<bool> is_cancelled_ = false;
+  std::atomic<std::size_t> filter_budget_ = 0;
+  std::atomic<std::size_t> filter_memory_size_ = 0;
+  std::atomic<std::uint64_t> pending_merge_size_ = 0;
+  std::atomic<std::uint64_t> flushed_size_ = 0;
+};
+
+}  // namespace quorate::tables

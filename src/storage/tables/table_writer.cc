@@ -1,0 +1,184 @@
+#include "storage/tables/table_writer.h"
+
+#include <utility>
+
+#include <fcntl.h>
+
+#include "common/assert.h"
+#include "storage/expiry_history.h"
+
+namespace quorate::tables {
+
+SectionWriter::SectionWriter(TableContext& context, FileNumber number, WritePacer* pacer)
+    : context_(context),
+      number_(number),
+      pacer_(pacer),
+      file_(context.file_system.open_file(format_table_name(number), OpenMode::create_if_missing)
+                .value()),
+      uses_direct_io_(context.uses_direct_io) {
+  set_direct_io(*file_, uses_direct_io_);
+}
+
+Section SectionWriter::append_section(std::string_view contents) {
+  const std::uint64_t offset = get_size();
+  const std::uint64_t checksum = compute_section_checksum(number_, offset, contents);
+  append_bytes(contents);
+  append_bytes({reinterpret_cast<const char*>(&checksum), sizeof(checksum)});
+  return {offset, get_size()};
+}
+
+void SectionWriter::append_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (buffered_size_ == buffer_.get_bytes().size()) {
+      write_buffer();
+    }
+    const std::span<char> unused = buffer_.get_bytes().subspan(buffered_size_);
+    const std::size_t copied_size = bytes.copy(unused.data(), unused.size());
+    buffered_size_ += copied_size;
+    bytes.remove_prefix(copied_size);
+  }
+}
+
+void SectionWriter::write_buffer() {
+  if (pacer_ != nullptr) {
+    pacer_->wait_before_write(buffered_size_);
+  }
+  throw_if_error(file_->write_bytes(written_size_, {buffer_.get_bytes().data(), buffered_size_}));
+  // Waits for the previous write and starts this one, so that no queue of dirty pages builds up in
+  // front of the log's syncs. A write-back error is reported only once, possibly here.
+  if (const int descriptor = file_->get_descriptor();
+      descriptor >= 0 && !uses_direct_io_ &&
+      sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0) {
+    const int error_number = errno;
+    throw TableError(absl::ErrnoToStatus(
+        error_number, "write " + context_.file_system.get_path(format_table_name(number_))));
+  }
+  context_.written_byte_count += buffered_size_;
+  written_size_ += std::exchange(buffered_size_, 0);
+}
+
+std::shared_ptr<File> SectionWriter::finish_file() {
+  write_buffer();
+  throw_if_error(file_->sync());
+  return std::move(file_);
+}
+
+TableWriter::TableWriter(TableContext& context, FileNumber number, const KeyPrefixRule& prefix_rule,
+                         WritePacer* pacer)
+    : context_(context),
+      prefix_rule_(prefix_rule),
+      descriptor_{.number = number, .prefix_rule_id = compute_prefix_rule_id(prefix_rule)},
+      sections_(context, number, pacer) {}
+
+void TableWriter::add_row(const StoredRow& row) {
+  const std::size_t shared_size = count_shared_bytes(last_key_, row.key);
+  QUORATE_ASSERT(shared_size < row.key.size() &&
+                     (shared_size == last_key_.size() ||
+                      std::char_traits<char>::lt(last_key_[shared_size], row.key[shared_size])),
+                 "row_index={} of file number={} does not follow its predecessor", get_row_count(),
+                 descriptor_.number);
+  if (key_hashes_.empty()) {
+    first_key_ = row.key;
+  }
+  key_hashes_.emplace_back(row.key);
+  add_prefixes(row.key, shared_size);
+  if (!block_.try_add_row(row, shared_size)) {
+    write_block();
+    separators_.emplace_back(row.key.substr(0, shared_size + 1));
+    block_.try_add_row(row, shared_size);
+  }
+  descriptor_.removal_count += row.version.is_present() ? 0 : 1;
+  add_samples(row);
+  last_key_ = row.key;
+}
+
+void TableWriter::write_block() {
+  const std::uint64_t end_offset = sections_.append_section(block_.finish_block()).end;
+  QUORATE_ASSERT(std::in_range<std::uint32_t>(end_offset), "end_offset={}", end_offset);
+  block_offsets_.push_back(static_cast<std::uint32_t>(end_offset));
+  block_.begin_block(end_offset);
+}
+
+void TableWriter::add_prefixes(std::string_view key, std::size_t shared_size) {
+  if (prefix_rule_.get_prefix_size != nullptr &&
+      (prefix_size_ == 0 || shared_size < prefix_size_)) {
+    prefix_size_ = prefix_rule_.get_prefix_size(key);
+    if (prefix_size_ == key.size()) {
+      descriptor_.has_keys_equal_to_prefix = true;
+    } else if (prefix_size_ > 0) {
+      prefix_hashes_.emplace_back(key.substr(0, prefix_size_));
+    }
+  }
+  if (prefix_rule_.get_table_prefix_size != nullptr &&
+      (table_prefix_size_ == 0 || shared_size < table_prefix_size_)) {
+    end_current_table();
+    table_prefix_size_ = prefix_rule_.get_table_prefix_size(key);
+  }
+}
+
+void TableWriter::end_current_table() {
+  const std::uint64_t size = get_data_size() - std::exchange(table_offset_, get_data_size());
+  if (table_prefix_size_ > 0 && size > descriptor_.largest_table_size) {
+    descriptor_.largest_table_prefix.assign(last_key_, 0, table_prefix_size_);
+    descriptor_.largest_table_size = size;
+  }
+}
+
+void TableWriter::add_samples(const StoredRow& row) {
+  constexpr std::size_t max_sample_count = 64;
+  while (samples_.size() * sample_interval_ < get_data_size()) {
+    if (samples_.size() == max_sample_count) {
+      for (std::size_t index = 1; index < max_sample_count / 2; ++index) {
+        samples_[index] = std::move(samples_[2 * index]);
+      }
+      samples_.resize(max_sample_count / 2);
+      sample_interval_ *= 2;
+    }
+    samples_.push_back({std::string(row.key.substr(0, max_ttl_prefix_size)), row.version});
+  }
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): frees the hashes before the next filter.
+RibbonFilter TableWriter::write_filter(std::vector<KeyHash> hashes, FilterLocation& location) {
+  RibbonFilter filter(hashes);
+  location = {sections_.get_size(), filter.get_word_count()};
+  for (std::size_t index = 0; index < filter.get_plane_count(); ++index) {
+    sections_.append_section(filter.get_plane_bytes(index));
+  }
+  return filter;
+}
+
+void TableWriter::write_footer() {
+  constexpr std::size_t ending_size = sizeof(std::uint32_t) + checksum_size;
+  std::string footer = encode(format_version, descriptor_);
+  const std::uint64_t offset = sections_.get_size();
+  descriptor_.file_size = round_up_to_page(offset + footer.size() + ending_size);
+  footer.resize(descriptor_.file_size - offset - ending_size);
+  Encoder(footer).write_fixed(static_cast<std::uint32_t>(descriptor_.file_size - offset));
+  sections_.append_section(footer);
+}
+
+Extent TableWriter::finish_table(SequenceNumber sequence_number) {
+  write_block();
+  end_current_table();
+  descriptor_.sequence_number = sequence_number;
+  descriptor_.row_count = get_row_count();
+  auto index =
+      std::make_shared<BlockIndex>(std::exchange(separators_, {}), std::move(block_offsets_));
+  descriptor_.index = sections_.append_section(encode(*index));
+  descriptor_.samples = sections_.append_section(encode(samples_));
+  RibbonFilter key_filter = write_filter(std::move(key_hashes_), descriptor_.key_filter);
+  RibbonFilter prefix_filter = write_filter(std::move(prefix_hashes_), descriptor_.prefix_filter);
+  write_footer();
+
+  auto file = std::make_shared<TableFile>(context_, descriptor_, sections_.finish_file());
+  file->key_filter.planes = std::move(key_filter);
+  file->prefix_filter.planes = std::move(prefix_filter);
+  context_.index_cache.insert(descriptor_.number, std::move(index));
+  return {.begin = first_key_,
+          .end = make_successor(last_key_),
+          .file = std::move(file),
+          .size = descriptor_.get_data_size()};
+}
+
+}  // namespace quorate::tables

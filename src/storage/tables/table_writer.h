@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/storage_options.h"
+#include "storage/tables/block.h"
+#include "storage/tables/layout.h"
+#include "storage/write_pacer.h"
+
+namespace quorate::tables {
+
+// Appends checksummed sections to a file, in paced writes of whole pages. Throws TableError.
+class SectionWriter {
+ public:
+  // `pacer` may be null.
+  SectionWriter(TableContext& context, FileNumber number, WritePacer* pacer);
+
+  Section append_section(std::string_view contents);
+  [[nodiscard]] std::uint64_t get_size() const { return written_size_ + buffered_size_; }
+  // Syncs the contents, but not the name. Precondition: the size is a multiple of page_size.
+  std::shared_ptr<File> finish_file();
+
+ private:
+  void append_bytes(std::string_view bytes);
+  void write_buffer();
+
+  TableContext& context_;
+  FileNumber number_;
+  WritePacer* pacer_;
+  std::shared_ptr<File> file_;
+  bool uses_direct_io_;
+  PageBuffer buffer_{WritePacer::piece_size};
+  std::size_t buffered_size_ = 0;
+  std::uint64_t written_size_ = 0;
+};
+
+// Writes one table file. Throws TableError, and then leaves the file to the caller.
+class TableWriter {
+ public:
+  // `prefix_rule` must outlive the writer.
+  TableWriter(TableContext& context, FileNumber number, const KeyPrefixRule& prefix_rule,
+              WritePacer* pacer);
+
+  // Precondition: keys strictly ascend.
+  void add_row(const StoredRow& row);
+  [[nodiscard]] std::uint64_t get_data_size() const {
+    return sections_.get_size() + block_.get_size();
+  }
+  [[nodiscard]] std::uint64_t get_row_count() const { return key_hashes_.size(); }
+  // Returns the whole file, with its index and filters in memory. No row is newer than
+  // `sequence_number`. Precondition: there is a row.
+  Extent finish_table(SequenceNumber sequence_number);
+
+ private:
+  void write_block();
+  void add_prefixes(std::string_view key, std::size_t shared_size);
+  void end_current_table();
+  void add_samples(const StoredRow& row);
+  RibbonFilter write_filter(std::vector<KeyHash> hashes, FilterLocation& location);
+  void write_footer();
+
+  TableContext& context_;
+  const KeyPrefixRule& prefix_rule_;
+  TableDescriptor descriptor_;
+  SectionWriter sections_;
+  BlockBuilder block_;
+  std::string first_key_;
+  std::string last_key_;
+  std::vector<std::string> separators_;
+  std::vector<std::uint32_t> block_offsets_{0};
+  std::vector<KeyHash> key_hashes_;
+  std::vector<KeyHash> prefix_hashes_;
+  // Of last_key_, by the two functions of prefix_rule_.
+  std::size_t prefix_size_ = 0;
+  std::size_t table_prefix_size_ = 0;
+  std::uint64_t table_offset_ = 0;
+  // The rows at the multiples of sample_interval_ bytes.
+  std::vector<RowSample> samples_;
+  std::uint64_t sample_interval_ = 16;
+};
+
+}  // namespace quorate::tables

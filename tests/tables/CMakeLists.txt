@@ -1,0 +1,1 @@
+quorate_add_tests(quorate_simulated_file_system quorate_storage)
