@@ -123,23 +123,18 @@ class ConflictSearch {
 
 struct SpanCommit {
   SequenceNumber sequence_number;
-  std::vector<KeySpan> spans;
+  KeyIntervalSet spans;
   std::size_t memory_usage = 0;
 
-  [[nodiscard]] bool overlaps_read(const CertifiedRead& read) const {
-    const auto span = std::ranges::lower_bound(spans, read.key, is_key_less, &KeySpan::last_key);
-    return span != spans.end() && (read.kind == ReadKind::range ? span->first_key < read.range_end
-                                                                : span->first_key <= read.key);
-  }
   // `reads` is a read-set without its header.
   [[nodiscard]] bool overlaps_write_set(std::string_view reads, std::string_view mutations) const {
     for (Decoder decoder(reads); !decoder.is_at_end();) {
-      if (overlaps_read(decode_read(decoder))) {
+      if (spans.intersects(decode_read(decoder))) {
         return true;
       }
     }
     for (const Mutation& mutation : MutationReader(mutations)) {
-      if (mutation.kind != MutationKind::discard_range && overlaps_read({.key = mutation.key})) {
+      if (mutation.kind != MutationKind::discard_range && spans.contains(mutation.key)) {
         return true;
       }
     }
@@ -234,7 +229,6 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
   }
 
   ConflictSearch search(state_->generations, state_->filter, header.snapshot_sequence_number);
-  std::vector<std::string_view> merged_keys;
   while (!reads.is_at_end()) {
     const CertifiedRead read = decode_read(reads);
     const RecordedKey* conflict = nullptr;
@@ -248,13 +242,6 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
       case ReadKind::range:
         conflict = search.find_range_conflict({read.key, read.range_end});
         break;
-      case ReadKind::merged:
-        merged_keys.push_back(read.key);
-        conflict =
-            ConflictSearch(state_->generations, state_->filter,
-                           std::max(read.merge_sequence_number, header.snapshot_sequence_number))
-                .find_key_conflict(read.key, &RecordedKey::last_write);
-        break;
     }
     if (conflict != nullptr) {
       return make_conflict_verdict(*conflict);
@@ -262,8 +249,7 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
   }
   for (const Mutation& mutation : MutationReader(mutations)) {
     validate_mutation(mutation);
-    if (mutation.kind == MutationKind::discard_range ||
-        std::ranges::find(merged_keys, mutation.key) != merged_keys.end()) {
+    if (mutation.kind == MutationKind::discard_range) {
       continue;
     }
     if (const auto* conflict = search.find_key_conflict(mutation.key, &RecordedKey::last_write)) {
@@ -271,6 +257,15 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
     }
   }
   return {};
+}
+
+Verdict ConflictIndex::certify_replay(const WriteSet& write_set, std::string_view retained_read_set,
+                                      WallTime timestamp) const {
+  Verdict verdict =
+      retained_read_set.empty() ? Verdict() : certify(retained_read_set, {}, timestamp);
+  return verdict.kind == VerdictKind::commit
+             ? certify(write_set.read_set, write_set.mutations, timestamp)
+             : verdict;
 }
 
 void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_number) {
@@ -295,10 +290,10 @@ void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_n
   }
 }
 
-void ConflictIndex::record_spans(std::vector<KeySpan> spans, SequenceNumber sequence_number) {
+void ConflictIndex::record_spans(KeyIntervalSet spans, SequenceNumber sequence_number) {
   std::size_t memory_usage = 0;
-  for (const KeySpan& span : spans) {
-    memory_usage += sizeof(span) + span.first_key.size() + span.last_key.size();
+  for (const KeyInterval& span : spans.get_intervals()) {
+    memory_usage += sizeof(span) + span.begin.size() + span.end.size();
   }
   std::deque<SpanCommit>& commits = state_->span_commits;
   commits.push_back({sequence_number, std::move(spans), memory_usage});

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "certification/key_interval_set.h"
 #include "common/identifiers.h"
 #include "common/time.h"
 
@@ -28,12 +29,6 @@ struct Verdict {
   void serialize(auto& archive) { archive(kind, conflicting_key, winning_sequence_number); }
 };
 
-// The keys from first_key through last_key.
-struct KeySpan {
-  std::string first_key;
-  std::string last_key;
-};
-
 // The keys written by the commits after a horizon. The horizon advances to keep memory within the
 // bound, in constant time. No verdict is wrong. Performs no I/O. Not thread-safe.
 class ConflictIndex {
@@ -49,11 +44,15 @@ class ConflictIndex {
   // storage accept `mutations`.
   [[nodiscard]] Verdict certify(std::string_view read_set, std::string_view mutations,
                                 WallTime timestamp) const;
+  // The same, after certifying `retained_read_set` unless that is empty.
+  [[nodiscard]] Verdict certify_replay(const WriteSet& write_set,
+                                       std::string_view retained_read_set,
+                                       WallTime timestamp) const;
   // Copies the keys. Precondition: sequence_number exceeds every earlier one and the horizon.
   void record(std::string_view mutations, SequenceNumber sequence_number);
-  // As record(), for a commit of which only ascending, disjoint spans that contain its keys are
+  // As record(), for a commit of which only spans that contain its keys are
   // known. An earlier snapshot is too old for a write-set that reads or writes within them.
-  void record_spans(std::vector<KeySpan> spans, SequenceNumber sequence_number);
+  void record_spans(KeyIntervalSet spans, SequenceNumber sequence_number);
 
   // Snapshots before this sequence number are too old.
   [[nodiscard]] SequenceNumber get_horizon() const;

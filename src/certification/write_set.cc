@@ -20,8 +20,6 @@ void append_read(std::string& read_set, const CertifiedRead& read) {
   encoder(read.kind, read.key);
   if (read.kind == ReadKind::range) {
     encoder(read.range_end);
-  } else if (read.kind == ReadKind::merged) {
-    encoder(read.merge_sequence_number);
   }
 }
 
@@ -42,13 +40,11 @@ ReadSetHeader decode_read_set_header(Decoder& decoder) {
 CertifiedRead decode_read(Decoder& decoder) {
   CertifiedRead read;
   decoder(read.kind, read.key);
-  if (read.kind > ReadKind::merged) {
+  if (read.kind > ReadKind::range) {
     throw DecodeError(fmt::format("unknown read kind {}", static_cast<int>(read.kind)));
   }
   if (read.kind == ReadKind::range) {
     decoder(read.range_end);
-  } else if (read.kind == ReadKind::merged) {
-    decoder(read.merge_sequence_number);
   }
   return read;
 }

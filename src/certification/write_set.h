@@ -33,14 +33,24 @@ enum class ReadKind : std::uint8_t {
   key,        // conflicts with any write of `key`
   existence,  // conflicts only with a removal of `key`
   range,      // conflicts with any write in [key, range_end)
-  merged,     // `key` is written, but conflicts only with writes after merge_sequence_number
 };
 
 struct CertifiedRead {
   ReadKind kind = ReadKind::key;
   std::string_view key;
   std::string_view range_end;
-  SequenceNumber merge_sequence_number;
+
+  // The rule of certification: whether a concurrent `mutation` invalidates this read.
+  [[nodiscard]] bool conflicts_with(const Mutation& mutation) const {
+    if (mutation.kind == MutationKind::discard_range) {
+      return false;
+    }
+    if (kind == ReadKind::range) {
+      return KeyRange{key, range_end}.contains(mutation.key);
+    }
+    return mutation.key == key && (kind == ReadKind::key || mutation.kind == MutationKind::remove);
+  }
+  friend bool operator==(const CertifiedRead&, const CertifiedRead&) = default;
 };
 
 [[nodiscard]] std::string begin_read_set(const ReadSetHeader& header);

@@ -10,14 +10,14 @@ namespace quorate {
 namespace {
 
 // Returns the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
-std::vector<KeySpan> decode_staged_spans(std::string_view staged_mutations) {
-  auto staged = decode<StagedMutations>(staged_mutations);
-  std::vector<KeySpan> spans;
+KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
+  const auto staged = decode<StagedMutations>(staged_mutations);
+  std::vector<KeyInterval> spans;
   spans.reserve(staged.blocks.size());
-  for (StagedMutations::Block& block : staged.blocks) {
-    spans.push_back({std::move(block.first_key), std::move(block.last_key)});
+  for (const StagedMutations::Block& block : staged.blocks) {
+    spans.push_back(KeyInterval::from_keys(block.first_key, block.last_key));
   }
-  return spans;
+  return KeyIntervalSet(std::move(spans));
 }
 
 }  // namespace
@@ -74,7 +74,7 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   }
   const bool is_staged = submission.kind == SubmissionKind::staged_write_set;
   Verdict verdict;
-  std::vector<KeySpan> staged_spans;
+  KeyIntervalSet staged_spans;
   try {
     if (is_staged) {
       staged_spans = decode_staged_spans(submission.body.get_view());
@@ -98,7 +98,7 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
 
 // Its mutations are unknown here, so forwarded requests can run again only once it is applied.
 void EntryOrderer::append_staged_commit(SubmissionId id, std::string_view staged_mutations,
-                                        std::vector<KeySpan> spans) {
+                                        KeyIntervalSet spans) {
   append({.kind = EntryKind::staged_commit, .id = id, .detail = staged_mutations});
   conflict_index_.record_spans(std::move(spans), last_sequence_number_);
   commits_.clear();
@@ -172,7 +172,8 @@ bool EntryOrderer::is_active() const {
 }
 
 std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& write_set,
-                                               std::string_view result) {
+                                               std::string_view result,
+                                               std::string_view retained_read_set) {
   if (write_set.mutations.size() + result.size() > max_submission_size) {
     return std::nullopt;
   }
@@ -181,7 +182,7 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   if (!is_active_) {
     return std::nullopt;
   }
-  Verdict verdict = conflict_index_.certify(write_set.read_set, write_set.mutations, timestamp_);
+  Verdict verdict = conflict_index_.certify_replay(write_set, retained_read_set, timestamp_);
   if (verdict.kind == VerdictKind::commit) {
     append_commit(id, mutations, result);
     request_flush_once();
@@ -189,10 +190,18 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   return verdict;
 }
 
+void EntryOrderer::reject_request(SubmissionId id, const Verdict& verdict) {
+  append_refusal({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
+}
+
 void EntryOrderer::decline(SubmissionId id) {
+  append_refusal({.kind = EntryKind::declined, .id = id});
+}
+
+void EntryOrderer::append_refusal(const Entry& entry) {
   const std::scoped_lock lock(mutex_);
   if (is_active_) {
-    append({.kind = EntryKind::declined, .id = id});
+    append(entry);
     request_flush_once();
   }
 }

@@ -20,7 +20,7 @@ struct AcceptedSubmission {
 };
 
 // Certifies and numbers one epoch's entries. The protocol thread and the thread that runs forwarded
-// requests both order through it, so a rerun's verdict is immediate and the next rerun builds on
+// requests both order through it, so a replay's verdict is immediate and the next replay builds on
 // it.
 class EntryOrderer final : public OrderingService {
  public:
@@ -42,7 +42,9 @@ class EntryOrderer final : public OrderingService {
       SequenceNumber sequence_number) const override;
   [[nodiscard]] bool is_active() const override;
   std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
-                                   std::string_view result) override;
+                                   std::string_view result,
+                                   std::string_view retained_read_set) override;
+  void reject_request(SubmissionId id, const Verdict& verdict) override;
   void decline(SubmissionId id) override;
 
  private:
@@ -52,11 +54,12 @@ class EntryOrderer final : public OrderingService {
     bool is_staged_commit = false;
   };
 
+  void append_refusal(const Entry& entry);
   // These require mutex_.
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
-                            std::vector<KeySpan> spans);
+                            KeyIntervalSet spans);
   void append(const Entry& entry);
   void request_flush_once();
 

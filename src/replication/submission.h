@@ -103,15 +103,19 @@ class OrderingService {
   // Certifies `write_set`, whose mutations may be empty. A `commit` verdict means that it is
   // ordered, with `result`, as the request's one entry; after any other, run the request again or
   // decline it. Returns nullopt if !is_active(), or if the entry would exceed max_submission_size.
+  // Unless `retained_read_set` is empty, it is certified too, from its own snapshot.
   virtual std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
-                                           std::string_view result) = 0;
+                                           std::string_view result,
+                                           std::string_view retained_read_set) = 0;
+  // Ends the request with the outcome of `verdict`, which is not `commit`.
+  virtual void reject_request(SubmissionId id, const Verdict& verdict) = 0;
   // Ends the request with OutcomeKind::declined.
   virtual void decline(SubmissionId id) = 0;
 };
 
 // Invoked on the sequencer's protocol thread and must not block: it hands the requests to another
 // thread. While the service is active, each request must end in exactly one successful try_order()
-// or one decline().
+// or one call of reject_request() or decline().
 using ForwardedRequestHandler =
     absl::AnyInvocable<void(std::shared_ptr<OrderingService>, std::vector<ForwardedRequest>)>;
 

@@ -148,6 +148,10 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.conflict_count);
   metrics.add_value("quorate_forwarded_transactions_total", "Transactions sent to the sequencer",
                     report.transactions.forwarded_count);
+  metrics.add_value("quorate_replays_total", "Replays that this node ran as the sequencer",
+                    report.transactions.replay_count);
+  metrics.add_value("quorate_declined_replays_total", "Replays that it declined",
+                    report.transactions.declined_replay_count);
   metrics.add_value("quorate_statements_total", "Statements executed",
                     report.engine.statement_count);
   metrics.add_value("quorate_statement_errors_total", "Statements that failed",

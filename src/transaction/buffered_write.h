@@ -10,8 +10,6 @@ namespace quorate {
 // One uncommitted write. It and its bytes are immutable, and live as long as their WriteBuffer.
 struct BufferedWrite {
   Mutation mutation;
-  // See Transaction::put_increment(). Empty for other writes.
-  std::string_view increment;
   // Positions are not reused after a rollback.
   std::uint32_t position = 0;
   const BufferedWrite* previous_version = nullptr;

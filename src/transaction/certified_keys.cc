@@ -54,7 +54,7 @@ std::optional<std::string_view> CertifiedKeys::find_conflict(std::string_view mu
     const std::optional<WriteIndexEntry> written = mutations.size() < min_merge_join_size
                                                        ? writes_.get_index().find_entry(key)
                                                        : lookup.find_entry(key);
-    if ((written && writes_.is_certified(*written)) || observed_.contains(key) ||
+    if (written || observed_.contains(key) ||
         (mutation.kind == MutationKind::remove && referenced_.contains(key))) {
       return key;
     }

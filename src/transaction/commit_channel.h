@@ -1,11 +1,14 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "replication/status.h"
 #include "replication/submission.h"
 
 namespace quorate {
+
+class Replica;
 
 // The part of Replica that transactions use, with the same contracts.
 class CommitChannel {
@@ -25,5 +28,8 @@ class CommitChannel {
       SequenceNumber after, SequenceNumber through) const = 0;
   virtual void set_forwarded_request_handler(ForwardedRequestHandler handler) = 0;
 };
+
+// `replica` must outlive the channel.
+[[nodiscard]] std::unique_ptr<CommitChannel> make_replica_channel(Replica& replica);
 
 }  // namespace quorate

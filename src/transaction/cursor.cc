@@ -42,7 +42,6 @@ bool Cursor::next() {
   state.is_started = true;
   RowVersion version;
   while (!version.is_present()) {
-    state.transaction->count_operation();
     // If the read throws, the previous row is no longer valid.
     state.current_row = nullptr;
     state.current_row = read_next_row(*state.rows);

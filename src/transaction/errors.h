@@ -39,6 +39,10 @@ class ConflictError : public TransactionError {
   // An applied entry that was submitted by the call that threw, and so can serve as a barrier. Zero
   // if there is none.
   SequenceNumber barrier_sequence_number;
+  // Another transaction of this node has recently lost on `key`.
+  bool is_key_hot = false;
+  // The writes had already been replicated, in fragments.
+  bool was_staged = false;
 };
 
 class NotPrimaryError : public TransactionError {

@@ -152,4 +152,17 @@ std::optional<Outcome> wait_for_outcome(const TransactionClient* client, Duratio
   return std::move(pending->outcome);
 }
 
+void throw_if_unavailable(OutcomeKind kind) {
+  switch (kind) {
+    case OutcomeKind::not_primary:
+      throw NotPrimaryError();
+    case OutcomeKind::not_synced:
+      throw NotSyncedError();
+    case OutcomeKind::unknown:
+      throw CommitOutcomeUnknownError();
+    default:
+      return;
+  }
+}
+
 }  // namespace quorate

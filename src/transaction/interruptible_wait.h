@@ -24,6 +24,9 @@ namespace quorate {
 std::optional<Outcome> wait_for_outcome(const TransactionClient* client, Duration grace_period,
                                         absl::FunctionRef<void(OutcomeCallback)> submit);
 
+// Throws the error of not_primary, not_synced and unknown outcomes.
+void throw_if_unavailable(OutcomeKind kind);
+
 // For a submission that cannot commit the transaction. Throws the client's error if interrupted.
 Outcome wait_for_auxiliary_outcome(TransactionClient* client, const auto& submit) {
   std::optional<Outcome> outcome = wait_for_outcome(client, Duration::zero(), submit);

@@ -16,9 +16,15 @@ inline constexpr std::size_t max_direct_mutations_size =
 inline constexpr std::size_t max_mutations_size = std::size_t{1} << 30U;
 // Includes overwritten and rolled-back versions.
 inline constexpr std::size_t max_write_buffer_size = std::size_t{4} << 30U;
-// Further increments are ordinary writes.
-inline constexpr std::size_t max_merged_key_count = 64;
-// Row reads and writes of one execution on the sequencer.
-inline constexpr std::size_t max_forwarded_operation_count = 20'000;
+// The fragments of an origin that has died stay for this long.
+inline constexpr std::chrono::hours fragment_lifetime{1};
+
+// A transaction that has used more keys, about 4,000, is not replayed.
+inline constexpr std::size_t max_command_trace_size = std::size_t{64} << 10U;
+// Applies to a replay's commands, to its result and to its writes.
+inline constexpr std::size_t max_replay_size = std::size_t{256} << 10U;
+inline constexpr Duration max_replay_processor_time = std::chrono::milliseconds(5);
+// From its arrival at the sequencer. This bounds the work for clients that have left.
+inline constexpr Duration max_replay_delay = std::chrono::seconds(1);
 
 }  // namespace quorate

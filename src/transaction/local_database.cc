@@ -32,8 +32,9 @@ class LocalSequencer final : public OrderingService {
     return OrderedTail{state_.position.sequence_number, state_.timestamp, {}};
   }
   std::optional<Verdict> try_order(SubmissionId id, const WriteSet& write_set,
-                                   std::string_view result) override {
-    Outcome outcome = order_write_set(write_set);
+                                   std::string_view result,
+                                   std::string_view retained_read_set) override {
+    Outcome outcome = order_write_set(write_set, retained_read_set);
     Verdict verdict = outcome.verdict;
     if (outcome.kind == OutcomeKind::committed) {
       outcome.result = result;
@@ -41,14 +42,19 @@ class LocalSequencer final : public OrderingService {
     }
     return verdict;
   }
-  void decline(SubmissionId id) override { take_callback(id)({.kind = OutcomeKind::declined}); }
+  void reject_request(SubmissionId id, const Verdict& verdict) override {
+    take_callback(id)({to_outcome_kind(verdict.kind), advance_clock({}), verdict});
+  }
+  void decline(SubmissionId id) override {
+    take_callback(id)({OutcomeKind::declined, advance_clock({})});
+  }
 
-  Outcome order_write_set(const WriteSet& write_set) {
+  Outcome order_write_set(const WriteSet& write_set, std::string_view retained_read_set = {}) {
     const std::scoped_lock lock(mutex_);
     update_timestamp();
-    const Verdict verdict = index_.certify(
-        write_set.read_set, write_set.is_staged ? std::string_view() : write_set.mutations,
-        state_.timestamp);
+    const Verdict verdict =
+        write_set.is_staged ? index_.certify(write_set.read_set, {}, state_.timestamp)
+                            : index_.certify_replay(write_set, retained_read_set, state_.timestamp);
     if (verdict.kind == VerdictKind::commit) {
       return {OutcomeKind::committed, write_set.is_staged ? append_staged_entry(write_set.mutations)
                                                           : append_entry(write_set.mutations)};

@@ -1,6 +1,5 @@
 #include "transaction/read_set.h"
 
-#include <tuple>
 #include <vector>
 
 #include "storage/key_hash.h"
@@ -15,78 +14,23 @@ constexpr std::size_t linear_search_size = 512;
 // Above it, only recent duplicates are, such as the probes of a join to a small table.
 constexpr std::size_t recent_read_count = 4096;
 
-bool are_reads_equal(const CertifiedRead& left, const CertifiedRead& right) {
-  return left.kind == right.kind && left.key == right.key && left.range_end == right.range_end;
-}
-
-// A read with owned bounds. It covers [begin, end) whatever its kind.
-struct Interval {
-  ReadKind kind;
-  std::string begin;
-  std::string end;
-};
-
-std::vector<Interval> sort_reads(std::string_view reads, const auto& is_redundant) {
-  std::vector<Interval> intervals;
-  for (Decoder decoder(reads); !decoder.is_at_end();) {
-    if (const CertifiedRead read = decode_read(decoder); !is_redundant(read)) {
-      intervals.push_back({read.kind, std::string(read.key),
-                           read.kind == ReadKind::range ? std::string(read.range_end)
-                                                        : std::string(read.key) + '\0'});
-    }
-  }
-  std::ranges::sort(intervals, {}, &Interval::begin);
-  return intervals;
-}
-
-std::size_t get_common_prefix_size(std::string_view left, std::string_view right) {
-  return std::ranges::mismatch(left, right).in1 - left.begin();
-}
-
-// Merges intervals that overlap, or whose gap lies within a prefix of at least min_prefix_size.
-void merge_intervals(std::vector<Interval>& intervals, std::size_t min_prefix_size) {
-  std::vector<Interval> merged;
-  for (Interval& interval : intervals) {
-    if (merged.empty() ||
-        (merged.back().end <= interval.begin &&
-         get_common_prefix_size(merged.back().end, interval.begin) < min_prefix_size)) {
-      merged.push_back(std::move(interval));
-      continue;
-    }
-    Interval& previous = merged.back();
-    if (std::tie(previous.kind, previous.begin) != std::tie(interval.kind, interval.begin)) {
-      previous.kind = ReadKind::range;
-    }
-    previous.end = std::max(previous.end, interval.end);
-  }
-  intervals = std::move(merged);
-}
-
-// Merging the closest neighbours first keeps a range from spanning two tables.
-std::size_t get_median_gap_prefix_size(const std::vector<Interval>& intervals) {
-  std::vector<std::size_t> sizes;
-  for (std::size_t index = 1; index < intervals.size(); ++index) {
-    sizes.push_back(get_common_prefix_size(intervals[index - 1].end, intervals[index].begin));
-  }
-  const auto median = sizes.begin() + std::ssize(sizes) / 2;
-  std::ranges::nth_element(sizes, median);
-  return *median;
-}
-
 // Returns equivalent or wider reads of at most half of max_read_set_size.
 std::string compact_reads(std::string_view reads, const auto& is_redundant) {
-  std::vector<Interval> intervals = sort_reads(reads, is_redundant);
-  for (std::size_t min_prefix_size = std::string::npos;;
-       min_prefix_size = get_median_gap_prefix_size(intervals)) {
-    merge_intervals(intervals, min_prefix_size);
-    std::string compacted;
-    for (const Interval& interval : intervals) {
-      append_read(compacted, {interval.kind, interval.begin, interval.end});
-    }
-    if (compacted.size() <= max_read_set_size / 2) {
-      return compacted;
+  std::vector<KeyInterval> observed;
+  std::vector<KeyInterval> referenced;
+  for (Decoder decoder(reads); !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder); !is_redundant(read)) {
+      (read.kind == ReadKind::existence ? referenced : observed)
+          .push_back(KeyInterval::from_read(read));
     }
   }
+  // A widened reference conflicts with updates too, so references may take most of the room.
+  std::string compacted;
+  KeyIntervalSet(std::move(referenced), 3 * max_read_set_size / 8)
+      .append_reads(compacted, ReadKind::existence);
+  KeyIntervalSet(std::move(observed), max_read_set_size / 2 - compacted.size())
+      .append_reads(compacted, ReadKind::key);
+  return compacted;
 }
 
 // No stored key is longer than max_key_size, so longer bounds are shortened without narrowing.
@@ -107,12 +51,15 @@ void ReadSet::add(const CertifiedRead& read) {
   if (read.kind == ReadKind::range && read.key >= read.range_end) {
     return;
   }
+  if (trace_ != nullptr) {
+    trace_->record_access(access_kind_, read);
+  }
   if (reads_.empty()) {
     reads_.reserve(initial_capacity);
   }
   if (reads_.size() < linear_search_size) {
     for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
-      if (are_reads_equal(decode_read(decoder), read)) {
+      if (decode_read(decoder) == read) {
         return;
       }
     }
@@ -120,7 +67,7 @@ void ReadSet::add(const CertifiedRead& read) {
     std::uint32_t& offset = locate_recent_read(read.key);
     if (offset != 0) {
       Decoder decoder(std::string_view(reads_).substr(offset));
-      if (are_reads_equal(decode_read(decoder), read)) {
+      if (decode_read(decoder) == read) {
         return;
       }
     }
@@ -139,6 +86,14 @@ void ReadSet::add(const CertifiedRead& read) {
 void ReadSet::add_all(const ReadSet& other) {
   other.visit_recorded_reads([this](const CertifiedRead& read) { add(read); });
   add_expiry(other.earliest_expiry_);
+}
+
+void ReadSet::append_untraced_reads(std::string& read_set) const {
+  for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder); !is_row_key(read.key)) {
+      append_read(read_set, read);
+    }
+  }
 }
 
 bool ReadSet::has_early_read_at(std::string_view key) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "certification/write_set.h"
+#include "transaction/command_trace.h"
 #include "transaction/write_buffer.h"
 
 namespace quorate {
@@ -17,11 +18,14 @@ namespace quorate {
 class ReadSet {
  public:
   // Reads of keys in `writes` are dropped, because visit_reads() includes those keys.
-  explicit ReadSet(const WriteBuffer& writes) : writes_(writes) {}
+  // `trace`, unless it is null, is told of every read.
+  explicit ReadSet(const WriteBuffer& writes, CommandTrace* trace = nullptr,
+                   CommandTrace::AccessKind access_kind = CommandTrace::AccessKind::certified_read)
+      : writes_(writes), trace_(trace), access_kind_(access_kind) {}
 
   void add(const CertifiedRead& read);
   void add_all(const ReadSet& other);
-  // Call when `key` has been written and is not merged, which covers its reads. Cheap, and keeps
+  // Call when `key` has been written, which covers its reads. Cheap, and keeps
   // the checks of a bulk insert from filling the set.
   void drop_last_read(std::string_view key);
   // Has no effect on a read that has been merged into a range.
@@ -46,6 +50,8 @@ class ReadSet {
       }
     }
   }
+  // Appends the reads that a CommandTrace leaves out.
+  void append_untraced_reads(std::string& read_set) const;
   // Whether one of the first 4 KiB of reads starts at `key`. The bound keeps it cheap to repeat.
   [[nodiscard]] bool has_early_read_at(std::string_view key) const;
   // The read-set part of a WriteSet.
@@ -53,14 +59,15 @@ class ReadSet {
 
  private:
   [[nodiscard]] bool is_covered_by_write(const CertifiedRead& read) const {
-    return read.kind != ReadKind::range && writes_.contains_key(read.key) &&
-           !writes_.is_merged(read.key);
+    return read.kind != ReadKind::range && writes_.contains_key(read.key);
   }
 
   // The entry of recent_read_offsets_ for `key`.
   [[nodiscard]] std::uint32_t& locate_recent_read(std::string_view key);
 
   const WriteBuffer& writes_;
+  CommandTrace* trace_;
+  CommandTrace::AccessKind access_kind_;
   std::string reads_;
   // The offset of the last read in reads_, or npos if it is not known.
   std::size_t last_read_offset_ = std::string::npos;

@@ -35,10 +35,10 @@ void wait_if_deferred(TransactionClient* client, const auto& defer) {
 }
 
 // Returns the key itself if the transaction certified it alone, or else the range that contains it.
-KeyInterval find_certified_interval(const Transaction::State& transaction, std::string_view key) {
+KeyInterval find_certified_interval(const Workspace& workspace, std::string_view key) {
   std::optional<CertifiedRead> found;
-  if (!transaction.writes.contains_key(key)) {
-    transaction.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+  if (!workspace.writes.contains_key(key)) {
+    workspace.reads.visit_recorded_reads([&](const CertifiedRead& read) {
       if (read.kind == ReadKind::range ? !found && KeyRange{read.key, read.range_end}.contains(key)
                                        : read.key == key) {
         found = read;
@@ -50,23 +50,25 @@ KeyInterval find_certified_interval(const Transaction::State& transaction, std::
 
 }  // namespace
 
-CommitReservation::CommitReservation(Transaction::State& transaction, MonotonicTime commit_time)
-    : transaction_(transaction) {
-  if (!transaction.is_retried_by_client) {
+CommitReservation::CommitReservation(TransactionServices& services, const Workspace& workspace,
+                                     TransactionClient* client,
+                                     std::optional<MonotonicTime> start_time,
+                                     MonotonicTime commit_time)
+    : services_(services),
+      workspace_(workspace),
+      client_(client),
+      is_retried_by_client_(start_time) {
+  if (!start_time) {
     return;
   }
-  transaction.record_cursor_ranges();
   const auto certifies_interval = [&](const KeyInterval& interval) {
-    return transaction.writes.contains_key(interval.begin) ||
-           transaction.reads.has_early_read_at(interval.begin);
+    return workspace.writes.contains_key(interval.begin) ||
+           workspace.reads.has_early_read_at(interval.begin);
   };
-  history_ = transaction.manager.losses
-                 .take_history(
-                     {transaction.client, transaction.start_time, commit_time, certifies_interval})
+  history_ = services.losses.take_history({client, *start_time, commit_time, certifies_interval})
                  .value_or(LossHistory{});
-  history_.client = transaction.client;
-  history_.execution_duration =
-      std::min(history_.execution_duration, commit_time - transaction.start_time);
+  history_.client = client;
+  history_.execution_duration = std::min(history_.execution_duration, commit_time - *start_time);
 }
 
 CommitReservation::~CommitReservation() {
@@ -75,20 +77,19 @@ CommitReservation::~CommitReservation() {
 
 void CommitReservation::release_keys() {
   if (const std::uint64_t id = std::exchange(history_.reservation_id, 0); id != 0) {
-    transaction_.manager.channel->submit_marker(encode_marker({.id = id}), [](const Outcome&) {});
+    services_.channel->submit_marker(encode_marker({.id = id}), [](const Outcome&) {});
   }
 }
 
 bool CommitReservation::is_held() const {
-  return history_.reservation_id != 0 &&
-         transaction_.manager.reservations.contains(history_.reservation_id);
+  return history_.reservation_id != 0 && services_.reservations.contains(history_.reservation_id);
 }
 
 void CommitReservation::wait_for_reserved_keys() {
-  ReservationTable& reservations = transaction_.manager.reservations;
+  ReservationTable& reservations = services_.reservations;
   if (!reservations.is_empty()) {
-    wait_if_deferred(transaction_.client, [&](Task resume) {
-      return reservations.defer_if_reserved(transaction_.writes, history_.reservation_id,
+    wait_if_deferred(client_, [&](Task resume) {
+      return reservations.defer_if_reserved(workspace_.writes, history_.reservation_id,
                                             std::move(resume));
     });
   }
@@ -100,22 +101,22 @@ void CommitReservation::reserve_keys(Reservation reservation) {
 }
 
 void CommitReservation::replace_reservation(Reservation reservation) {
-  TransactionManager::State& manager = transaction_.manager;
+  TransactionServices& manager = services_;
   release_keys();
   history_.reservation_id = reservation.id = generate_random_id();
-  ++manager.reservation_count;
-  wait_for_auxiliary_outcome(transaction_.client, [&](OutcomeCallback callback) {
+  ++manager.counters.reservation_count;
+  wait_for_auxiliary_outcome(client_, [&](OutcomeCallback callback) {
     manager.channel->submit_marker(encode_marker(reservation), std::move(callback));
   });
-  wait_if_deferred(transaction_.client, [&](Task resume) {
+  wait_if_deferred(client_, [&](Task resume) {
     return manager.reservations.defer_until_active(reservation.id, std::move(resume));
   });
 }
 
 void CommitReservation::reserve_for_retry() {
   // Time for two attempts and the markers, unless even one would hold up the others too long.
-  const Duration attempt_duration = transaction_.manager.storage.get_snapshot()->get_timestamp() -
-                                    transaction_.snapshot->get_timestamp();
+  const Duration attempt_duration =
+      services_.storage.get_snapshot()->get_timestamp() - workspace_.snapshot->get_timestamp();
   if (attempt_duration > max_timeout) {
     release_keys();
     return;
@@ -135,8 +136,8 @@ void CommitReservation::record_loss(std::string_view conflicting_key) {
     release_keys();
   }
   // No reservation prevents the expiry of a row, which has no key.
-  if (transaction_.is_retried_by_client && !conflicting_key.empty()) {
-    KeyInterval interval = find_certified_interval(transaction_, conflicting_key);
+  if (is_retried_by_client_ && !conflicting_key.empty()) {
+    KeyInterval interval = find_certified_interval(workspace_, conflicting_key);
     const bool is_new_interval = std::erase(intervals, interval) == 0;
     intervals.push_back(std::move(interval));
     if (intervals.size() > max_reserved_interval_count) {
@@ -151,11 +152,11 @@ void CommitReservation::record_loss(std::string_view conflicting_key) {
   }
   if (!intervals.empty()) {
     history_.report_time = SystemClock().get_monotonic_time();
-    transaction_.manager.losses.add_history(std::exchange(history_, {}));
+    services_.losses.add_history(std::exchange(history_, {}));
   }
 }
 
-bool apply_reservation_marker(TransactionManager::State& manager, std::string_view payload) {
+bool apply_reservation_marker(TransactionServices& manager, std::string_view payload) {
   if (!payload.starts_with(marker_prefix)) {
     return false;
   }

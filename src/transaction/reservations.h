@@ -6,7 +6,8 @@
 #include <string>
 #include <string_view>
 
-#include "transaction/transaction_state.h"
+#include "transaction/transaction_services.h"
+#include "transaction/workspace.h"
 
 namespace quorate {
 
@@ -15,7 +16,9 @@ namespace quorate {
 class CommitReservation {
  public:
   // Takes over the history and the reservation of the attempt that `transaction` retries.
-  CommitReservation(Transaction::State& transaction, MonotonicTime commit_time);
+  CommitReservation(TransactionServices& services, const Workspace& workspace,
+                    TransactionClient* client, std::optional<MonotonicTime> start_time,
+                    MonotonicTime commit_time);
   ~CommitReservation();
   CommitReservation(const CommitReservation&) = delete;
   CommitReservation& operator=(const CommitReservation&) = delete;
@@ -34,12 +37,15 @@ class CommitReservation {
   void replace_reservation(Reservation reservation);
   void reserve_for_retry();
 
-  Transaction::State& transaction_;
+  TransactionServices& services_;
+  const Workspace& workspace_;
+  TransactionClient* client_;
+  bool is_retried_by_client_;
   LossHistory history_;
   bool is_reservation_for_one_attempt_ = false;
 };
 
 // Returns false if `payload` is another module's.
-bool apply_reservation_marker(TransactionManager::State& manager, std::string_view payload);
+bool apply_reservation_marker(TransactionServices& manager, std::string_view payload);
 
 }  // namespace quorate

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/fiber.h"
+#include "transaction/errors.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -60,9 +61,7 @@ class Validator {
   void validate_writes(const WriteBuffer& writes) {
     std::vector<std::string_view> keys;
     for (auto reader = writes.get_index().read_entries(); const auto entry = reader.read_next();) {
-      if (writes.is_certified(*entry)) {
-        keys.push_back(entry->key);
-      }
+      keys.push_back(entry->key);
       if (keys.size() == key_group_size) {
         validate_key_group(keys);
         keys.clear();
@@ -128,6 +127,13 @@ std::uint64_t revalidate(const ReadSet& reads, const WriteBuffer& writes, const 
   reads.visit_recorded_reads([&](const CertifiedRead& read) { validator.validate_read(read); });
   validator.validate_writes(writes);
   return validator.get_compared_count();
+}
+
+void revalidate_reads(std::string_view reads, const Snapshot& original, const Snapshot& later) {
+  Validator validator(original, later);
+  for (Decoder decoder(reads); !decoder.is_at_end();) {
+    validator.validate_read(decode_read(decoder));
+  }
 }
 
 }  // namespace quorate

@@ -11,5 +11,7 @@ namespace quorate {
 // Ignores expiry. Returns the number of keys and rows compared.
 std::uint64_t revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
                          const Snapshot& later);
+// The same for encoded reads.
+void revalidate_reads(std::string_view reads, const Snapshot& original, const Snapshot& later);
 
 }  // namespace quorate

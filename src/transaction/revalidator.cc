@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "transaction/errors.h"
 #include "transaction/revalidation.h"
 #include "transaction/snapshot_reads.h"
 
@@ -17,41 +18,57 @@ constexpr std::uint64_t log_size_per_key = 2048;
 
 }  // namespace
 
-void Revalidator::restart() {
-  base_snapshot_.reset();
-  certified_keys_.reset();
-  independent_fragment_sizes_.clear();
-  sequence_number_ = transaction_.snapshot->get_sequence_number();
-  const std::uint64_t key_count = transaction_.writes.get_index().estimate_key_count();
+Revalidator::Revalidator(const Workspace& workspace, const Storage& storage,
+                         const CommitChannel& channel, TransactionClient* client)
+    : workspace_(workspace),
+      storage_(storage),
+      channel_(channel),
+      client_(client),
+      sequence_number_(workspace.snapshot->get_sequence_number()) {
+  const std::uint64_t key_count = workspace_.writes.get_index().estimate_key_count();
   remaining_log_size_ = key_count >= min_large_row_count ? key_count * log_size_per_key : 0;
 }
 
 std::shared_ptr<const Snapshot> Revalidator::get_latest_snapshot() const {
-  std::shared_ptr<const Snapshot> latest = transaction_.manager.storage.get_snapshot();
+  std::shared_ptr<const Snapshot> latest = storage_.get_snapshot();
   // A node that discarded its data for a state transfer is behind its own earlier snapshots.
   if (latest->get_sequence_number() < sequence_number_) {
     throw NotSyncedError();
   }
-  if (latest->get_timestamp() >= transaction_.reads.get_earliest_expiry()) {
-    throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
+  if (latest->get_timestamp() >= workspace_.reads.get_earliest_expiry()) {
+    throw ConflictError({}, {}, workspace_.snapshot->get_sequence_number());
   }
   return latest;
 }
 
 SequenceNumber Revalidator::advance_snapshot() {
-  if (!transaction_.allows_revalidation) {
-    throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
+  if (!workspace_.allows_revalidation) {
+    throw ConflictError({}, {}, workspace_.snapshot->get_sequence_number());
   }
-  ++transaction_.manager.revalidation_count;
   if (remaining_log_size_ == 0 || !follow_log()) {
     compare_snapshots();
   }
   return sequence_number_;
 }
 
+SequenceNumber Revalidator::validate_reads(std::string_view reads) const {
+  const std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
+  revalidate_reads(reads, *workspace_.snapshot, *latest);
+  return latest->get_sequence_number();
+}
+
+Outcome Revalidator::decide_outcome(const std::optional<std::string>& reads) {
+  try {
+    return {OutcomeKind::committed, reads ? validate_reads(*reads) : advance_snapshot()};
+  } catch (const ConflictError& conflict) {
+    return {.kind = OutcomeKind::conflict,
+            .verdict = {VerdictKind::conflict, conflict.key, conflict.winning_sequence_number}};
+  }
+}
+
 void Revalidator::compare_snapshots() {
   base_snapshot_ = get_latest_snapshot();
-  const bool is_large = revalidate(transaction_.reads, transaction_.writes, *transaction_.snapshot,
+  const bool is_large = revalidate(workspace_.reads, workspace_.writes, *workspace_.snapshot,
                                    *base_snapshot_) >= min_large_row_count;
   sequence_number_ = base_snapshot_->get_sequence_number();
   independent_fragment_sizes_.clear();
@@ -72,7 +89,7 @@ bool Revalidator::follow_log() {
       return false;
     }
     while (sequence_number_ < latest) {
-      transaction_.throw_if_interrupted();
+      throw_if_interrupted(client_);
       bool has_advanced = false;
       run_on_reader_thread([&] { has_advanced = check_next_commits(latest); });
       if (!has_advanced) {
@@ -84,12 +101,12 @@ bool Revalidator::follow_log() {
 
 bool Revalidator::check_next_commits(SequenceNumber last_sequence_number) {
   const std::optional<OrderedTail> tail =
-      transaction_.manager.channel->read_applied_commits(sequence_number_, last_sequence_number);
+      channel_.read_applied_commits(sequence_number_, last_sequence_number);
   if (!tail) {
     return false;
   }
   if (!certified_keys_) {
-    certified_keys_.emplace(transaction_.reads, transaction_.writes);
+    certified_keys_.emplace(workspace_.reads, workspace_.writes);
   }
   for (const OrderedCommit& commit : tail->commits) {
     const std::string_view mutations = commit.mutations.get_view();
@@ -99,7 +116,7 @@ bool Revalidator::check_next_commits(SequenceNumber last_sequence_number) {
     remaining_log_size_ -= mutations.size();
     if (const auto key = certified_keys_->find_conflict(mutations)) {
       throw ConflictError(std::string(*key), commit.sequence_number,
-                          transaction_.snapshot->get_sequence_number());
+                          workspace_.snapshot->get_sequence_number());
     }
     check_fragments(mutations);
   }
@@ -134,7 +151,7 @@ bool Revalidator::is_fragment_independent(std::string_view fragment) const {
 }
 
 bool Revalidator::is_commit_independent(const StagedMutations& staged) {
-  const Snapshot& base_snapshot = base_snapshot_ ? *base_snapshot_ : *transaction_.snapshot;
+  const Snapshot& base_snapshot = base_snapshot_ ? *base_snapshot_ : *workspace_.snapshot;
   std::string fragment;
   std::uint64_t offset = 0;
   return std::ranges::all_of(staged.blocks, [&](const StagedMutations::Block& block) {

@@ -8,8 +8,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "storage/storage.h"
 #include "transaction/certified_keys.h"
-#include "transaction/transaction_state.h"
+#include "transaction/commit_channel.h"
+#include "transaction/workspace.h"
 
 namespace quorate {
 
@@ -18,13 +20,17 @@ namespace quorate {
 // the log where possible, at a cost that depends only on the commits since.
 class Revalidator {
  public:
-  explicit Revalidator(Transaction::State& transaction) : transaction_(transaction) { restart(); }
+  // `workspace` must not change while this exists. `client` may be null.
+  Revalidator(const Workspace& workspace, const Storage& storage, const CommitChannel& channel,
+              TransactionClient* client);
 
   // Returns a recent sequence number at which the transaction's reads hold and its written keys are
   // unchanged. Throws ConflictError if there is none. Suspends the fiber.
   SequenceNumber advance_snapshot();
-  // Call after the certified keys have changed.
-  void restart();
+  // The same for the encoded `reads` alone, which are few.
+  [[nodiscard]] SequenceNumber validate_reads(std::string_view reads) const;
+  // Answers CommitProtocol::Revalidate.
+  [[nodiscard]] Outcome decide_outcome(const std::optional<std::string>& reads);
 
  private:
   [[nodiscard]] std::shared_ptr<const Snapshot> get_latest_snapshot() const;
@@ -37,7 +43,10 @@ class Revalidator {
   [[nodiscard]] bool is_fragment_independent(std::string_view fragment) const;
   [[nodiscard]] bool is_commit_independent(const StagedMutations& staged);
 
-  Transaction::State& transaction_;
+  const Workspace& workspace_;
+  const Storage& storage_;
+  const CommitChannel& channel_;
+  TransactionClient* client_;
   // The transaction is valid at this sequence number.
   SequenceNumber sequence_number_;
   // The log has been checked from this snapshot to sequence_number_.

@@ -1,103 +1,72 @@
 #include "transaction/staged_commit.h"
 
-#include "common/random.h"
-#include "transaction/interruptible_wait.h"
-#include "transaction/key_cover.h"
-#include "transaction/limits.h"
-#include "transaction/snapshot_reads.h"
+#include <limits>
+
+#include "transaction/errors.h"
 
 namespace quorate {
-namespace {
 
-// One write-set of fragments is in flight at a time, so other commits queue behind at most this.
-constexpr std::size_t fragment_write_set_size = std::size_t{1} << 20U;
-constexpr std::chrono::hours fragment_lifetime{1};
+StagedCommit::StagedCommit(const Workspace& workspace, const StagingOptions& options)
+    : workspace_(workspace),
+      options_(options),
+      builder_(options.stage_id, options.expiry, options.sizes),
+      reader_(workspace.writes.get_index().read_entries()) {
+  workspace.writes.visit_discards([&](const Mutation& discard) { builder_.add_mutation(discard); });
+}
 
-}  // namespace
-
-StagedCommit::StagedCommit(Transaction::State& state)
-    : state_(state),
-      expiry_(state.manager.storage.get_snapshot()->get_timestamp() + fragment_lifetime) {
-  state.record_cursor_ranges();
-  state.writes.stop_merging();
-  StagedMutationsBuilder builder(generate_random_id(), expiry_, {});
-  state.writes.visit_discards([&](const Mutation& discard) { builder.add_mutation(discard); });
-  KeyCover cover(max_read_set_size / 2);
-  std::size_t committed_size = 0;
-  WriteIndex::Reader reader = state.writes.get_index().read_entries();
-  for (auto next = reader.read_next(); next || builder.get_pending_size() > 0;) {
-    std::string fragments;
-    // The writes may have been spilled to files.
-    run_on_reader_thread([&] {
-      for (; next && builder.get_pending_size() < fragment_write_set_size;
-           next = reader.read_next()) {
-        cover.add_key(next->key);
-        if (next->latest_write != nullptr) {
-          builder.add_mutation(next->get_mutation());
-        }
+std::string StagedCommit::take_fragments() {
+  while (!has_read_all_writes_ && builder_.get_pending_size() < options_.write_set_size) {
+    if (const std::optional<WriteIndexEntry> entry = reader_.read_next()) {
+      written_keys_.append_key(entry->key, options_.cover_size);
+      if (entry->latest_write != nullptr) {
+        builder_.add_mutation(entry->get_mutation());
       }
-      if (!next) {
-        builder.finish_block();
-      }
-      fragments = builder.take_fragments(fragment_write_set_size);
-    });
-    // Committed fragments have taken half of their space.
-    state.manager.admission->require_disk_space(
-        state.writes.get_encoded_size() - committed_size / 2, state.adds_rows);
-    commit_fragments(fragments);
-    committed_size += fragments.size();
+    } else {
+      builder_.finish_block();
+      has_read_all_writes_ = true;
+    }
   }
-  run_on_reader_thread([&] {
-    encoded_staged_mutations_ = encode(builder.get_staged_mutations());
-    state.reads.visit_recorded_reads([&](const CertifiedRead& read) { append_read(reads_, read); });
-    cover.append_reads(reads_);
-  });
-  if (encoded_staged_mutations_.size() > max_direct_mutations_size) {
+  return builder_.get_pending_size() > 0 ? builder_.take_fragments(options_.write_set_size) : "";
+}
+
+std::string StagedCommit::encode_fragment_discard() const {
+  const StagedMutations& staged = builder_.get_staged_mutations();
+  std::string mutations;
+  append_mutation(mutations, {MutationKind::discard_range, staged.make_fragment_key(0),
+                              staged.make_fragment_key(std::numeric_limits<std::uint64_t>::max())});
+  return mutations;
+}
+
+WriteSet StagedCommit::make_write_set(SequenceNumber valid_sequence_number) const {
+  const WallTime earliest_expiry =
+      std::min(options_.expiry, workspace_.reads.get_earliest_expiry());
+  WriteSet write_set{begin_read_set({valid_sequence_number, earliest_expiry}),
+                     encode(builder_.get_staged_mutations()), /*is_staged=*/true};
+  if (write_set.mutations.size() > max_direct_mutations_size) {
     throw TransactionLimitError(fmt::format("transaction's dropped key ranges exceed {} MiB",
                                             max_direct_mutations_size >> 20U));
   }
-}
-
-void StagedCommit::commit_fragments(const std::string& mutations) {
-  const AdmissionPermit permit =
-      state_.manager.admission->acquire_permit(mutations.size(), state_.client);
-  OutcomeKind outcome = OutcomeKind::snapshot_too_old;
-  while (outcome == OutcomeKind::snapshot_too_old) {
-    state_.throw_if_interrupted();
-    WriteSet write_set{
-        begin_read_set({state_.manager.storage.get_snapshot()->get_sequence_number()}), mutations};
-    outcome = wait_for_auxiliary_outcome(state_.client, [&](OutcomeCallback callback) {
-                state_.manager.channel->submit_write_set(std::move(write_set), std::move(callback));
-              }).kind;
-  }
-  if (outcome == OutcomeKind::not_synced) {
-    throw NotSyncedError();
-  }
-  // Whether a fragment committed does not matter without the entry that names it.
-  if (outcome != OutcomeKind::committed) {
-    throw NotPrimaryError();
-  }
-}
-
-WriteSet StagedCommit::make_write_set(SequenceNumber snapshot_sequence_number) const {
-  if (state_.manager.storage.get_snapshot()->get_timestamp() >= expiry_) {
-    throw TransactionLimitError(
-        fmt::format("transaction's commit took more than {} hour", fragment_lifetime.count()));
-  }
-  // The commit is ordered before the fragments expire, or not at all.
-  const WallTime earliest_expiry = std::min(expiry_, state_.reads.get_earliest_expiry());
-  return {begin_read_set({snapshot_sequence_number, earliest_expiry}) + reads_,
-          encoded_staged_mutations_, /*is_staged=*/true};
+  workspace_.reads.visit_recorded_reads(
+      [&](const CertifiedRead& read) { append_read(write_set.read_set, read); });
+  written_keys_.append_reads(write_set.read_set, ReadKind::key);
+  return write_set;
 }
 
 KeyIntervalSet StagedCommit::get_certified_keys() const {
-  std::vector<KeyInterval> intervals;
-  for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
-    if (const CertifiedRead read = decode_read(decoder); read.kind != ReadKind::existence) {
+  std::vector<KeyInterval> intervals = written_keys_.get_intervals();
+  workspace_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    if (read.kind != ReadKind::existence) {
       intervals.push_back(KeyInterval::from_read(read));
     }
-  }
+  });
   return KeyIntervalSet(std::move(intervals));
+}
+
+void StagedCommit::throw_if_fragments_expire_first() const {
+  if (options_.expiry <= workspace_.reads.get_earliest_expiry()) {
+    throw TransactionLimitError(
+        fmt::format("transaction's commit took more than {} hour", fragment_lifetime.count()));
+  }
 }
 
 }  // namespace quorate

@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/fiber.h"
 #include "storage/layered_snapshot.h"
 
 namespace quorate {
@@ -35,38 +34,25 @@ std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService&
     forget_commits();
   }
   // The read fails if the applier overtakes `base` in between, which is rare, and until it has
-  // applied a staged commit or a change of the expiry history, which takes a round trip.
-  constexpr int immediate_attempt_count = 10;
-  constexpr int delayed_attempt_count = 250;
-  const int attempt_count =
-      immediate_attempt_count + (std::exchange(has_timed_out_, true) ? 0 : delayed_attempt_count);
-  for (int attempt = 0; attempt < attempt_count && service.is_active(); ++attempt) {
-    if (attempt >= immediate_attempt_count) {
-      sleep_for(std::chrono::milliseconds(1));
-    }
-    std::shared_ptr<const Snapshot> base = storage_.get_snapshot();
-    const SequenceNumber applied = base->get_sequence_number();
-    const std::optional<OrderedTail> tail =
-        service.read_ordered_after(std::max(applied, last_sequence_number_));
-    if (!tail) {
-      continue;
-    }
-    has_timed_out_ = false;
-    if (tail->last_sequence_number < applied || !insert_commits(*tail)) {
-      break;
-    }
-    if (last_expiry_change_ > applied) {
-      has_timed_out_ = true;
-      continue;
-    }
-    const WallTime timestamp = std::max(tail->timestamp, base->get_timestamp());
-    const std::optional<SequenceNumber> catalog_version =
-        last_catalog_change_ > applied ? std::nullopt : base->get_catalog_version();
-    return std::make_shared<LayeredSnapshot>(
-        std::make_shared<Layers>(Layers{.base = std::move(base), .tables = {{table_}}}),
-        last_sequence_number_, timestamp, catalog_version);
+  // applied a staged commit.
+  constexpr int max_attempt_count = 4;
+  std::shared_ptr<const Snapshot> base;
+  std::optional<OrderedTail> tail;
+  for (int attempt = 0; attempt < max_attempt_count && !tail; ++attempt) {
+    base = storage_.get_snapshot();
+    tail = service.read_ordered_after(std::max(base->get_sequence_number(), last_sequence_number_));
   }
-  return nullptr;
+  const SequenceNumber applied = base->get_sequence_number();
+  if (!tail || tail->last_sequence_number < applied || !insert_commits(*tail) ||
+      last_expiry_change_ > applied) {
+    return nullptr;
+  }
+  const WallTime timestamp = std::max(tail->timestamp, base->get_timestamp());
+  const std::optional<SequenceNumber> catalog_version =
+      last_catalog_change_ > applied ? std::nullopt : base->get_catalog_version();
+  return std::make_shared<LayeredSnapshot>(
+      std::make_shared<Layers>(Layers{.base = std::move(base), .tables = {{table_}}}),
+      last_sequence_number_, timestamp, catalog_version);
 }
 
 // Discarded ranges are ignored, because no later transaction reads them.

@@ -15,8 +15,8 @@ class TailOverlay {
   explicit TailOverlay(const Storage& storage) : storage_(storage) {}
 
   // Returns the state after the last ordered entry, which is lost if the epoch ends before it is
-  // stable. Null if the service is inactive or the tail is too large. Waits briefly
-  // for the storage to apply a staged commit.
+  // stable. Null if the service is inactive, and until the storage has applied a staged commit, a
+  // change of the expiry history, or a tail that is too large.
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot(const OrderingService& service);
 
  private:
@@ -25,8 +25,6 @@ class TailOverlay {
 
   const Storage& storage_;
   Epoch epoch_;
-  // The last call gave up waiting for the storage, so the next one does not wait.
-  bool has_timed_out_ = false;
   // Holds every commit through last_sequence_number_ that the storage may lack.
   std::shared_ptr<RecentTable> table_;
   std::size_t rebuild_size_ = 0;

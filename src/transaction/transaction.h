@@ -13,44 +13,13 @@
 #include "common/time.h"
 #include "storage/snapshot.h"
 #include "transaction/errors.h"
+#include "transaction/options.h"
 
 namespace quorate {
 
+struct TransactionServices;
 struct TtlChange;
-
-enum class IsolationLevel : std::uint8_t { serializable, snapshot };
-
-// Decides which concurrent commits make this transaction abort.
-enum class ReadIntent : std::uint8_t {
-  // Certified, except in a command that only reads, of a transaction that is not serializable.
-  plain,
-  // Certified only when serializable: the search for the rows to change, on a snapshot that
-  // includes every commit acknowledged before the command began.
-  search,
-  // Certified at every level, outside a command too: unique checks, the search for referencing
-  // rows.
-  certified,
-  // For foreign-key references, at every level: if the row is found, only its removal conflicts.
-  // Same as `certified` for an absent row and for scans.
-  existence,
-  uncertified,
-};
-
-// Which of the transaction's own writes a read sees.
-enum class Visibility : std::uint8_t {
-  statement_start,  // those before the current statement: scans
-  latest,           // all: constraint checks
-};
-
-struct ReadMode {
-  ReadIntent intent = ReadIntent::plain;
-  Visibility visibility = Visibility::statement_start;
-};
-
-// A point in the transaction's sequence of writes.
-struct WritePosition {
-  std::uint32_t write_count = 0;
-};
+struct WriteSet;
 
 // The least key that is greater than every key that starts with `prefix`.
 [[nodiscard]] std::string get_prefix_end(std::string_view prefix);
@@ -90,7 +59,8 @@ class Transaction {
   struct State;
 
   // Use TransactionManager::begin().
-  explicit Transaction(std::unique_ptr<State> state);
+  Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
+              const TransactionOptions& options);
   Transaction(Transaction&&) noexcept;
   Transaction& operator=(Transaction&&) noexcept;
   ~Transaction();
@@ -124,10 +94,6 @@ class Transaction {
   // Written keys are certified at every level. Copies the arguments, then waits
   // if large transactions have used up the memory for writes.
   void put(std::string_view key, std::string_view value, WallTime expiry = no_expiry);
-  // As put(), where `value` results from applying `increment` to the row. If the transaction is
-  // serializable and reads the key only with ReadIntent::existence, concurrent writes of the row do
-  // not conflict: ForwardedRequestExecutor::apply_increment() then recomputes it on the sequencer.
-  void put_increment(std::string_view key, std::string_view value, std::string_view increment);
   void remove(std::string_view key);
   // Removes `range` at commit, after all other writes, in constant time. For dropped tables and
   // indexes: the caller ensures, through a certified schema key, that no later transaction uses the
@@ -151,6 +117,10 @@ class Transaction {
   // Call before each command of the client, which may consist of several statements. It counts as
   // one that only reads until require_certification().
   void begin_command();
+  // Enclose an execution that the sequencer could repeat. The first returns no_command, and the
+  // second is then not called, if the transaction cannot be replayed.
+  [[nodiscard]] CommandId begin_traced_command();
+  void end_traced_command(bool is_replayable);
   // Call when the command turns out to write or lock. At every level, commit() then certifies all
   // that it has read and will read, even if nothing is written. Throws NotPrimaryError outside the
   // primary component.
@@ -165,7 +135,10 @@ class Transaction {
   void confirm_reads();
   // Waits until the commit is stable and visible on this node, and returns its sequence number.
   // Returns zero at once if there is nothing to certify. The transaction is finished either way.
-  SequenceNumber commit();
+  SequenceNumber commit() { return commit({}).sequence_number; }
+  CommitResult commit(const CommitOptions& options);
+  // Takes the place of commit() in a replay.
+  [[nodiscard]] WriteSet make_write_set();
 
   // Equal values mean equal rows under catalog_key_prefix. Nullopt, as after this transaction wrote
   // such a key, means that the rows must be read and must not enter a shared cache. Costs no read.
@@ -178,15 +151,10 @@ class Transaction {
   [[nodiscard]] bool has_writes() const;
   [[nodiscard]] bool requires_certification() const;
   [[nodiscard]] std::size_t get_written_byte_count() const;
-  // True if commit() is likely to lose because a written key is contended. An implicit transaction
-  // should then use TransactionManager::forward_to_sequencer() instead.
-  [[nodiscard]] bool has_written_hot_key() const;
-  // True within ForwardedRequestExecutor::execute().
+  // True within ReplayExecutor::execute_commands().
   [[nodiscard]] bool is_forwarded() const;
 
  private:
-  friend class RerunWorker;
-
   std::unique_ptr<State> state_;
 };
 

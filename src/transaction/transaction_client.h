@@ -14,4 +14,11 @@ class TransactionClient {
   [[noreturn]] virtual void throw_interruption() = 0;
 };
 
+// `client` may be null. Precondition: no submission that could commit the transaction is undecided.
+inline void throw_if_interrupted(TransactionClient* client) {
+  if (client != nullptr && client->is_interrupted()) {
+    client->throw_interruption();
+  }
+}
+
 }  // namespace quorate

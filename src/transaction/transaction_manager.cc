@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "transaction/interruptible_wait.h"
-#include "transaction/rerun_worker.h"
+#include "transaction/replay_worker.h"
 #include "transaction/reservations.h"
-#include "transaction/transaction_state.h"
+#include "transaction/transaction_services.h"
 
 namespace quorate {
 namespace {
@@ -20,30 +20,25 @@ namespace {
 
 }  // namespace
 
-void TransactionManager::State::count_commit(MonotonicTime submission_time) {
-  const Duration wait = SystemClock().get_monotonic_time() - submission_time;
-  const auto bound = std::ranges::lower_bound(
-      commit_wait_bucket_milliseconds, std::chrono::ceil<std::chrono::milliseconds>(wait).count());
-  ++commit_wait_counts[bound - commit_wait_bucket_milliseconds.begin()];
-  commit_wait_microseconds += wait.count();
-}
+TransactionManager::TransactionManager(Replica& replica, Storage& storage)
+    : TransactionManager(make_replica_channel(replica), storage) {}
 
 TransactionManager::TransactionManager(std::unique_ptr<CommitChannel> channel, Storage& storage)
-    : state_(new State{.channel = std::move(channel), .storage = storage}) {
-  state_->rerun_worker = std::make_shared<RerunWorker>(*state_);
-  state_->channel->set_forwarded_request_handler(
-      [worker = state_->rerun_worker](std::shared_ptr<OrderingService> service,
-                                      std::vector<ForwardedRequest> requests) {
-        worker->enqueue(std::move(service), std::move(requests));
+    : services_(new TransactionServices{.channel = std::move(channel), .storage = storage}),
+      replay_worker_(std::make_shared<ReplayWorker>(*services_)) {
+  services_->channel->set_forwarded_request_handler(
+      [worker = replay_worker_](std::shared_ptr<OrderingService> service,
+                                std::vector<ForwardedRequest> requests) {
+        worker->enqueue_requests(std::move(service), std::move(requests));
       });
 }
 
 TransactionManager::~TransactionManager() {
-  state_->rerun_worker->stop();
+  replay_worker_->stop_thread();
 }
 
 Transaction TransactionManager::begin(const TransactionOptions& options) {
-  CommitChannel& channel = *state_->channel;
+  CommitChannel& channel = *services_->channel;
   if (const NodeState node_state = channel.get_state(); node_state != NodeState::synced) {
     const bool is_stale_read = options.allows_stale_reads && !options.is_linearizable &&
                                !options.starts_with_write && channel.can_serve_stale_reads();
@@ -61,72 +56,39 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
     }
     barrier_sequence_number = outcome.sequence_number;
   }
-  std::shared_ptr<const Snapshot> snapshot = state_->storage.get_snapshot();
+  std::shared_ptr<const Snapshot> snapshot = services_->storage.get_snapshot();
   // The node may have discarded its data for a state transfer while this thread was paused.
   if (snapshot->get_sequence_number() < std::max(barrier_sequence_number, SequenceNumber{1})) {
     throw NotSyncedError();
   }
-  auto transaction =
-      std::make_unique<Transaction::State>(*state_, std::move(snapshot), options.isolation_level);
-  transaction->client = options.client;
-  transaction->allows_revalidation = options.allows_revalidation;
-  if (options.is_retried_by_client) {
-    transaction->is_retried_by_client = true;
-    transaction->start_time = SystemClock().get_monotonic_time();
-  }
-  return Transaction(std::move(transaction));
+  return {*services_, std::move(snapshot), options};
 }
 
-std::optional<std::string> TransactionManager::forward_to_sequencer(
-    std::string request, const TransactionClient* client) {
-  ++state_->forwarded_count;
-  const MonotonicTime submission_time = SystemClock().get_monotonic_time();
-  Outcome outcome =
-      forward_request(*state_->channel, RequestKind::execution, std::move(request), client);
-  throw_if_unavailable(outcome.kind);
-  if (outcome.kind != OutcomeKind::committed) {
-    state_->contention.record_decline(state_->storage.get_snapshot()->get_timestamp());
-    return std::nullopt;
-  }
-  state_->count_commit(submission_time);
-  return std::move(outcome.result);
-}
-
-void TransactionManager::set_forwarded_request_executor(ForwardedRequestExecutor* executor) {
-  state_->rerun_worker->set_executor(executor);
+void TransactionManager::set_replay_executor(ReplayExecutor* executor) {
+  replay_worker_->set_executor(executor);
 }
 
 void TransactionManager::set_write_memory_limit(std::size_t byte_count,
                                                 std::filesystem::path spill_directory) {
-  const std::scoped_lock lock(state_->write_memory.mutex);
-  state_->write_memory.capacity = byte_count;
-  state_->write_memory.spill_directory = std::move(spill_directory);
+  const std::scoped_lock lock(services_->write_memory.mutex);
+  services_->write_memory.capacity = byte_count;
+  services_->write_memory.spill_directory = std::move(spill_directory);
 }
 
 bool TransactionManager::handle_marker(std::string_view payload) {
-  return apply_reservation_marker(*state_, payload);
+  return apply_reservation_marker(*services_, payload);
 }
 
 AdmissionQueue& TransactionManager::get_admission_queue() const {
-  return *state_->admission;
+  return *services_->admission;
 }
 
 TransactionStatistics TransactionManager::get_statistics() const {
-  TransactionStatistics statistics{.conflict_count = state_->conflict_count,
-                                   .revalidation_count = state_->revalidation_count,
-                                   .forwarded_count = state_->forwarded_count,
-                                   .rerun_count = state_->rerun_count,
-                                   .reservation_count = state_->reservation_count,
-                                   .commit_wait_sum = Duration(state_->commit_wait_microseconds)};
-  for (std::size_t index = 0; index < commit_wait_bucket_count; ++index) {
-    statistics.commit_wait_counts[index] = state_->commit_wait_counts[index];
-    statistics.commit_count += statistics.commit_wait_counts[index];
-  }
-  return statistics;
+  return services_->counters.get_statistics();
 }
 
 std::vector<KeyConflictCount> TransactionManager::get_most_conflicting_keys() const {
-  return state_->contention.get_most_conflicting_keys();
+  return services_->hot_keys.get_most_conflicting_keys();
 }
 
 }  // namespace quorate

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "runtime/fiber.h"
+#include "transaction/errors.h"
 #include "transaction/limits.h"
 
 namespace quorate {
@@ -93,7 +94,7 @@ void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
   discard_count_ += write.mutation.kind == MutationKind::discard_range ? sign : 0;
 }
 
-void WriteBuffer::add(Mutation mutation, std::string_view increment) {
+void WriteBuffer::add(Mutation mutation) {
   if (!is_valid_key(mutation.key)) {
     throw TransactionLimitError(fmt::format("key size {} is outside the range of 1 to {} bytes",
                                             mutation.key.size(), max_key_size));
@@ -108,23 +109,15 @@ void WriteBuffer::add(Mutation mutation, std::string_view increment) {
         fmt::format("transaction's writes use more than the limit of {} MiB of memory",
                     max_write_buffer_size >> 20U));
   }
-  allocated_size_ += size + increment.size() + sizeof(BufferedWrite) + map_node_size;
+  allocated_size_ += size + sizeof(BufferedWrite) + map_node_size;
 
   mutation.key = arena_.copy_bytes(mutation.key);
   mutation.value = arena_.copy_bytes(mutation.value);
-  auto* write = new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite)))
-      BufferedWrite{.mutation = mutation,
-                    .increment = arena_.copy_bytes(increment),
-                    .position = next_position_++,
-                    .previous_write = last_write_};
+  auto* write = new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite))) BufferedWrite{
+      .mutation = mutation, .position = next_position_++, .previous_write = last_write_};
   if (mutation.kind != MutationKind::discard_range) {
     index_.insert_write(mutation.key, [&](const std::optional<WriteIndexEntry>& previous) {
       write->previous_version = previous ? previous->latest_write : nullptr;
-      if (increment.empty()) {
-        std::erase(merged_keys_, mutation.key);
-      } else if (!previous && merged_keys_.size() < max_merged_key_count) {
-        merged_keys_.push_back(mutation.key);
-      }
       return write;
     });
   }

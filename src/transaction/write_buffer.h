@@ -11,7 +11,7 @@
 
 #include "certification/key_interval_set.h"
 #include "storage/snapshot.h"
-#include "transaction/transaction.h"
+#include "transaction/options.h"
 #include "transaction/write_arena.h"
 #include "transaction/write_index.h"
 
@@ -27,7 +27,7 @@ inline constexpr SequenceNumber uncommitted_version{~std::uint64_t{0}};
 class WriteBuffer {
  public:
   // Copies the mutation's bytes. Throws TransactionLimitError.
-  void add(Mutation mutation, std::string_view increment = {});
+  void add(Mutation mutation);
   void roll_back_to(WritePosition position);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
 
@@ -36,20 +36,6 @@ class WriteBuffer {
   [[nodiscard]] const BufferedWrite* find(std::string_view key, WritePosition position) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   WritePosition position) const;
-
-  // The keys that have only ever been incremented. Their increments may all be rolled back.
-  [[nodiscard]] const std::vector<std::string_view>& get_merged_keys() const {
-    return merged_keys_;
-  }
-  [[nodiscard]] bool is_merged(std::string_view key) const {
-    return std::ranges::find(merged_keys_, key) != merged_keys_.end();
-  }
-  // Whether a concurrent write of the entry's key conflicts.
-  [[nodiscard]] bool is_certified(const WriteIndexEntry& entry) const {
-    return entry.latest_write == nullptr || !is_merged(entry.key);
-  }
-  // Turns all increments so far into ordinary writes.
-  void stop_merging() { merged_keys_.clear(); }
 
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
@@ -91,7 +77,6 @@ class WriteBuffer {
   WriteIndex index_;
   // Holds the writes and their bytes, and never changes them.
   WriteArena arena_;
-  std::vector<std::string_view> merged_keys_;
   const BufferedWrite* last_write_ = nullptr;
   std::uint32_t next_position_ = 0;
   std::int64_t catalog_write_count_ = 0;

@@ -24,7 +24,9 @@ bool is_conflict(const RecordedWrite& write, const CertifiedRead& read) {
 
 TEST(ConflictIndexTest, SpansMakeOnlyOverlappingEarlierSnapshotsTooOld) {
   ConflictIndex index({}, 1U << 20U);
-  index.record_spans({{"b", "c"}, {"e", "e"}}, SequenceNumber{5});
+  index.record_spans(
+      KeyIntervalSet({KeyInterval::from_keys("b", "c"), KeyInterval::from_keys("e", "e")}),
+      SequenceNumber{5});
   const auto is_too_old = [&](std::uint64_t snapshot, const CertifiedRead& read,
                               std::string_view written_key = "z") {
     std::string read_set = begin_read_set({SequenceNumber{snapshot}});
@@ -41,7 +43,7 @@ TEST(ConflictIndexTest, SpansMakeOnlyOverlappingEarlierSnapshotsTooOld) {
   EXPECT_FALSE(is_too_old(4, {ReadKind::range, "d", "e"}));
   EXPECT_FALSE(is_too_old(5, {.key = "b"}));
   for (std::uint64_t number = 6; number < 100; ++number) {
-    index.record_spans({{"x", "y"}}, SequenceNumber{number});
+    index.record_spans(KeyIntervalSet({KeyInterval::from_keys("x", "y")}), SequenceNumber{number});
   }
   EXPECT_TRUE(is_too_old(4, {.key = "b"}));
   EXPECT_FALSE(is_too_old(98, {.key = "b"}));

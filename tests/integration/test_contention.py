@@ -1,4 +1,4 @@
-"""Hot rows, merged increments, starvation and row expiry on real nodes."""
+"""Hot rows, replays, starvation and row expiry on real nodes."""
 
 import threading
 import time
@@ -11,7 +11,7 @@ import pytest
 from cluster import Cluster, Node, wait_until
 
 INCREMENT = "UPDATE counters SET n = n + 1 WHERE id = 1"
-MERGE_OPTIONS = "-c quorate.merge_increments=on -c quorate.read_consistency=linearizable"
+REPLAY_OPTIONS = "-c quorate.replay_transactions=on -c quorate.read_consistency=linearizable"
 
 
 @pytest.fixture
@@ -73,9 +73,9 @@ def test_long_transaction_commits_against_continuous_increments(nodes: list[Node
     assert nodes[0].execute_sql("SELECT n FROM counters") == [(expected,)]
 
 
-def test_merged_increments_never_conflict(nodes: list[Node]) -> None:
+def test_replayed_increments_never_conflict(nodes: list[Node]) -> None:
     def run_transactions(node: Node) -> None:
-        with node.open_connection(options=MERGE_OPTIONS) as connection:
+        with node.open_connection(options=REPLAY_OPTIONS) as connection:
             for _ in range(50):
                 with connection.transaction():
                     connection.execute(INCREMENT)
@@ -92,25 +92,19 @@ def test_merged_increments_never_conflict(nodes: list[Node]) -> None:
     ("statement", "concurrent_statement"),
     [
         (INCREMENT + " RETURNING n", INCREMENT),
-        (INCREMENT + " AND n < 5", INCREMENT),
+        (INCREMENT + " AND n < 1", INCREMENT),
         (INCREMENT + "; SELECT n FROM counters WHERE id = 1", INCREMENT),
         ("SELECT sum(n) FROM counters; " + INCREMENT, INCREMENT),
-        ("SET LOCAL quorate.merge_increments = off; " + INCREMENT, INCREMENT),
-        ("UPDATE counters SET n = n * 2 WHERE id = 1", INCREMENT),
-        ("UPDATE counters SET n = 1 - n WHERE id = 1", INCREMENT),
-        ("UPDATE counters SET n = n + n WHERE id = 1", INCREMENT),
-        ("UPDATE counters SET n = small + 1 WHERE id = 1", INCREMENT),
-        ("UPDATE counters SET indexed = indexed + 1 WHERE id = 1", INCREMENT),
+        ("SET LOCAL quorate.replay_transactions = off; " + INCREMENT, INCREMENT),
         ("UPDATE counters SET small = small + 1 WHERE id = 1", "UPDATE counters SET small = 32767"),
-        (INCREMENT, "UPDATE counters SET n = NULL"),
         (INCREMENT, "DELETE FROM counters"),
         (INCREMENT, "ALTER TABLE counters ADD CHECK (n < 1)"),
     ],
 )
-def test_update_that_cannot_be_merged_conflicts(
+def test_update_that_cannot_be_replayed_conflicts(
     nodes: list[Node], statement: str, concurrent_statement: str
 ) -> None:
-    with nodes[0].open_connection(autocommit=False, options=MERGE_OPTIONS) as connection:
+    with nodes[0].open_connection(autocommit=False, options=REPLAY_OPTIONS) as connection:
         connection.execute(statement)
         nodes[1].execute_sql(concurrent_statement)
         with pytest.raises(psycopg.errors.SerializationFailure):
@@ -132,7 +126,7 @@ def test_increment_of_a_row_that_grew_past_an_entry_conflicts(shared_cluster: Cl
     node, other_node = shared_cluster.nodes[:2]
     node.execute_sql("CREATE TABLE growing (id int PRIMARY KEY, n int, body text)")
     node.execute_sql("INSERT INTO growing VALUES (1, 0, '')")
-    with node.open_connection(autocommit=False, options=MERGE_OPTIONS) as connection:
+    with node.open_connection(autocommit=False, options=REPLAY_OPTIONS) as connection:
         connection.execute("UPDATE growing SET n = n + 1 WHERE id = 1")
         other_node.execute_sql("UPDATE growing SET body = repeat('x', 25000000)")
         with pytest.raises(psycopg.errors.SerializationFailure):

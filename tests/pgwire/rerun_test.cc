@@ -4,7 +4,6 @@
 
 #include <gtest/gtest.h>
 
-#include "sql/session/forwarded_transaction.h"
 #include "test_client.h"
 
 namespace quorate::pgwire {
@@ -34,7 +33,7 @@ class RerunTest : public testing::Test {
   }
   std::string read_counter() { return winner.run_query("SELECT n FROM counters WHERE id = 1"); }
   std::uint64_t get_sequencer_rerun_count() {
-    return node.database.get_transaction_manager().get_statistics().rerun_count;
+    return node.database.get_transaction_manager().get_statistics().replay_count;
   }
 
   TestDatabase node;
@@ -194,8 +193,7 @@ TEST_F(RerunTest, StatementThatNeedsItsSessionRunsLocally) {
   client.exchange(make_statement(increment + ", pg_backend_pid() > 0"));
   commit_winner(increment);
   EXPECT_EQ(client.exchange(sync_message), "1 2 D(3,t) C(UPDATE 1) Z(I)");
-  // Before it is forwarded, and after the sequencer has declined it.
-  EXPECT_EQ(node.engine.get_statistics().local_rerun_count, 2);
+  EXPECT_EQ(node.engine.get_statistics().local_rerun_count, 1);
   EXPECT_EQ(get_sequencer_rerun_count(), 0);
 }
 
@@ -222,21 +220,6 @@ TEST_F(RerunTest, ErrorOfTheSequencersRunIsReported) {
                   make_statement("SELECT 2"));
   commit_winner("UPDATE counters SET n = 0 WHERE id = 1");
   EXPECT_EQ(client.exchange(sync_message), "1 2 E(23514) Z(I)");
-}
-
-TEST_F(RerunTest, SequencerAcceptsAnotherCatalogVersionUnlessTheTypesDependOnIt) {
-  const auto is_accepted = [&](std::string_view text, std::vector<sql::Type> result_types) {
-    const sql::ForwardedTransaction request{
-        .catalog_version = 1,
-        .statements = {{.text = text, .result_types = std::move(result_types)}}};
-    return node.database.get_transaction_manager()
-        .forward_to_sequencer(encode(sql::forwarding_format_version, request))
-        .has_value();
-  };
-  EXPECT_TRUE(is_accepted("SELECT 1", {sql::types::int4}));
-  EXPECT_FALSE(is_accepted("SELECT 1", {sql::types::int8}));
-  EXPECT_FALSE(is_accepted("SELECT 1, 2", {sql::types::int4}));
-  EXPECT_FALSE(is_accepted("SELECT ROW(1)", {sql::types::record}));
 }
 
 TEST_F(RerunTest, RerunSeesASchemaChange) {

@@ -101,7 +101,7 @@ def check_quorum_losses(record: Record) -> Iterator[str]:
 
 
 def check_counters(record: Record) -> Iterator[str]:
-    """Increments, whether rerun or merged, form one serial order that agrees with real time."""
+    """Increments, replayed or not, form one serial order that agrees with real time."""
     for key, final_value in record.get_rows("counters"):
         rows = [row for row in record.get_rows("increments") if row[1] == key]
         stored = {identifier: value for identifier, _, value in rows if value is not None}

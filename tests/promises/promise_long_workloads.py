@@ -81,7 +81,7 @@ def read_equal_results(
 def update_partition(client: Client, generator: Random) -> None:
     """Races staged updates of a partition against small ones. The partitions' keys interleave."""
     part = generator.randrange(2)
-    kind = generator.choices(["large", "small", "hot", "merged", "compare"], [1, 6, 10, 5, 20])[0]
+    kind = generator.choices(["large", "small", "hot", "replayed", "compare"], [1, 6, 10, 5, 20])[0]
     if kind == "compare":
         queries = [
             f"SELECT coalesce(sum(row_count), 0) FROM staged_writes WHERE part = {part}",
@@ -93,8 +93,8 @@ def update_partition(client: Client, generator: Random) -> None:
     row_count = PARTITION_ROW_COUNT if kind == "large" else 1
     row_id = generator.randint(1, PARTITION_ROW_COUNT) if kind == "small" else 1
     condition = f"part = {part}" if kind == "large" else f"part = {part} AND id = {row_id}"
-    column = "unindexed_n" if kind == "merged" else "n"
-    settings = {"merge_increments": "on"} if kind == "merged" else {}
+    column = "unindexed_n" if kind == "replayed" else "n"
+    settings = {"replay_transactions": "on"} if kind == "replayed" else {}
     # A staged block needs a reservation to win against the hot row's writers.
     for _ in range(6 if kind == "large" else 1):
         with client.record_operation("staged", kind, True, **settings) as operation:

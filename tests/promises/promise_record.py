@@ -18,7 +18,7 @@ INDEFINITE_SQLSTATES = {"08007", "57P01", None}
 DEFAULT_SETTINGS = {
     "read_consistency": "prefix",
     "retry_implicit_transactions": "on",
-    "merge_increments": "off",
+    "replay_transactions": "off",
     "allow_stale_reads": "off",
 }
 

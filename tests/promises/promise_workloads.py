@@ -7,8 +7,8 @@ from random import Random
 from promise_record import Client
 
 COUNTER_COUNT = 4
-# Only the counters from this key on receive merged increments, which return no value.
-FIRST_MERGED_KEY = 2
+# Only the counters from this key on receive replayed increments, which return no value.
+FIRST_REPLAYED_KEY = 2
 ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 100
 LEASE_SECONDS = 6
@@ -69,18 +69,20 @@ def choose_read_settings(generator: Random) -> dict[str, str]:
 def increment_counter(client: Client, generator: Random) -> None:
     key = generator.randrange(COUNTER_COUNT)
     kinds = ["implicit", "implicit", "unretried", "block"]
-    kind = generator.choice(kinds + ["merged", "merged-block"] * 3 * (key >= FIRST_MERGED_KEY))
+    kind = generator.choice(
+        kinds + ["replayed", "replayed-block"] * 3 * (key >= FIRST_REPLAYED_KEY)
+    )
     settings = {"retry_implicit_transactions": "off"} if kind == "unretried" else {}
-    settings |= {"merge_increments": "on"} if kind.startswith("merged") else {}
+    settings |= {"replay_transactions": "on"} if kind.startswith("replayed") else {}
     update = f"UPDATE counters SET n = n + 1 WHERE key = {key}"
     # Blocks are retried on one connection, which triggers reservations.
     for _ in range(8 if kind == "block" else 1):
         with client.record_operation("counter", kind, True, **settings) as operation:
             operation.values["key"] = key
             insert = f"INSERT INTO increments (operation, key, n) SELECT {operation.identifier}, "
-            if kind == "merged":
+            if kind == "replayed":
                 client.execute_sql(f"{update}; {insert} {key}, NULL")
-            elif kind == "merged-block":
+            elif kind == "replayed-block":
                 client.begin_block()
                 client.execute_sql(update)
                 client.execute_sql(f"{insert} {key}, NULL")

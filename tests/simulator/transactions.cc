@@ -55,7 +55,8 @@ void execute_request(RequestRun run) {
       execute_transaction(decode<TransactionPlan>(run.request.payload), *snapshot, &*tail);
   Executor& executor = run.executor;
   executor.post([run = std::move(run), executed = std::move(executed)]() mutable {
-    const auto verdict = run.service->try_order(run.request.id, executed.write_set, executed.value);
+    const auto verdict =
+        run.service->try_order(run.request.id, executed.write_set, executed.value, {});
     if (verdict && verdict->kind != VerdictKind::commit) {
       schedule_run(std::move(run));
     }

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "key_incrementer.h"
 #include "runtime/fiber.h"
 #include "runtime/one_shot_event.h"
 #include "runtime/worker_thread.h"
@@ -119,11 +120,11 @@ TEST_P(InterruptionTest, SubmittedCommitHasAnUnknownOutcome) {
     Transaction plain = manager.begin({.client = &client});
     plain.put("a", "1");
     EXPECT_THROW(plain.commit(), CommitOutcomeUnknownError);
-    Transaction merged = manager.begin({.client = &client});
-    merged.put_increment("a", "1", "+1");
-    EXPECT_THROW(merged.commit(), CommitOutcomeUnknownError);
-    EXPECT_THROW(std::ignore = manager.forward_to_sequencer("request", &client),
-                 CommitOutcomeUnknownError);
+    KeyIncrementer incrementer;
+    Transaction replayed = manager.begin({.client = &client, .is_replayable = true});
+    incrementer.run_command(replayed, "a");
+    EXPECT_THROW(replayed.commit({ReplayPolicy::always, &incrementer}), CommitOutcomeUnknownError);
+    EXPECT_EQ(manager.get_statistics().forwarded_count, 1);
   });
 }
 

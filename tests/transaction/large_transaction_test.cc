@@ -7,7 +7,6 @@
 #include "certification/key_interval_set.h"
 #include "storage/memory_storage.h"
 #include "transaction/commit_channel.h"
-#include "transaction/key_cover.h"
 #include "transaction/limits.h"
 #include "transaction/local_database.h"
 #include "transaction/transaction_manager.h"
@@ -218,9 +217,21 @@ TEST_F(LargeTransactionTest, ReservesItsRangesAgainstSteadyWritesBetweenItsKeys)
       channel->append_mutation_entry({.key = "row000001"});
     }
   };
-  begin_load(30'000, max_direct_mutations_size / 30'000).commit();
+  begin_load(60'000, max_direct_mutations_size / 60'000).commit();
   EXPECT_EQ(channel->submission_count, 4);
   EXPECT_EQ(channel->marker_count, 2);
+}
+
+TEST_F(LargeTransactionTest, LoserRemovesItsFragments) {
+  const auto has_fragments = [&] {
+    return manager.begin().scan_prefix({&fragment_key_prefix, 1}).next();
+  };
+  channel->overtake = [&](int) {
+    EXPECT_TRUE(has_fragments());
+    channel->append_mutation_entry({.key = "row000002"});
+  };
+  EXPECT_THROW(begin_load(100, staging_threshold / 50).commit(), ConflictError);
+  EXPECT_FALSE(has_fragments());
 }
 
 TEST(StagedCommitTest, SpilledValuesHugeRowsRemovalsAndDiscardsAreCommitted) {
@@ -257,17 +268,17 @@ TEST(StagedCommitTest, SpilledValuesHugeRowsRemovalsAndDiscardsAreCommitted) {
   EXPECT_TRUE(rows == expected);
 }
 
-TEST(KeyCoverTest, CoversEveryKeyWithinItsSizeWithoutSpanningPrefixes) {
+TEST(KeyIntervalSetTest, CoversEveryKeyWithinItsSizeWithoutSpanningPrefixes) {
   std::set<std::string> keys;
   for (int index = 0; index < 5000; ++index) {
     keys.insert(fmt::format("{}{}", "ac"[index % 2], index * 7919));
   }
-  KeyCover cover(1000);
+  KeyIntervalSet cover;
   for (const std::string& key : keys) {
-    cover.add_key(key);
+    cover.append_key(key, 1000);
   }
   std::string reads;
-  cover.append_reads(reads);
+  cover.append_reads(reads, ReadKind::key);
   EXPECT_LE(reads.size(), 1000U);
   std::vector<KeyInterval> intervals;
   for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {

@@ -1,4 +1,3 @@
-#include "sql/executor/increment_writer.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/row_writer.h"
@@ -23,8 +22,7 @@ class ModifyOperator final : public Operator {
         is_top_level_(&node == plan_instance.get_body().root.get()),
         has_writing_common_table_(
             std::ranges::any_of(plan_instance.get_body().common_tables, &CommonTable::is_writing)),
-        may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])),
-        increment_writer_(IncrementWriter::create(plan_instance.get_body(), node)) {
+        may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])) {
     if (modify_.command == CommandKind::update || modify_.command == CommandKind::remove) {
       instance.target_slots.push_back(modify_.old_row_slot);
     }
@@ -32,10 +30,6 @@ class ModifyOperator final : public Operator {
 
   void open() override {
     instance.add_row_writer(writer_.emplace(*modify_.write_plan, instance.get_context()));
-    if (increment_writer_) {
-      instance.scan_intent =
-          instance.get_context().merges_increments ? ReadIntent::existence : ReadIntent::plain;
-    }
     has_changed_row_ = false;
     input_.open();
   }
@@ -87,9 +81,6 @@ class ModifyOperator final : public Operator {
       writer_->delete_row(old_row_);
       return true;
     }
-    if (instance.scan_intent == ReadIntent::existence && merge_increment(action)) {
-      return true;
-    }
     compute_row(action, new_row_, old_row_);
     return update_row();
   }
@@ -102,18 +93,6 @@ class ModifyOperator final : public Operator {
     compute_generated_columns();
     writer_->update_row(old_row_, new_row_);
     return true;
-  }
-
-  bool merge_increment(const ModifyAction& action) {
-    Transaction& transaction = *instance.get_context().transaction;
-    try {
-      compute_row(action, new_row_, old_row_);
-    } catch (const SqlError&) {
-      // An overflow reveals something about the row.
-      lock_row(transaction, *modify_.table, old_row_);
-      throw;
-    }
-    return increment_writer_->write_row(transaction, old_row_, new_row_);
   }
 
   bool insert_row() {
@@ -175,7 +154,6 @@ class ModifyOperator final : public Operator {
   // The statement may reach a row that it has already changed.
   bool may_repeat_rows_;
   bool has_changed_row_ = false;
-  std::optional<IncrementWriter> increment_writer_;
   std::optional<RowWriter> writer_;
   std::vector<Value> updated_values_;
 };

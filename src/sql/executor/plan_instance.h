@@ -71,7 +71,6 @@ class PlanInstance {
   Frame frame;
   MemoryAccount memory;
   PlanAuthorization authorization;
-  ReadIntent scan_intent = ReadIntent::plain;
   // The first slots of the tables whose rows the plan updates, deletes or locks.
   std::vector<Slot> target_slots;
   // Rows read from storage, with seeks weighted by their cost.

@@ -90,10 +90,8 @@ class IndexScanOperator final : public Operator {
   }
 
   [[nodiscard]] ReadIntent get_read_intent() const {
-    return instance.scan_intent == ReadIntent::plain &&
-                   instance.get_context().is_snapshot_current && is_target()
-               ? ReadIntent::search
-               : instance.scan_intent;
+    return instance.get_context().is_snapshot_current && is_target() ? ReadIntent::search
+                                                                     : ReadIntent::plain;
   }
 
   // Returns false if a NULL makes the range empty.

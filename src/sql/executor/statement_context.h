@@ -52,8 +52,6 @@ struct StatementContext {
   bool is_snapshot_current = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.
   bool has_unconfirmed_answer = false;
-  // quorate.merge_increments.
-  bool merges_increments = false;
   // Bytes that one statement may materialize.
   std::size_t memory_limit = std::size_t{256} << 20U;
   // Optional.

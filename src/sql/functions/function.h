@@ -110,6 +110,13 @@ struct FunctionDefinition {
   bool requires_comparable_elements = false;
 };
 
+// See sql/functions/volatile_results.h.
+class VolatileCallHandler {
+ public:
+  virtual ~VolatileCallHandler() = default;
+  virtual Value call_function(const FunctionCall& call) = 0;
+};
+
 // Immutable; a plan stores it by value.
 struct ResolvedFunction {
   // Owned by the registry.
@@ -130,7 +137,12 @@ struct ResolvedFunction {
         }
       }
     }
-    return definition->scalar_function(FunctionCall{arguments, *this, context});
+    const FunctionCall call{arguments, *this, context};
+    if (definition->options.volatility == Volatility::volatile_call &&
+        context.volatile_call_handler != nullptr) [[unlikely]] {
+      return context.volatile_call_handler->call_function(call);
+    }
+    return definition->scalar_function(call);
   }
 };
 

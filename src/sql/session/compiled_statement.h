@@ -64,7 +64,7 @@ struct CompiledStatement {
   std::uint64_t catalog_version = 0;
   std::string search_path_key;
   // Set for a prepared statement with literals such as 'now': the time and zone of its preparation.
-  // Such a statement is neither cached nor forwarded.
+  // Such a statement is neither cached nor replayed.
   std::shared_ptr<const EvaluationContext> literal_context;
   // Set in a cache entry whose text is a query's shape rather than SQL.
   std::shared_ptr<const LiteralTemplate> literal_template;

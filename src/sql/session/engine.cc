@@ -2,9 +2,9 @@
 
 #include "sql/planner/plan.h"
 #include "sql/session/engine_state.h"
-#include "sql/session/forwarded_transaction.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/session_views.h"
+#include "sql/session/statement_replayer.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -36,12 +36,12 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       start_time(SystemClock().get_wall_time()),
       memory(options.query_memory_size, options.measure_free_memory),
       schema_service(manager, list_virtual_tables(options)) {
-  forwarded_executor = std::make_unique<ForwardedTransactionExecutor>(*this);
-  transaction_manager.set_forwarded_request_executor(forwarded_executor.get());
+  replayer = std::make_unique<StatementReplayer>(*this);
+  transaction_manager.set_replay_executor(replayer.get());
 }
 
 Engine::State::~State() {
-  transaction_manager.set_forwarded_request_executor(nullptr);
+  transaction_manager.set_replay_executor(nullptr);
 }
 
 EngineShard& Engine::State::get_thread_shard() {

@@ -45,8 +45,8 @@ struct EngineStatistics {
   std::uint64_t prepared_memory_size = 0;
 };
 
-// What the SQL sessions of one node share. It also executes the implicit transactions that other
-// nodes forward to the sequencer. Thread-safe. Must outlive its sessions.
+// What the SQL sessions of one node share. It also executes replays while the node is the
+// sequencer. Thread-safe. Must outlive its sessions.
 class Engine {
  public:
   struct State;

@@ -16,7 +16,7 @@
 
 namespace quorate::sql {
 
-class ForwardedTransactionExecutor;
+class StatementReplayer;
 
 // What the sessions of one thread share, so that threads never write the same cache line.
 struct alignas(64) EngineShard {
@@ -51,7 +51,7 @@ struct Engine::State {
   SchemaService schema_service;
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.
-  std::unique_ptr<ForwardedTransactionExecutor> forwarded_executor;
+  std::unique_ptr<StatementReplayer> replayer;
 };
 
 }  // namespace quorate::sql

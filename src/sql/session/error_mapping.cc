@@ -30,6 +30,11 @@ SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catal
                       ? fmt::format(", at sequence number {}.", conflict.winning_sequence_number)
                       : ".";
   error.hint = "Nothing was written. Retry the transaction.";
+  if (conflict.is_key_hot) {
+    error.hint +=
+        " The row is contended: with quorate.replay_transactions = on, a block that updates it "
+        "commits unless a result that it returned has changed.";
+  }
   return error;
 }
 

@@ -93,10 +93,6 @@ void bind_execute_command(SessionState& session, Portal& portal) {
                                      {.target_type = target->plan->parameter_types[index],
                                       .clause_name = "EXECUTE parameters",
                                       .source_text = execute_statement->parsed.source_text});
-      // The sequencer receives only the value.
-      if (argument.volatility != Volatility::immutable) {
-        session.rerun_log.disable();
-      }
       portal.parameters.push_back(argument.evaluate({}, environment.get_evaluation()));
     }
   });

@@ -72,8 +72,8 @@ bool RestartPoint::is_attempt_linearizable() const {
   return restart_count_ > 0 && is_output_buffered();
 }
 
-void RestartPoint::restart_transaction(SequenceNumber barrier_sequence_number) {
-  ++restart_count_;
+void RestartPoint::restart_transaction(const ConflictError& conflict) {
+  restart_count_ += conflict.was_staged ? staged_restart_weight : 1;
   session_.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
   roll_back_transaction(session_);
   session_.channel.retract_output(output_position_);
@@ -89,7 +89,7 @@ void RestartPoint::restart_transaction(SequenceNumber barrier_sequence_number) {
   }
   session_.has_multiple_statements = false;
   session_.transaction.restore_checkpoint(checkpoint_);
-  session_.transaction.begin_rerun(barrier_sequence_number);
+  session_.transaction.begin_rerun(conflict.barrier_sequence_number);
   session_.monitor.begin_restart();
 }
 

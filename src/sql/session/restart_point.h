@@ -19,6 +19,8 @@ namespace quorate::sql {
 
 // The client then gets 40001.
 inline constexpr int max_restart_count = 32;
+// Each attempt of a staged transaction replicates its writes, so it counts as this many.
+inline constexpr int staged_restart_weight = 16;
 
 // The session state at the start of the current transaction. Not thread-safe.
 class RestartPoint {
@@ -36,8 +38,8 @@ class RestartPoint {
 
   [[nodiscard]] bool can_restart() const;
   // Undoes everything since the point, the output included. The next attempt reads a linearizable
-  // snapshot; see TransactionOptions::barrier_sequence_number. Precondition: can_restart().
-  void restart_transaction(SequenceNumber barrier_sequence_number);
+  // snapshot. Precondition: can_restart().
+  void restart_transaction(const ConflictError& conflict);
 
   [[nodiscard]] const SessionVariables& get_variables() const { return checkpoint_.variables; }
   [[nodiscard]] int get_restart_count() const { return restart_count_; }

@@ -19,12 +19,6 @@ namespace {
 
 constexpr std::size_t max_prefetched_size = 1024;
 
-template <typename T>
-void add_elements_to_working_set(const std::vector<T>& elements) {
-  add_fiber_working_set(elements.data(),
-                        std::min(elements.size() * sizeof(T), max_prefetched_size));
-}
-
 Portal& resolve_portal(SessionState& session, std::string_view name) {
   Portal* portal = session.portals.find_portal(name);
   if (portal == nullptr) {
@@ -116,7 +110,7 @@ void Session::State::replace_prepared_statement(std::string_view name,
 void Session::State::forbid_rerun() {
   ++irreversible_effect_count;
   restart_point.forbid_restart();
-  rerun_log.disable();
+  replay_log.disable_replay();
 }
 
 // A restart costs the same barrier as a confirmation, and cannot fail on rows that keep changing.
@@ -155,7 +149,7 @@ void Session::forbid_restart() {
 }
 
 void Session::restart_transaction(const ConflictError& conflict) {
-  state_->restart_point.restart_transaction(conflict.barrier_sequence_number);
+  state_->restart_point.restart_transaction(conflict);
 }
 
 bool Session::restarts_within_query() const {
@@ -296,8 +290,7 @@ void Session::commit_implicit_transaction() {
     session.monitor.begin_work();
     // The portal ends with the transaction. Its memory will be out of the cache after the wait.
     session.portals.close_portal("");
-    add_elements_to_working_set(session.rerun_log.entries);
-    add_elements_to_working_set(session.rerun_log.parameters);
+    session.replay_log.prefetch_entries();
     commit_transaction(session);
   }
 }

@@ -11,9 +11,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include "sql/session/implicit_rerun.h"
 #include "sql/session/portal.h"
 #include "sql/session/prepared_statements.h"
+#include "sql/session/replay_log.h"
 #include "sql/session/restart_point.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
@@ -50,10 +50,9 @@ struct Session::State {
   PortalSet portals;
   PreparedStatementSet prepared_statements;
   RestartPoint restart_point{*this};
-  RerunLog rerun_log;
+  ReplayLog replay_log{environment, channel};
   // Counts the calls of forbid_rerun().
   std::uint32_t irreversible_effect_count = 0;
-  bool was_forwarding_declined = false;
   bool has_multiple_statements = false;
   // The output positions of the current statement's CommandComplete, if it has been sent.
   std::optional<std::uint64_t> completion_begin;

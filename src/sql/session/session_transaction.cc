@@ -62,7 +62,12 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request, bool is_r
        .allows_stale_reads = settings.allows_stale_reads && !request.is_fresh,
        .starts_with_write = request.is_for_write,
        .client = &client_,
-       .is_retried_by_client = is_retried_by_client});
+       .is_retried_by_client = is_retried_by_client,
+       .is_replayable =
+           is_in_block() ? settings.replays_transactions : settings.retries_implicit_transactions,
+       .confirmation_scope = is_in_block() && settings.replays_transactions
+                                 ? ConfirmationScope::last_command
+                                 : ConfirmationScope::transaction});
   if (rerun_barrier_) {
     rerun_barrier_ = snapshot.get_snapshot_sequence_number();
   }
@@ -96,7 +101,6 @@ void SessionTransaction::open_snapshot(SnapshotRequest request) {
   environment_.get_context().is_in_block = is_in_block();
   environment_.get_context().is_snapshot_current = is_snapshot_fresh_ && !is_in_block();
   environment_.get_context().is_read_only = is_read_only();
-  environment_.get_context().merges_increments = environment_.get_settings().merges_increments;
   environment_.attach_transaction(*snapshot_);
 }
 
@@ -116,12 +120,12 @@ void SessionTransaction::confirm_answers() {
   }
 }
 
-void SessionTransaction::commit_snapshot() {
+std::optional<std::string> SessionTransaction::commit_snapshot(const CommitOptions& options) {
   if (snapshot_error_) {
     std::rethrow_exception(snapshot_error_);
   }
   if (!snapshot_) {
-    return;
+    return std::nullopt;
   }
   try {
     environment_.get_schema().run_deferred_checks();
@@ -129,10 +133,11 @@ void SessionTransaction::commit_snapshot() {
     confirm_error(error);
     throw;
   }
-  snapshot_->commit();
+  CommitResult result = snapshot_->commit(options);
   environment_.detach_transaction();
   snapshot_.reset();
   has_used_snapshot = false;
+  return std::move(result.replay_result);
 }
 
 void SessionTransaction::discard_snapshot() {

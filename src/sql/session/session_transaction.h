@@ -66,7 +66,8 @@ class SessionTransaction {
   void confirm_error(const SqlError& error);
   void confirm_answers();
   // Certifies and commits the writes. The snapshot is gone afterwards, also after an exception.
-  void commit_snapshot();
+  // Returns CommitResult::replay_result.
+  std::optional<std::string> commit_snapshot(const CommitOptions& options);
   // Drops the snapshot and the writes.
   void discard_snapshot();
   // As discard_snapshot(), but every later use of the transaction's data throws `error`, even after

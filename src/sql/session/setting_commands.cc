@@ -14,15 +14,6 @@ namespace {
 constexpr std::array<std::string_view, 3> transaction_mode_names{
     "transaction_isolation", "transaction_read_only", "transaction_deferrable"};
 
-void change_settings(SessionState& session, bool is_local,
-                     absl::FunctionRef<void(Settings&)> change) {
-  // The sequencer gives all statements of a request the same settings.
-  if (!session.rerun_log.entries.empty()) {
-    session.rerun_log.disable();
-  }
-  session.transaction.change_settings(is_local, change);
-}
-
 const Role& resolve_role_setting(const Catalog& catalog, std::string_view name) {
   const Role* role = catalog.find_role(name);
   if (role == nullptr) {
@@ -38,7 +29,7 @@ void set_role(SessionState& session, std::string_view name, bool is_local) {
   if (role_oid != 0 && !is_member_of_role(catalog, session_role_oid, role_oid)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied to set role \"{}\"", name);
   }
-  change_settings(session, is_local, [&](Settings& settings) {
+  session.transaction.change_settings(is_local, [&](Settings& settings) {
     settings.role_oid = role_oid;
     assign_setting(settings, "role", name);
     assign_setting(settings, "is_superuser",
@@ -54,8 +45,8 @@ void set_session_authorization(SessionState& session, std::string_view name, boo
     throw SqlError(SqlState::insufficient_privilege,
                    "permission denied to set session authorization");
   }
-  change_settings(session, is_local,
-                  [&role](Settings& settings) { assign_session_role(settings, role); });
+  session.transaction.change_settings(
+      is_local, [&role](Settings& settings) { assign_session_role(settings, role); });
 }
 
 // `value` differs from the current one.
@@ -135,7 +126,7 @@ void reset_all_settings(SessionState& session) {
   if (previous == session.startup_settings) {
     return;
   }
-  change_settings(session, false, [&session](Settings& settings) {
+  session.transaction.change_settings(false, [&session](Settings& settings) {
     const Settings current = std::exchange(settings, *session.startup_settings);
     settings.session_role_oid = current.session_role_oid;
     settings.role_oid = current.role_oid;
@@ -185,8 +176,8 @@ void set_setting(SessionState& session, std::string_view setting_name,
   if (access == SettingAccess::transaction) {
     prepare_transaction_mode_change(session, name, canonical_value);
   }
-  change_settings(session, is_local,
-                  [&](Settings& settings) { assign_setting(settings, name, canonical_value); });
+  session.transaction.change_settings(
+      is_local, [&](Settings& settings) { assign_setting(settings, name, canonical_value); });
   if (name.starts_with("default_transaction_")) {
     copy_transaction_modes(session, *previous);
   }
@@ -244,7 +235,7 @@ void apply_transaction_modes(SessionState& session, NodeList modes, std::string_
 }
 
 void copy_transaction_modes(SessionState& session, const Settings& source) {
-  change_settings(session, true, [&source](Settings& settings) {
+  session.transaction.change_settings(true, [&source](Settings& settings) {
     for (const std::string_view name : transaction_mode_names) {
       assign_setting(settings, name, *find_setting_value(source, name));
     }
@@ -304,8 +295,8 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       session.portals.close_portals_if([](const Portal&) { return true; });
       session.prepared_statements.remove_named_statements();
       session.environment.get_evaluation().variables.sequences = {};
-      change_settings(session, false,
-                      [&session](Settings& settings) { settings = *session.startup_settings; });
+      session.transaction.change_settings(
+          false, [&session](Settings& settings) { settings = *session.startup_settings; });
       return "DISCARD ALL";
     case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
       session.environment.get_evaluation().variables.sequences = {};

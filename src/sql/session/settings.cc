@@ -199,6 +199,12 @@ std::int64_t parse_setting_number(SettingType type, std::string_view value) {
 }
 
 void throw_unknown_setting(std::string_view name) {
+  if (name == "quorate.merge_increments") {
+    throw SqlError(SqlState::undefined_object,
+                   "parameter \"quorate.merge_increments\" has been replaced by "
+                   "\"quorate.replay_transactions\"")
+        .with_hint("Set quorate.replay_transactions to the same value instead.");
+  }
   throw_sql_error(SqlState::undefined_object, "unrecognized configuration parameter \"{}\"", name);
 }
 

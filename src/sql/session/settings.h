@@ -44,7 +44,10 @@ struct Settings {
   bool is_linearizable = false;
   bool retries_implicit_transactions = true;
   bool allows_stale_reads = false;
-  bool merges_increments = false;
+  // Lets blocks update one hot row thousands of times a second instead of once per round trip. Off
+  // by default, because two blocks that wrote the row concurrently then both commit. Turn it on for
+  // counters and totals. See journal/replay.md.
+  bool replays_transactions = false;
   bool sends_notices = true;
   bool sends_warnings = true;
 

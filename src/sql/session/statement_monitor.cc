@@ -18,7 +18,7 @@ constexpr std::uint32_t max_slow_log_lines_per_second = 10;
 StatementMonitor::StatementMonitor(StatementEnvironment& environment)
     : environment_(environment), memory_(environment.get_engine().memory) {
   environment.get_evaluation().check_interrupts = [this] {
-    interrupt_check_count_ += check_time_slice() ? 0 : 1;
+    check_time_slice();
     throw_if_interrupted();
     memory_.check_usage(0);
   };
@@ -126,11 +126,16 @@ void StatementMonitor::log_slow_request(std::string_view statement_text) {
   }
 }
 
-bool StatementMonitor::is_interrupted() const {
+Duration StatementMonitor::get_remaining_time() const {
   const Duration timeout = environment_.get_settings().statement_timeout;
+  return timeout > Duration::zero()
+             ? timeout - (SystemClock().get_monotonic_time() - work_start_time_)
+             : Duration::max();
+}
+
+bool StatementMonitor::is_interrupted() const {
   return record_->is_cancel_requested.load(std::memory_order_relaxed) ||
-         (timeout > Duration::zero() &&
-          SystemClock().get_monotonic_time() - work_start_time_ >= timeout);
+         get_remaining_time() <= Duration::zero();
 }
 
 void StatementMonitor::throw_interruption() {

@@ -41,8 +41,8 @@ class StatementMonitor final : public TransactionClient {
   [[nodiscard]] bool is_interrupted() const override;
   [[noreturn]] void throw_interruption() override;
   void abandon_work(Duration grace_period);
-  // A measure of the rows that the session has processed.
-  [[nodiscard]] std::uint32_t get_interrupt_check_count() const { return interrupt_check_count_; }
+  // Until statement_timeout.
+  [[nodiscard]] Duration get_remaining_time() const;
   [[nodiscard]] SessionRecord& get_record() const { return *record_; }
   [[nodiscard]] RequestMemory& get_memory() { return memory_; }
 
@@ -56,7 +56,6 @@ class StatementMonitor final : public TransactionClient {
   bool is_working_ = false;
   bool is_restarting_ = false;
   bool is_registered_ = false;
-  std::uint32_t interrupt_check_count_ = 0;
   std::uint32_t request_statement_count_ = 0;
   MonotonicTime work_start_time_;
   Duration request_duration_{};

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/ddl/utility.h"
+#include "sql/functions/volatile_results.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/error_mapping.h"
@@ -52,53 +53,59 @@ bool is_schema_error(const SqlError& error) {
          error.sqlstate == SqlState::dependent_objects_still_exist;
 }
 
-void send_rows(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   const Plan& plan = portal.rows_plan ? *portal.rows_plan : *portal.statement->plan;
   const RowFormat format = make_row_format(plan, portal.result_formats);
   StatementContext& context = session.environment.get_context();
-  std::uint64_t row_count = 0;
+  const bool requires_digest = session.replay_log.requires_digests();
+  ResultSummary result;
   for (; portal.advance(); context.check_interrupts()) {
     session.channel.send_row(portal.get_row(), format, *context.evaluation);
-    if (++row_count == max_row_count) {
+    if (requires_digest) {
+      result.row_digest = extend_digest(result.row_digest, portal.get_row());
+    }
+    if (++result.row_count == max_row_count) {
       session.channel.send_portal_suspended();
-      return;
+      return result;
     }
   }
   if (portal.statement->kind == StatementKind::show) {
     session.send_command_complete("SHOW");
   } else if (portal.statement->kind == StatementKind::fetch) {
-    session.send_command_complete(fmt::format("FETCH {}", row_count));
+    session.send_command_complete(fmt::format("FETCH {}", result.row_count));
   } else {
-    send_plan_completion(session, plan,
-                         plan.returns_rows ? row_count : portal.execution->get_row_count());
+    if (!plan.returns_rows) {
+      result.row_count = portal.execution->get_row_count();
+    }
+    std::string tag;
+    append_command_tag(tag, plan.command, result.row_count);
+    session.send_command_complete(tag);
   }
   portal.execution.reset();
+  return result;
 }
 
-void log_and_run_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  RerunLog& log = session.rerun_log;
-  if (!session.restart_point.can_restart()) {
-    log.disable();
-  }
-  if (log.is_disabled) {
-    run_data_statement_once(session, portal, max_row_count);
+void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  StatementEnvironment& environment = session.environment;
+  const bool is_first = !std::exchange(session.transaction.has_used_snapshot, true);
+  if (portal.statement->kind == StatementKind::utility) {
+    SessionUtilityClient client(session);
+    session.send_command_complete(execute_utility_statement(
+        portal.statement->parsed, environment.get_context(), client,
+        {.is_only_statement = is_first && !session.is_in_statement_group()}));
     return;
   }
-  if (log.entries.empty()) {
-    log.initial_interrupt_check_count = session.monitor.get_interrupt_check_count();
-  }
-  if (portal.statement->plan) {
-    session.environment.revalidate_statement(portal.statement);
-  }
-  log.add_entry(portal, max_row_count, session.channel.get_output_position());
-  run_data_statement_once(session, portal, max_row_count);
-  log.entries.back().output_end = session.channel.get_output_position();
+  environment.revalidate_statement(portal.statement);
+  session.replay_log.record_query(portal, max_row_count, [&] {
+    portal.execution.emplace(portal.statement->plan, portal.parameters, environment.get_context());
+    return send_rows(session, portal, max_row_count);
+  });
 }
 
 void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   portal.has_failed = true;
   run_with_snapshot(session, portal.statement->is_writing,
-                    [&] { log_and_run_statement(session, portal, max_row_count); });
+                    [&] { run_data_statement_once(session, portal, max_row_count); });
   portal.has_failed = false;
 }
 
@@ -198,7 +205,6 @@ void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionR
       throw error;
     }
     session.channel.retract_output(output_position);
-    session.rerun_log.entries.clear();
     action();
   }
 }
@@ -287,27 +293,6 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
       const StatementPointer statement = portal.statement;
       session.send_command_complete(run_session_command(session, *statement));
   }
-}
-
-void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  StatementEnvironment& environment = session.environment;
-  const bool is_first = !std::exchange(session.transaction.has_used_snapshot, true);
-  if (portal.statement->kind == StatementKind::utility) {
-    SessionUtilityClient client(session);
-    session.send_command_complete(execute_utility_statement(
-        portal.statement->parsed, environment.get_context(), client,
-        {.is_only_statement = is_first && !session.is_in_statement_group()}));
-    return;
-  }
-  environment.revalidate_statement(portal.statement);
-  portal.execution.emplace(portal.statement->plan, portal.parameters, environment.get_context());
-  send_rows(session, portal, max_row_count);
-}
-
-void send_plan_completion(SessionState& session, const Plan& plan, std::uint64_t row_count) {
-  std::string tag;
-  append_command_tag(tag, plan.command, row_count);
-  session.send_command_complete(tag);
 }
 
 }  // namespace quorate::sql

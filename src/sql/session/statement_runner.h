@@ -31,8 +31,5 @@ void check_block_state(const SessionState& session, const CompiledStatement& sta
 
 // Runs or continues `portal`, which the statement may close. Zero means no row limit.
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count);
-// Runs a query or utility statement on the open snapshot, with no logging and no second attempt.
-void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count);
-void send_plan_completion(SessionState& session, const Plan& plan, std::uint64_t row_count);
 
 }  // namespace quorate::sql

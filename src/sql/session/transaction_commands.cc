@@ -9,7 +9,22 @@ namespace {
 void finish_transaction(SessionState& session, bool is_committed) {
   session.portals.finish_transaction(is_committed);
   session.transaction.finish_transaction(is_committed);
-  session.rerun_log.reset();
+  session.replay_log.clear_entries();
+}
+
+// After a conflict, an implicit transaction first restarts here, because the rejection serves as a
+// barrier: if it now fails or writes nothing, as a resend does, it needs no second round trip.
+// Later attempts alternate, because the sequencer may decline every replay.
+ReplayPolicy choose_replay_policy(const SessionState& session) {
+  if (!session.restart_point.can_restart()) {
+    return session.environment.get_settings().replays_transactions
+               ? ReplayPolicy::if_hot_or_conflicting
+               : ReplayPolicy::never;
+  }
+  const int restart_count = session.restart_point.get_restart_count();
+  return restart_count == 0       ? ReplayPolicy::if_hot
+         : restart_count % 2 == 1 ? ReplayPolicy::always
+                                  : ReplayPolicy::never;
 }
 
 std::string run_begin_command(SessionState& session, const PgQuery__TransactionStmt& command) {
@@ -20,7 +35,7 @@ std::string run_begin_command(SessionState& session, const PgQuery__TransactionS
   session.transaction.confirm_answers();
   apply_transaction_modes(session, QUORATE_NODES(command, options), "");
   session.transaction.begin_block();
-  session.forbid_rerun();
+  session.restart_point.forbid_restart();
   return command.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START ? "START TRANSACTION"
                                                                            : "BEGIN";
 }
@@ -46,7 +61,7 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
   if (is_chained) {
     transaction.ensure_active(session.environment.get_evaluation().statement_time);
     transaction.begin_block();
-    session.forbid_rerun();
+    session.restart_point.forbid_restart();
     copy_transaction_modes(session, *settings);
   }
   return commits ? "COMMIT" : "ROLLBACK";
@@ -56,7 +71,15 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
 
 void commit_transaction(SessionState& session) {
   try {
-    commit_or_forward(session);
+    if (Transaction* snapshot = session.transaction.find_snapshot();
+        snapshot != nullptr && session.restart_point.is_attempt_linearizable()) {
+      snapshot->waive_certification();
+    }
+    if (const std::optional<std::string> replay_result =
+            session.transaction.commit_snapshot({choose_replay_policy(session), &session.replay_log,
+                                                 session.monitor.get_remaining_time()})) {
+      session.replay_log.replace_output(*replay_result);
+    }
   } catch (...) {
     roll_back_transaction(session);
     throw;

@@ -17,6 +17,8 @@
 
 namespace quorate::sql {
 
+class VolatileCallHandler;
+
 struct EnumLabel {
   std::string name;
   // The stored value. It orders the labels and never changes, so leave gaps for ADD VALUE BEFORE.
@@ -69,6 +71,8 @@ class EvaluationContext {
   WallTime statement_time;
   const TypeCatalog* catalog = nullptr;
   SessionVariables variables;
+  // If set, it makes every call of a volatile function.
+  VolatileCallHandler* volatile_call_handler = nullptr;
   // Optional. Long-running functions call it periodically; it may suspend the fiber or throw.
   std::function<void()> check_interrupts;
   // Optional. Called before an effect that no rollback undoes. It throws unless the transaction's

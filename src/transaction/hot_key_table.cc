@@ -1,4 +1,4 @@
-#include "transaction/contention_tracker.h"
+#include "transaction/hot_key_table.h"
 
 #include <algorithm>
 
@@ -12,43 +12,50 @@ constexpr auto relaxed = std::memory_order_relaxed;
 
 }  // namespace
 
-void ContentionTracker::record_conflict(std::string_view key, WallTime time) {
+void HotKeyTable::record_conflict(std::string_view key, WallTime time) {
   if (key.empty()) {
     return;
   }
   const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
   HotKey& slot = hot_keys_[hash % slot_count];
   slot.hash.store(hash, relaxed);
-  slot.deadline.store(time + hot_key_lifetime, relaxed);
+  slot.extend_lifetime(time);
   used_slot_bits_[hash % slot_count / 64].fetch_or(std::uint64_t{1} << (hash % 64), relaxed);
   count_conflict(key);
 }
 
-void ContentionTracker::record_decline(WallTime time) {
-  pause_deadline_.store(time + decline_pause, relaxed);
+// The time of an old snapshot never shortens it.
+void HotKeyTable::HotKey::extend_lifetime(WallTime time) {
+  if (deadline.load(relaxed) < time + hot_key_lifetime) {
+    deadline.store(time + hot_key_lifetime, relaxed);
+  }
 }
 
-bool ContentionTracker::renew_if_hot(std::string_view key, WallTime time) {
+HotKeyTable::HotKey* HotKeyTable::find_slot(std::string_view key, WallTime time) {
   const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
   HotKey& slot = hot_keys_[hash % slot_count];
   std::atomic<std::uint64_t>& used_bits = used_slot_bits_[hash % slot_count / 64];
   const std::uint64_t bit = std::uint64_t{1} << (hash % 64);
   if ((used_bits.load(relaxed) & bit) == 0) {
-    return false;
+    return nullptr;
   }
   if (slot.deadline.load(relaxed) < time) {
     used_bits.fetch_and(~bit, relaxed);
-    return false;
+    return nullptr;
   }
-  if (slot.hash.load(relaxed) != hash || time < pause_deadline_.load(relaxed)) {
-    return false;
+  return slot.hash.load(relaxed) == hash ? &slot : nullptr;
+}
+
+bool HotKeyTable::renew_if_hot(std::string_view key, WallTime time) {
+  HotKey* slot = find_slot(key, time);
+  if (slot != nullptr) {
+    slot->extend_lifetime(time);
   }
-  slot.deadline.store(time + hot_key_lifetime, relaxed);
-  return true;
+  return slot != nullptr;
 }
 
 // The Misra-Gries summary: a count is too low by at most 1/129 of all conflicts.
-void ContentionTracker::count_conflict(std::string_view key) {
+void HotKeyTable::count_conflict(std::string_view key) {
   const std::scoped_lock lock(mutex_);
   if (const auto found = std::ranges::find(conflict_counts_, key, &KeyConflictCount::key);
       found != conflict_counts_.end()) {
@@ -64,7 +71,7 @@ void ContentionTracker::count_conflict(std::string_view key) {
   }
 }
 
-std::vector<KeyConflictCount> ContentionTracker::get_most_conflicting_keys() const {
+std::vector<KeyConflictCount> HotKeyTable::get_most_conflicting_keys() const {
   std::unique_lock lock(mutex_);
   std::vector<KeyConflictCount> counts = conflict_counts_;
   lock.unlock();

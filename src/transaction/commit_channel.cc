@@ -1,8 +1,8 @@
+#include "transaction/commit_channel.h"
+
 #include <utility>
 
 #include "replication/replica.h"
-#include "transaction/commit_channel.h"
-#include "transaction/transaction_manager.h"
 
 namespace quorate {
 namespace {
@@ -44,7 +44,8 @@ class ReplicaChannel final : public CommitChannel {
 
 }  // namespace
 
-TransactionManager::TransactionManager(Replica& replica, Storage& storage)
-    : TransactionManager(std::make_unique<ReplicaChannel>(replica), storage) {}
+std::unique_ptr<CommitChannel> make_replica_channel(Replica& replica) {
+  return std::make_unique<ReplicaChannel>(replica);
+}
 
 }  // namespace quorate

@@ -1,0 +1,176 @@
+#include "sql/session/replay_log.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/codec.h"
+#include "runtime/fiber.h"
+#include "sql/functions/volatile_results.h"
+#include "sql/types/storage_encoding.h"
+#include "transaction/limits.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t initial_entry_capacity = 2;
+constexpr std::size_t max_entry_count = 1024;
+constexpr std::size_t initial_values_capacity = 127;
+constexpr std::size_t initial_request_capacity = 511;
+
+std::size_t estimate_encoded_size(std::span<const Value> values) {
+  std::size_t size = values.size_bytes();
+  for (const Value& value : values) {
+    size += value.get_heap_size();
+  }
+  return size;
+}
+
+}  // namespace
+
+void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
+                             absl::FunctionRef<ResultSummary()> run_query) {
+  Transaction& transaction = *environment_.get_context().transaction;
+  const bool has_room =
+      entries_.size() < max_entry_count &&
+      values_.size() + estimate_encoded_size(portal.parameters) <= max_replay_size;
+  const CommandId command = !is_disabled_ && has_room && !portal.statement->literal_context
+                                ? transaction.begin_traced_command()
+                                : no_command;
+  if (command == no_command) {
+    run_query();
+    return;
+  }
+  EvaluationContext& evaluation = environment_.get_evaluation();
+  Entry entry{.command = command,
+              .statement = portal.statement,
+              .settings = environment_.share_settings(),
+              .statement_time = evaluation.statement_time,
+              .max_row_count = max_row_count,
+              .parameters_offset = values_.size(),
+              .output_begin = channel_.get_output_position(),
+              .result_formats = portal.result_formats};
+  values_.reserve(initial_values_capacity);
+  for (const Value& value : portal.parameters) {
+    append_stored_value(values_, value);
+  }
+  entry.calls_offset = values_.size();
+
+  bool is_replayable = false;
+  VolatileCallRecorder recorder(values_, max_replay_size);
+  evaluation.volatile_call_handler = &recorder;
+  const absl::Cleanup end_command = [&] {
+    evaluation.volatile_call_handler = nullptr;
+    transaction.end_traced_command(is_replayable);
+  };
+  entry.result = run_query();
+  // set_config() would not take effect in a replay.
+  is_replayable =
+      values_.size() <= max_replay_size && entry.settings == environment_.share_settings();
+  entry.end_offset = values_.size();
+  entry.output_end = channel_.get_output_position();
+  entries_.reserve(initial_entry_capacity);
+  entries_.push_back(std::move(entry));
+}
+
+// The allocator gives the next transaction of this thread the same memory, still in the cache. By
+// this session's next transaction it would have left it.
+void ReplayLog::clear_entries() {
+  entries_ = std::vector<Entry>();
+  std::string().swap(values_);
+  is_disabled_ = false;
+}
+
+void ReplayLog::prefetch_entries() const {
+  add_fiber_working_set(entries_.data(),
+                        std::min(entries_.size(), initial_entry_capacity) * sizeof(Entry));
+}
+
+std::optional<std::string> ReplayLog::encode_commands(const CommandList& commands) {
+  if (is_disabled_) {
+    return std::nullopt;
+  }
+  std::string encoded;
+  encoded.reserve(initial_request_capacity);
+  Encoder encoder(encoded);
+  encoder(ReplayHeader{environment_.get_catalog().get_version(),
+                       environment_.get_evaluation().transaction_time});
+  const std::string_view values = values_;
+  const Settings* settings = nullptr;
+  for (Entry& entry : entries_) {
+    const bool is_selected = std::ranges::binary_search(commands, entry.command);
+    const bool is_received = entry.output_begin < channel_.get_flushed_position();
+    entry.awaits_result = is_selected && !is_received;
+    if (!is_selected) {
+      continue;
+    }
+    if ((is_received && !entry.settings->replays_transactions) ||
+        encoded.size() > max_replay_size) {
+      return std::nullopt;
+    }
+    const std::string changed_settings =
+        std::exchange(settings, entry.settings.get()) == entry.settings.get()
+            ? std::string()
+            : encode(settings->session_role_oid, settings->role_oid, settings->values);
+    encoder(ReplayedStatement{
+        .settings = changed_settings,
+        .text = entry.statement->text,
+        .parameter_types = entry.statement->plan->parameter_types,
+        .parameters = values.substr(0, entry.calls_offset).substr(entry.parameters_offset),
+        .max_row_count = entry.max_row_count,
+        .statement_time = entry.statement_time,
+        .volatile_calls = values.substr(0, entry.end_offset).substr(entry.calls_offset),
+        .received_result = is_received ? std::optional(entry.result) : std::nullopt});
+  }
+  return encoded;
+}
+
+void ReplayLog::replace_output(std::string_view replay_result) {
+  const auto first_entry = std::ranges::find_if(entries_, &Entry::awaits_result);
+  if (first_entry == entries_.end()) {
+    return;
+  }
+  const std::uint64_t base_position = first_entry->output_begin;
+  const std::string old_output = channel_.retract_output(base_position);
+  Decoder results(replay_result);
+  std::size_t kept_offset = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.awaits_result) {
+      channel_.restore_output(std::string_view(old_output)
+                                  .substr(0, entry.output_begin - base_position)
+                                  .substr(kept_offset));
+      kept_offset = entry.output_end - base_position;
+      ReplayedResult result;
+      results(result);
+      send_result(entry, result);
+    }
+  }
+  channel_.restore_output(std::string_view(old_output).substr(kept_offset));
+}
+
+void ReplayLog::send_result(const Entry& entry, const ReplayedResult& result) {
+  const Plan& plan = *entry.statement->plan;
+  if (plan.returns_rows) {
+    const absl::Cleanup restore_settings = [this, settings = environment_.share_settings()] {
+      environment_.use_settings(settings);
+    };
+    environment_.use_settings(entry.settings);
+    std::vector<Value> row(plan.columns.size());
+    std::string_view encoded_rows = result.rows;
+    for (std::uint64_t index = 0; index < result.row_count; ++index) {
+      std::ranges::generate(row, [&encoded_rows] { return read_stored_value(encoded_rows); });
+      channel_.send_row(row, {plan.columns, entry.result_formats}, environment_.get_evaluation());
+    }
+    if (entry.max_row_count != 0 && result.row_count == entry.max_row_count) {
+      channel_.send_portal_suspended();
+      return;
+    }
+  }
+  std::string tag;
+  append_command_tag(tag, plan.command, result.row_count);
+  channel_.send_command_complete(tag);
+}
+
+}  // namespace quorate::sql

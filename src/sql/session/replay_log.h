@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/session/client_channel.h"
+#include "sql/session/portal.h"
+#include "sql/session/replayed_statement.h"
+#include "sql/session/statement_environment.h"
+#include "transaction/options.h"
+
+namespace quorate::sql {
+
+// The queries of the current transaction, with all that the sequencer needs to run them again. Not
+// thread-safe.
+class ReplayLog final : public CommandEncoder {
+ public:
+  ReplayLog(StatementEnvironment& environment, ClientChannel& channel)
+      : environment_(environment), channel_(channel) {}
+
+  // Calls `run_query`, which runs `portal` in the attached transaction and sends its result.
+  void record_query(const Portal& portal, std::uint32_t max_row_count,
+                    absl::FunctionRef<ResultSummary()> run_query);
+  // Whether `run_query` must compute ResultSummary::row_digest.
+  [[nodiscard]] bool requires_digests() const {
+    return !is_disabled_ && environment_.get_settings().replays_transactions;
+  }
+  // The transaction has done something that the log does not describe.
+  void disable_replay() { is_disabled_ = true; }
+  // For the next transaction.
+  void clear_entries();
+  // See add_fiber_working_set().
+  void prefetch_entries() const;
+
+  std::optional<std::string> encode_commands(const CommandList& commands) override;
+  // Replaces the buffered results of the commands that were encoded last.
+  void replace_output(std::string_view replay_result);
+
+ private:
+  struct Entry {
+    CommandId command = no_command;
+    StatementPointer statement;
+    std::shared_ptr<const Settings> settings;
+    WallTime statement_time;
+    std::uint32_t max_row_count = 0;
+    // In values_: its parameters, followed by its volatile calls.
+    std::size_t parameters_offset = 0;
+    std::size_t calls_offset = 0;
+    std::size_t end_offset = 0;
+    // The output positions of its rows and CommandComplete.
+    std::uint64_t output_begin = 0;
+    std::uint64_t output_end = 0;
+    FormatList result_formats;
+    ResultSummary result;
+    // The latest replay returns a new result for it.
+    bool awaits_result = false;
+  };
+
+  void send_result(const Entry& entry, const ReplayedResult& result);
+
+  StatementEnvironment& environment_;
+  ClientChannel& channel_;
+  // Ascending by command.
+  std::vector<Entry> entries_;
+  std::string values_;
+  bool is_disabled_ = false;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,152 @@
+#include "sql/session/statement_replayer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/codec.h"
+#include "sql/executor/execution.h"
+#include "sql/functions/volatile_results.h"
+#include "sql/session/replayed_statement.h"
+#include "sql/types/storage_encoding.h"
+#include "transaction/limits.h"
+
+namespace quorate::sql {
+namespace {
+
+// Counted in encoded bytes.
+constexpr std::size_t max_cached_settings_size = std::size_t{256} << 10U;
+
+StatementPointer plan_statement(StatementEnvironment& environment,
+                                const ReplayedStatement& statement) {
+  StatementPointer compiled =
+      environment.find_cached_statement(statement.text, statement.parameter_types);
+  if (!compiled) {
+    compiled = environment.parse_single_statement(statement.text, statement.parameter_types);
+  }
+  if (compiled->kind != StatementKind::query) {
+    throw DecodeError("a replayed statement is not a query");
+  }
+  environment.plan_statement(compiled);
+  if (compiled->plan->parameter_types != statement.parameter_types) {
+    throw DecodeError("a replayed statement has other parameter types");
+  }
+  return compiled;
+}
+
+// Appends a ReplayedResult to `results` unless the client has one. Returns false to decline.
+bool run_statement(StatementEnvironment& environment, const ReplayedStatement& statement,
+                   const std::shared_ptr<const Plan>& plan, std::string& results) {
+  absl::InlinedVector<Value, 16> parameters;
+  std::string_view encoded_parameters = statement.parameters;
+  while (parameters.size() < statement.parameter_types.size()) {
+    parameters.push_back(read_stored_value(encoded_parameters));
+  }
+  EvaluationContext& evaluation = environment.get_evaluation();
+  VolatileCallPlayer player(statement.volatile_calls);
+  evaluation.statement_time = statement.statement_time;
+  evaluation.volatile_call_handler = &player;
+  const absl::Cleanup remove_player = [&] { evaluation.volatile_call_handler = nullptr; };
+
+  Execution execution(plan, parameters, environment.get_context());
+  ResultSummary summary;
+  std::string rows;
+  while ((statement.max_row_count == 0 || summary.row_count < statement.max_row_count) &&
+         execution.next()) {
+    ++summary.row_count;
+    environment.get_context().check_interrupts();
+    if (statement.received_result) {
+      summary.row_digest = extend_digest(summary.row_digest, execution.get_row());
+      continue;
+    }
+    for (const Value& value : execution.get_row()) {
+      append_stored_value(rows, value);
+    }
+    if (results.size() + rows.size() > max_replay_size) {
+      return false;
+    }
+  }
+  if (!plan->returns_rows) {
+    summary.row_count = execution.get_row_count();
+  }
+  if (!statement.received_result) {
+    Encoder{results}(ReplayedResult{summary.row_count, rows});
+  }
+  return !player.has_remaining_calls() && statement.received_result.value_or(summary) == summary;
+}
+
+}  // namespace
+
+// The origin's look-ups in the catalog are certified with the retained commands, so a plan that
+// differs from the origin's never commits.
+std::optional<std::string> StatementReplayer::execute_commands(
+    Transaction& transaction, std::string_view commands, absl::FunctionRef<void()> check_budget) {
+  std::unique_ptr<StatementEnvironment> environment = take_environment();
+  const absl::Cleanup release_environment = [&] {
+    environment->get_schema().finish_rollback();
+    environment->detach_transaction();
+    environment->get_evaluation().check_interrupts = nullptr;
+    idle_environments_.push_back(std::move(environment));
+  };
+  Decoder decoder(commands);
+  ReplayHeader header;
+  decoder(header);
+  environment->get_evaluation().check_interrupts = check_budget;
+  environment->get_evaluation().transaction_time = header.transaction_time;
+  environment->attach_transaction(transaction);
+  const bool has_origins_catalog =
+      environment->get_catalog().get_version() == header.catalog_version;
+
+  std::string results;
+  for (ReplayedStatement statement; !decoder.is_at_end();) {
+    decoder(statement);
+    if (!statement.settings.empty()) {
+      if (const auto& settings = decode_settings(statement.settings);
+          settings != environment->share_settings()) {
+        environment->use_settings(settings);
+      }
+    }
+    const StatementPointer compiled = plan_statement(*environment, statement);
+    // The origin formats new rows with its own catalog.
+    const bool is_formattable =
+        has_origins_catalog || statement.received_result ||
+        std::ranges::none_of(compiled->plan->columns, depends_on_catalog, &ResultColumn::type);
+    if (!is_formattable || !run_statement(*environment, statement, compiled->plan, results)) {
+      return std::nullopt;
+    }
+  }
+  environment->get_schema().run_deferred_checks();
+  return results;
+}
+
+std::unique_ptr<StatementEnvironment> StatementReplayer::take_environment() {
+  if (idle_environments_.empty()) {
+    return std::make_unique<StatementEnvironment>(engine_);
+  }
+  std::unique_ptr<StatementEnvironment> environment = std::move(idle_environments_.back());
+  idle_environments_.pop_back();
+  return environment;
+}
+
+const std::shared_ptr<const Settings>& StatementReplayer::decode_settings(
+    std::string_view encoded) {
+  if (const auto cached = settings_by_encoding_.find(encoded);
+      cached != settings_by_encoding_.end()) {
+    return cached->second;
+  }
+  auto settings = std::make_shared<Settings>();
+  decltype(Settings::values) values;
+  Decoder{encoded}(settings->session_role_oid, settings->role_oid, values);
+  for (const auto& [name, value] : values) {
+    assign_setting(*settings, name, value);
+  }
+  cached_settings_size_ += encoded.size();
+  if (cached_settings_size_ > max_cached_settings_size) {
+    settings_by_encoding_.clear();
+    cached_settings_size_ = encoded.size();
+  }
+  return settings_by_encoding_.emplace(encoded, std::move(settings)).first->second;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/session/statement_environment.h"
+#include "transaction/replay_executor.h"
+
+namespace quorate::sql {
+
+// Runs the statements of a ReplayLog on the sequencer. It declines those that fail, that need the
+// origin's session, or whose received result or volatile calls come out differently.
+class StatementReplayer final : public ReplayExecutor {
+ public:
+  explicit StatementReplayer(Engine::State& engine) : engine_(engine) {}
+
+  std::optional<std::string> execute_commands(Transaction& transaction, std::string_view commands,
+                                              absl::FunctionRef<void()> check_budget) override;
+
+ private:
+  [[nodiscard]] std::unique_ptr<StatementEnvironment> take_environment();
+  [[nodiscard]] const std::shared_ptr<const Settings>& decode_settings(std::string_view encoded);
+
+  Engine::State& engine_;
+  // Created on the executing thread, whose plan cache they use.
+  std::vector<std::unique_ptr<StatementEnvironment>> idle_environments_;
+  std::map<std::string, std::shared_ptr<const Settings>, std::less<>> settings_by_encoding_;
+  std::size_t cached_settings_size_ = 0;
+};
+
+}  // namespace quorate::sql

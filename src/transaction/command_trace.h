@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "certification/write_set.h"
+#include "transaction/options.h"
+
+namespace quorate {
+
+// False for the catalog, sequences and the expiry history.
+[[nodiscard]] bool is_row_key(std::string_view key);
+
+// Which rows each command of a transaction has read and written, its own writes included. Commands
+// that share no written row are independent, so one can be replayed without the other.
+class CommandTrace {
+ public:
+  enum class AccessKind : std::uint8_t { uncertified_read, certified_read, write };
+  struct Access {
+    CommandId command = no_command;
+    AccessKind kind = AccessKind::write;
+    CertifiedRead keys;
+  };
+  using AccessPredicate = absl::FunctionRef<bool(const Access&)>;
+
+  // Call before the first access. The trace disables itself beyond max_command_trace_size, and at a
+  // write of anything but a row.
+  void enable_recording() { is_enabled_ = true; }
+  [[nodiscard]] bool is_enabled() const { return is_enabled_; }
+
+  // Accesses outside these calls belong to no_command, which is never replayed.
+  CommandId begin_command();
+  void end_command(bool is_replayable, WritePosition end_position);
+  // The commands that saw or made the undone writes can no longer be replayed.
+  void roll_back_to(WritePosition savepoint);
+  void record_access(AccessKind kind, const CertifiedRead& keys) {
+    if (is_enabled_) {
+      append_access(kind, keys);
+    }
+  }
+
+  // Calls `predicate` with each access until it returns true, and returns whether it did.
+  bool find_access(AccessPredicate predicate) const;
+  // Returns the commands that have an access for which `predicate` holds, and all that depend on
+  // them or that they depend on.
+  [[nodiscard]] CommandList find_related_commands(AccessPredicate predicate) const;
+  // The same, without those that are related to a command that cannot be replayed.
+  [[nodiscard]] CommandList find_replayable_commands(AccessPredicate predicate) const;
+  [[nodiscard]] CommandId get_last_command() const {
+    return static_cast<CommandId>(commands_.size());
+  }
+
+ private:
+  struct Command {
+    bool is_replayable = false;
+    WritePosition end_position;
+  };
+
+  void append_access(AccessKind kind, const CertifiedRead& keys);
+  // By command: the representative of all commands that are related to it.
+  [[nodiscard]] CommandList group_commands() const;
+  [[nodiscard]] CommandList select_groups(AccessPredicate predicate, bool requires_replay) const;
+
+  bool is_enabled_ = false;
+  CommandId current_command_ = no_command;
+  // Command n has index n - 1.
+  absl::InlinedVector<Command, 4> commands_;
+  // Encoded.
+  std::string accesses_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,161 @@
+#include "transaction/commit_driver.h"
+
+#include <stdexcept>
+#include <utility>
+
+#include "common/random.h"
+#include "transaction/commit_protocol.h"
+#include "transaction/interruptible_wait.h"
+#include "transaction/limits.h"
+#include "transaction/reservations.h"
+#include "transaction/revalidator.h"
+#include "transaction/snapshot_reads.h"
+
+namespace quorate {
+namespace {
+
+std::optional<StagingOptions> choose_staging(const CommitRequest& request) {
+  const Workspace& workspace = request.workspace;
+  if (workspace.writes.get_encoded_size() <=
+      (workspace.allows_revalidation ? staging_threshold : max_direct_mutations_size)) {
+    return std::nullopt;
+  }
+  return StagingOptions{
+      .stage_id = generate_random_id(),
+      .expiry = request.services.storage.get_snapshot()->get_timestamp() + fragment_lifetime};
+}
+
+class CommitDriver {
+ public:
+  CommitDriver(const CommitRequest& request, const CommitOptions& options)
+      : services_(request.services),
+        workspace_(request.workspace),
+        client_(request.client),
+        staging_(choose_staging(request)),
+        protocol_(workspace_, services_.hot_keys, options, staging_),
+        reservation_(services_, workspace_, client_, request.start_time, submission_time_) {}
+  CommitDriver(const CommitDriver&) = delete;
+  CommitDriver& operator=(const CommitDriver&) = delete;
+  // If the cleanup fails too, the fragments expire.
+  ~CommitDriver() {
+    if (std::optional<WriteSet> cleanup = protocol_.make_fragment_cleanup()) {
+      services_.channel->submit_write_set(*std::move(cleanup), [](const Outcome&) {});
+    }
+  }
+
+  CommitResult run_protocol() {
+    const AdmissionPermit permit =
+        staging_
+            ? nullptr
+            : services_.admission->acquire_permit(workspace_.writes.get_encoded_size(), client_);
+    reservation_.wait_for_reserved_keys();
+    while (!result_) {
+      CommitProtocol::Action action;
+      const auto take_action = [&] { action = protocol_.take_action(); };
+      // Large writes may have been spilled to files.
+      staging_ ? run_on_reader_thread(take_action) : take_action();
+      std::visit([this](auto& alternative) { perform_action(alternative); }, action);
+    }
+    return *std::move(result_);
+  }
+
+ private:
+  void perform_action(CommitProtocol::SubmitFragments& action) {
+    throw_if_interrupted(client_);
+    // Committed fragments have taken half of their space.
+    const std::size_t total_size = workspace_.writes.get_encoded_size();
+    services_.admission->require_disk_space(total_size - std::min(staged_size_, total_size) / 2,
+                                            workspace_.adds_rows);
+    staged_size_ += action.write_set.mutations.size();
+    const AdmissionPermit permit =
+        services_.admission->acquire_permit(action.write_set.mutations.size(), client_);
+    protocol_.handle_outcome(wait_for_auxiliary_outcome(client_, [&](OutcomeCallback callback) {
+      services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
+    }));
+  }
+
+  void perform_action(CommitProtocol::SubmitCommit& action) {
+    await_commit([&](OutcomeCallback callback) {
+      services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
+    });
+  }
+
+  void perform_action(CommitProtocol::SubmitReplay& action) {
+    ++services_.counters.forwarded_count;
+    await_commit([&](OutcomeCallback callback) {
+      services_.channel->submit_forwarded_request(std::move(action.request), std::move(callback));
+    });
+  }
+
+  void perform_action(const CommitProtocol::Revalidate& action) {
+    throw_if_interrupted(client_);
+    ++services_.counters.revalidation_count;
+    if (!revalidator_) {
+      revalidator_ =
+          std::make_unique<Revalidator>(workspace_, services_.storage, *services_.channel, client_);
+    }
+    protocol_.handle_outcome(revalidator_->decide_outcome(action.reads));
+  }
+
+  void perform_action(CommitProtocol::LockKeys& action) {
+    // A few round trips usually suffice. This much is lost if the origin dies.
+    constexpr Duration timeout = std::chrono::milliseconds(500);
+    if (!reservation_.is_held()) {
+      reservation_.reserve_keys({.keys = std::move(action.keys), .timeout = timeout});
+    }
+    protocol_.handle_outcome({});
+  }
+
+  void perform_action(CommitProtocol::Finish& action) {
+    Outcome& outcome = action.outcome;
+    throw_if_unavailable(outcome.kind);
+    if (outcome.kind == OutcomeKind::conflict) {
+      throw_conflict(std::move(outcome));
+    }
+    if (outcome.kind != OutcomeKind::committed) {
+      throw std::logic_error("the sequencer declined the write-set as malformed");
+    }
+    services_.counters.count_commit(SystemClock().get_monotonic_time() - submission_time_);
+    result_ = {outcome.sequence_number,
+               action.is_replayed ? std::optional(std::move(outcome.result)) : std::nullopt};
+  }
+
+  void await_commit(const auto& submit) {
+    if (std::exchange(has_submitted_, true) || staging_) {
+      throw_if_interrupted(client_);
+    }
+    protocol_.handle_outcome(wait_for_commit_outcome(client_, submit));
+  }
+
+  [[noreturn]] void throw_conflict(Outcome outcome) {
+    ConflictError conflict(std::move(outcome.verdict.conflicting_key),
+                           outcome.verdict.winning_sequence_number,
+                           workspace_.snapshot->get_sequence_number());
+    conflict.barrier_sequence_number = outcome.sequence_number;
+    conflict.is_key_hot = protocol_.was_conflicting_key_hot();
+    conflict.was_staged = staging_.has_value();
+    ++services_.counters.conflict_count;
+    reservation_.record_loss(conflict.key);
+    throw ConflictError(std::move(conflict));
+  }
+
+  TransactionServices& services_;
+  Workspace& workspace_;
+  TransactionClient* client_;
+  const MonotonicTime submission_time_ = SystemClock().get_monotonic_time();
+  const std::optional<StagingOptions> staging_;
+  CommitProtocol protocol_;
+  CommitReservation reservation_;
+  std::unique_ptr<Revalidator> revalidator_;
+  std::size_t staged_size_ = 0;
+  bool has_submitted_ = false;
+  std::optional<CommitResult> result_;
+};
+
+}  // namespace
+
+CommitResult drive_commit(const CommitRequest& request, const CommitOptions& options) {
+  return CommitDriver(request, options).run_protocol();
+}
+
+}  // namespace quorate

@@ -1,0 +1,125 @@
+#pragma once
+
+// The parameters and results of Transaction and TransactionManager.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/identifiers.h"
+#include "common/time.h"
+#include "transaction/transaction_client.h"
+
+namespace quorate {
+
+enum class IsolationLevel : std::uint8_t { serializable, snapshot };
+
+// Decides which concurrent commits make this transaction abort.
+enum class ReadIntent : std::uint8_t {
+  // Certified, except in a command that only reads, of a transaction that is not serializable.
+  plain,
+  // Certified only when serializable: the search for the rows to change, on a snapshot that
+  // includes every commit acknowledged before the command began.
+  search,
+  // Certified at every level, outside a command too: unique checks, the search for referencing
+  // rows.
+  certified,
+  // For foreign-key references, at every level: if the row is found, only its removal conflicts.
+  // Same as `certified` for an absent row and for scans.
+  existence,
+  uncertified,
+};
+
+// Which of the transaction's own writes a read sees.
+enum class Visibility : std::uint8_t {
+  statement_start,  // those before the current statement: scans
+  latest,           // all: constraint checks
+};
+
+struct ReadMode {
+  ReadIntent intent = ReadIntent::plain;
+  Visibility visibility = Visibility::statement_start;
+};
+
+// A point in the transaction's sequence of writes.
+struct WritePosition {
+  std::uint32_t write_count = 0;
+};
+
+// What Transaction::confirm_reads() checks.
+enum class ConfirmationScope : std::uint8_t {
+  transaction,
+  // Ignores the commands that the last one does not depend on, which a replay may yet repair.
+  last_command,
+};
+
+struct TransactionOptions {
+  IsolationLevel isolation_level = IsolationLevel::serializable;
+  // The snapshot includes every commit acknowledged, on any node, before begin() was called.
+  bool is_linearizable = false;
+  // If not zero, an applied entry that serves as the barrier of a linearizable transaction, in
+  // place of a new one. The snapshot includes every commit acknowledged before its submission.
+  SequenceNumber barrier_sequence_number;
+  // Permits reading the last consistent prefix outside the primary component.
+  bool allows_stale_reads = false;
+  // Outside the primary component, begin() then throws NotPrimaryError instead of NotSyncedError.
+  bool starts_with_write = false;
+  // A snapshot that is too old for the conflict index is normally validated against the stored
+  // rows, in which the removal of an absent key leaves no trace. A transaction that must lose to
+  // such a removal clears this, and then gets ConflictError instead.
+  bool allows_revalidation = true;
+  // Ends the waits of begin() and of the transaction if it is interrupted. May be null; otherwise
+  // it must outlive them.
+  TransactionClient* client = nullptr;
+  // After a ConflictError, the transaction is run again on this node. If it keeps losing, commit()
+  // reserves the contended keys before it throws, and other commits of those keys wait briefly.
+  bool is_retried_by_client = false;
+  // Records which command uses which row, for CommitOptions::replay_policy.
+  bool is_replayable = false;
+  ConfirmationScope confirmation_scope = ConfirmationScope::transaction;
+  // Set by the sequencer for a replay.
+  bool is_forwarded = false;
+};
+
+// Numbers the replayable commands of one transaction, from 1.
+using CommandId = std::uint32_t;
+inline constexpr CommandId no_command = 0;
+using CommandList = absl::InlinedVector<CommandId, 16>;
+
+// The layer that runs commands, as a commit sees it.
+class CommandEncoder {
+ public:
+  virtual ~CommandEncoder() = default;
+  // Returns what ReplayExecutor needs to run the ascending `commands`, or nullopt if it cannot.
+  virtual std::optional<std::string> encode_commands(const CommandList& commands) = 0;
+};
+
+// When a commit has the sequencer run the transaction's contended commands again.
+enum class ReplayPolicy : std::uint8_t {
+  never,
+  // A key that the transaction certifies is in the HotKeyTable.
+  if_hot,
+  // Also after a conflict.
+  if_hot_or_conflicting,
+  always,
+};
+
+struct CommitOptions {
+  ReplayPolicy replay_policy = ReplayPolicy::never;
+  // May be null only with ReplayPolicy::never.
+  CommandEncoder* command_encoder = nullptr;
+  // The client stops waiting after this, so the sequencer drops a replay that it has not yet run.
+  Duration replay_timeout = Duration::max();
+};
+
+struct CommitResult {
+  // Zero if there was nothing to certify.
+  SequenceNumber sequence_number;
+  // From ReplayExecutor, if the commands that were encoded last committed in place of their first
+  // execution.
+  std::optional<std::string> replay_result;
+};
+
+}  // namespace quorate

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/storage.h"
+#include "transaction/admission_queue.h"
+#include "transaction/commit_channel.h"
+#include "transaction/hot_key_table.h"
+#include "transaction/loss_table.h"
+#include "transaction/reservation_table.h"
+#include "transaction/statistics.h"
+#include "transaction/write_memory.h"
+
+namespace quorate {
+
+// What the transactions of one node share. Every member is thread-safe.
+struct TransactionServices {
+  std::unique_ptr<CommitChannel> channel;
+  Storage& storage;
+  HotKeyTable hot_keys;
+  ReservationTable reservations;
+  LossTable losses;
+  WriteMemoryPool write_memory;
+  std::shared_ptr<AdmissionQueue> admission = std::make_shared<AdmissionQueue>();
+  TransactionCounters counters;
+};
+
+}  // namespace quorate
