@@ -77,6 +77,10 @@ bool EpollLoop::watch_descriptor(int descriptor, std::uint32_t events,
   return epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
+void EpollLoop::unwatch_descriptor(int descriptor) const {
+  epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
 void EpollLoop::stop() {
   if (!thread_.joinable()) {
     return;

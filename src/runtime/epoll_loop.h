@@ -40,6 +40,7 @@ class EpollLoop : public Executor {
   // Events already fetched may still arrive after the close, so destroy `handler` in a task.
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events,
                                       DescriptorHandler& handler) const;
+  void unwatch_descriptor(int descriptor) const;
 
   // Joins the thread after the running task. Pending and later tasks never run; the destructor
   // destroys them. Idempotent. Precondition: !is_current_thread().

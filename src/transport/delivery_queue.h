@@ -23,7 +23,7 @@ class DeliveryQueue : public std::enable_shared_from_this<DeliveryQueue> {
   // On the protocol thread. Without a receiver, messages are dropped.
   void set_receiver(Network::Receiver receiver) { receiver_ = std::move(receiver); }
 
-  // On the network thread. Pushed messages are delivered after the next flush().
+  // By one thread at a time. Pushed messages are delivered after the next flush().
   [[nodiscard]] bool is_full(Channel channel) const;
   void push_message(NodeId sender, Channel channel, SharedBytes message);
   void flush();
@@ -39,7 +39,7 @@ class DeliveryQueue : public std::enable_shared_from_this<DeliveryQueue> {
 
   Executor& protocol_executor_;
   std::array<std::atomic<std::size_t>, channel_count> byte_counts_{};
-  std::vector<Delivery> unflushed_;  // Network thread.
+  std::vector<Delivery> unflushed_;
   std::mutex mutex_;
   std::vector<Delivery> pending_;  // Guarded by mutex_. A task is posted whenever it is not empty.
   std::vector<Delivery> delivering_;  // Protocol thread.

@@ -40,6 +40,10 @@ class MessageRouter {
   [[nodiscard]] Message unwrap_message(NodeId sender, Channel channel, SharedBytes message);
   // Call it before DatagramProtocol::transmit_packets(). Also bypasses forwarders that have failed.
   void forward_messages(MonotonicTime now);
+  // True if a stream message has had several destinations since about `time`.
+  [[nodiscard]] bool has_broadcast_since(MonotonicTime time) const {
+    return period_start_time_ >= time;
+  }
 
  private:
   struct RetainedMessage {

@@ -32,19 +32,23 @@ constexpr Duration log_interval = 10s;
 constexpr int max_unconfirmed_key_count = 4;
 // Draining the socket first keeps a stalled thread from mistaking its backlog for silence.
 constexpr int max_receive_call_count = 8;
+// From this rate of sent and received bytes on, the protocol thread no longer serves the socket.
+constexpr std::uint64_t max_shared_bytes_per_second = std::uint64_t{64} << 20U;
+// It does so again after this long at a lower rate. An idle sequencer broadcasts more often.
+constexpr Duration dedicated_thread_hold_time = 2s;
 
 MonotonicTime get_current_time() {
   return SystemClock().get_monotonic_time();
 }
 
 // Connects DatagramProtocol to a socket, to keys from the ConnectionService, and to the protocol
-// thread. Unless marked otherwise, members belong to the network thread, loop_.
+// thread. Unless marked otherwise, members are guarded by cycle_mutex_.
 class UdpPeerNetwork final : public PeerNetwork,
                              ProtocolOutput,
                              ConnectionService::Listener,
                              DescriptorHandler {
  public:
-  UdpPeerNetwork(PeerNetworkOptions options, Executor& protocol_executor)
+  UdpPeerNetwork(PeerNetworkOptions options, EpollLoop& protocol_executor)
       : local_node_(std::move(options.local_node)),
         protocol_executor_(protocol_executor),
         admin_handler_(std::make_shared<AdminHandler>(std::move(options.admin_handler))),
@@ -89,7 +93,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     outbox_.push_back({{destinations.begin(), destinations.end()}, channel, std::move(message)});
     if (!std::exchange(is_cycle_posted_, true)) {
       lock.unlock();
-      loop_.post([this] { run_posted_cycle(); });
+      post_cycle();
     }
   }
 
@@ -108,7 +112,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     }
     new_peers_ = std::move(peers);
     has_peer_list_ = true;
-    loop_.post([this] { transmit_packets(); });
+    loop_.post([this] { run_cycle(); });
   }
 
   void set_cluster_version(ClusterVersion version) override { cluster_version_ = version; }
@@ -215,6 +219,7 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void post_link_task(NodeId peer, auto task) {
     loop_.post([this, peer, task = std::move(task)] {
+      const std::lock_guard lock(cycle_mutex_);
       if (const auto position = links_.find(peer); position != links_.end()) {
         task(position->second);
         transmit_packets();
@@ -225,6 +230,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   // ProtocolOutput.
 
   void send_packet(NodeId next_hop, std::string_view header, std::string_view body) override {
+    interval_byte_count_ += header.size() + body.size();
     links_.at(next_hop).keys.send_packet(header, body, *socket_);
   }
   bool can_accept_messages(Channel channel) override { return !deliveries_->is_full(channel); }
@@ -240,19 +246,47 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void handle_events(std::uint32_t /*events*/) override { run_cycle(); }
 
-  void run_posted_cycle() {
-    run_cycle();
-    const std::lock_guard lock(mutex_);
-    is_cycle_posted_ = !outbox_.empty();
-    if (is_cycle_posted_) {
-      loop_.post([this] { run_posted_cycle(); });
-    }
+  void post_cycle() {
+    serving_loop_.load()->post([this] {
+      if (loop_.is_current_thread()) {
+        run_cycle();
+      } else {
+        // The protocol's step has already gathered these messages.
+        const std::lock_guard lock(cycle_mutex_);
+        transmit_packets();
+      }
+      const std::lock_guard lock(mutex_);
+      is_cycle_posted_ = !outbox_.empty();
+      if (is_cycle_posted_) {
+        post_cycle();
+      }
+    });
   }
 
   void run_cycle() {
-    cycle_limiter_.wait_for_next_cycle();
+    const std::lock_guard lock(cycle_mutex_);
+    if (serving_loop_.load()->is_current_thread()) {
+      cycle_limiter_.wait_for_next_cycle();
+    }
     receive_packets();
     transmit_packets();
+  }
+
+  void select_serving_loop(MonotonicTime now) {
+    const double seconds = to_seconds(now - next_statistics_time_ + statistics_interval);
+    if (static_cast<double>(std::exchange(interval_byte_count_, 0)) >=
+        max_shared_bytes_per_second * seconds) {
+      heavy_traffic_time_ = now;
+    }
+    const MonotonicTime hold_start_time = now - dedicated_thread_hold_time;
+    EpollLoop& loop =
+        heavy_traffic_time_ >= hold_start_time || router_.has_broadcast_since(hold_start_time)
+            ? loop_
+            : protocol_executor_;
+    if (&loop != serving_loop_ &&
+        loop.watch_descriptor(socket_->get_descriptor(), EPOLLIN, *this)) {
+      serving_loop_.exchange(&loop)->unwatch_descriptor(socket_->get_descriptor());
+    }
   }
 
   void receive_packets() {
@@ -269,6 +303,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   }
 
   void handle_datagram(std::span<char> datagram, MonotonicTime arrival_time, MonotonicTime now) {
+    interval_byte_count_ += datagram.size();
     if (datagram.size() > max_datagram_byte_count) {
       return;
     }
@@ -349,6 +384,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   void publish_state(MonotonicTime now) {
     const bool is_statistics_due = now >= next_statistics_time_;
     if (is_statistics_due) {
+      select_serving_loop(now);
       next_statistics_time_ = now + statistics_interval;
       cycle_limiter_.set_round_trip_time(protocol_.get_majority_round_trip_time());
     }
@@ -397,10 +433,12 @@ class UdpPeerNetwork final : public PeerNetwork,
   // Any thread.
   const PeerAddress local_node_;
   const BootId boot_id_ = BootId{generate_random_id()};
-  Executor& protocol_executor_;
+  EpollLoop& protocol_executor_;
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
   std::unique_ptr<ConnectionService> connections_;
+  // Watches the socket and sends the outbox. Timers and handshakes always use loop_.
+  std::atomic<EpollLoop*> serving_loop_ = &loop_;
   std::atomic<ClusterVersion> cluster_version_ = ClusterVersion::v1;
 
   // Guarded by mutex_.
@@ -411,6 +449,8 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::vector<OutboundMessage> outbox_;
   bool is_cycle_posted_ = false;
 
+  // Locked before mutex_.
+  std::mutex cycle_mutex_;
   std::optional<UdpSocket> socket_;
   DatagramProtocol protocol_;
   MessageRouter router_{protocol_};
@@ -419,13 +459,15 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::vector<OutboundMessage> taken_messages_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   MonotonicTime next_statistics_time_;
+  std::uint64_t interval_byte_count_ = 0;
+  MonotonicTime heavy_traffic_time_;
   EpollLoop loop_{"peer-udp"};
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::start(PeerNetworkOptions options,
-                                                                Executor& protocol_executor) {
+                                                                EpollLoop& protocol_executor) {
   const Identity expected{options.cluster_name, CertificateRole::node, options.local_node.name};
   const Identity& identity = options.credentials->get_identity();
   if (identity != expected) {

@@ -8,7 +8,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "common/executor.h"
+#include "runtime/epoll_loop.h"
 #include "transport/admin.h"
 #include "transport/network.h"
 #include "transport/tls_credentials.h"
@@ -43,13 +43,15 @@ struct LinkStatistics {
   std::string last_error;
 };
 
-// The production Network: mutually authenticated, encrypted links, served by a thread of its own.
+// The production Network: mutually authenticated, encrypted links. A thread of its own serves
+// them on the sequencer and under heavy traffic. Otherwise the protocol thread does, which saves
+// two wake-ups per message (journal/commit-pipeline.md).
 class PeerNetwork : public Network {
  public:
   // Binds the peer address. May be called on any thread. `protocol_executor` must outlive the
-  // result. Destroy the result on that executor's thread or after that thread has stopped.
+  // result. Stop that executor before destroying the result.
   static absl::StatusOr<std::unique_ptr<PeerNetwork>> start(PeerNetworkOptions options,
-                                                            Executor& protocol_executor);
+                                                            EpollLoop& protocol_executor);
 
   // One element per peer. Thread-safe.
   [[nodiscard]] virtual std::vector<LinkStatistics> get_link_statistics() const = 0;

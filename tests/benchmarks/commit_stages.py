@@ -1,0 +1,68 @@
+#!/usr/bin/python3
+"""Adds the scenario `stages` to measure.py: where commits wait, at --rate and during a failover."""
+
+import statistics
+import time
+
+import measure
+
+STAGES = ["submission", "ordering", "log_write", "quorum", "apply"]
+# After --duration seconds, the sequencer is killed for the first of these times. The load then
+# continues for the second.
+DOWNTIME_SECONDS = 4
+REJOIN_SECONDS = 10
+
+
+def compute_stage_milliseconds(before, after):
+    """Returns each stage's mean. A release without the histograms gives zeros."""
+
+    def get_increase(suffix, stage):
+        name = f'quorate_commit_stage_seconds_{suffix}{{stage="{stage}"}}'
+        return after.get(name, 0) - before.get(name, 0)
+
+    return [
+        round(1000 * get_increase("sum", stage) / max(get_increase("count", stage), 1), 2)
+        for stage in STAGES
+    ]
+
+
+def measure_stages(options):
+    with measure.create_cluster(options) as cluster:
+        duration = options.duration + DOWNTIME_SECONDS + REJOIN_SECONDS
+        load = measure.start_quorate_load(options, cluster, duration=duration)
+        sequencer = cluster.find_sequencer()
+        before = {node: node.get_metrics() for node in cluster.nodes}
+        time.sleep(options.duration)
+        after = {node: node.get_metrics() for node in cluster.nodes}
+        sequencer.kill_process()
+        time.sleep(DOWNTIME_SECONDS)
+        cluster.start_nodes([sequencer])
+        report = measure.collect_report(load)
+
+        def sum_increases(name):
+            return sum(after[node][name] - before[node][name] for node in cluster.nodes)
+
+        steady_seconds = report["seconds"][: options.duration - 1]
+        cpu_seconds = sum_increases("process_cpu_seconds_total")
+        east = cluster.nodes[0]
+        measure.record_result(
+            options,
+            "stages",
+            p50_ms=round(statistics.median(each["p50_ms"] for each in steady_seconds), 2),
+            p99_ms=round(statistics.median(each["p99_ms"] for each in steady_seconds), 1),
+            worst_p99_ms=round(max(each["p99_ms"] for each in steady_seconds)),
+            cpu_us=round(1e6 * cpu_seconds / options.duration / options.rate),
+            east_ms=compute_stage_milliseconds(before[east], after[east]),
+            sequencer_ms=compute_stage_milliseconds(before[sequencer], after[sequencer]),
+            false_elections=round(sum_increases("quorate_epoch") / len(cluster.nodes)),
+            gap_ms=report["longest_commit_gap_ms"],
+            later_p99_ms=[
+                round(each["p99_ms"] or 0) for each in report["seconds"][options.duration - 1 :]
+            ],
+            steal_ms=round(report["steal_ms_per_second"]),
+        )
+
+
+if __name__ == "__main__":
+    measure.SCENARIOS["stages"] = measure_stages
+    measure.main()
