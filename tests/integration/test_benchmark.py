@@ -11,11 +11,12 @@ from postgres_server import run_postgres
 SMALL_RUN = ["--duration", 3, "--warmup", 0, "--connections", 12, "--parcels", 2000, "--json"]
 
 
-def test_evening_sort_runs_unchanged_on_postgresql():
+@pytest.mark.parametrize("workload", ["evening-sort", "trailer-sort"])
+def test_workload_runs_unchanged_on_postgresql(workload):
     with run_postgres() as connection_string:
         address = "{host}:{port}".format(**psycopg.conninfo.conninfo_to_dict(connection_string))
         arguments = ["--node", address, "--rate", 500, "--retention", 2, *SMALL_RUN]
-        result = run_program("quorate-bench", "evening-sort", *arguments)
+        result = run_program("quorate-bench", workload, *arguments)
     report = json.loads(result.stdout)
     assert report["check"]["status"] == "passed"
     assert report["writes"]["count"] > 0 and report["writes"]["failure_count"] == 0
@@ -28,6 +29,17 @@ def test_hot_row_has_no_visible_abort(cluster):
     report = json.loads(run_program("quorate-bench", "hot-row", *arguments).stdout)
     assert report["writes"]["count"] > 0 and report["writes"]["abort_count"] == 0
     rows = cluster.nodes[0].execute_sql("SELECT n FROM depots WHERE id = 1")
+    assert rows == [(report["writes"]["count"],)]
+
+
+@pytest.mark.sanitizer
+def test_replayed_blocks_on_one_trailer_all_count(cluster, monkeypatch):
+    monkeypatch.setenv("PGOPTIONS", "-c quorate.replay_transactions=on")
+    arguments = ["--directory", cluster.directory, "--closed-loop", "--trailers", 1, *SMALL_RUN]
+    report = json.loads(run_program("quorate-bench", "trailer-sort", *arguments).stdout)
+    assert report["check"]["status"] == "passed"
+    assert report["writes"]["count"] > report["writes"]["abort_count"]
+    rows = cluster.nodes[0].execute_sql("SELECT parcel_count FROM trailers")
     assert rows == [(report["writes"]["count"],)]
 
 

@@ -34,6 +34,7 @@ enum class Statement : std::uint8_t {
   insert_reroute,   // identifier, parcel, old route, new route, timestamp
   increment_depot,  // depot
   delete_events,    // first parcel, end parcel, cutoff timestamp
+  load_trailer,     // trailer; prepared only for trailer-sort
 };
 
 struct Call {

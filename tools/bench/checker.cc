@@ -10,6 +10,7 @@
 
 #include "bench/bulk.h"
 #include "bench/initial_events.h"
+#include "bench/trailer_sort.h"
 
 namespace quorate::bench {
 namespace {
@@ -91,6 +92,10 @@ class Checker {
                 &Checker::check_reroutes, totals);
     check_table(endpoint, {{1, options_.depot_count + 1}}, &Checker::check_depots, totals);
     check_table(endpoint, split_parcel_ids(options_), &Checker::check_parcels, totals);
+    if (options_.workload == Workload::trailer_sort) {
+      check_table(endpoint, {{1, options_.trailer_count + 1}}, &Checker::check_trailer_totals,
+                  totals);
+    }
     return totals;
   }
 
@@ -156,6 +161,10 @@ class Checker {
                          });
     check_row_count("depots", range, findings);
     return findings;
+  }
+
+  Findings check_trailer_totals(BlockingConnection& connection, KeyRange /*range*/) {
+    return {.violations = check_trailers(options_, ledger_.get_trailer_counts(), connection)};
   }
 
   using Identity = std::pair<std::int64_t, std::int64_t>;
@@ -291,12 +300,18 @@ void read_initial_counters(const Options& options, const Backend& backend, Ledge
         }
       });
   run_bulk_jobs(backend, options.endpoints, 1, 1, [&](BlockingConnection& connection, auto) {
-    connection.run_query(
-        fmt::format("SELECT id, n FROM depots WHERE id <= {}", options.depot_count),
-        [&](Columns columns) {
-          ledger.get_depot_counts().set_initial_value(parse_integer(columns[0]),
-                                                      parse_integer(columns[1]));
-        });
+    const auto read_counters = [&](const std::string& query, CounterBounds& counters) {
+      connection.run_query(query, [&](Columns columns) {
+        counters.set_initial_value(parse_integer(columns[0]), parse_integer(columns[1]));
+      });
+    };
+    read_counters(fmt::format("SELECT id, n FROM depots WHERE id <= {}", options.depot_count),
+                  ledger.get_depot_counts());
+    if (options.workload == Workload::trailer_sort) {
+      read_counters(fmt::format("SELECT id, parcel_count FROM trailers WHERE id <= {}",
+                                options.trailer_count),
+                    ledger.get_trailer_counts());
+    }
   });
 }
 

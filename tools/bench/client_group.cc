@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-constexpr int protocol_version = 2;
+constexpr int protocol_version = 3;
 constexpr Duration connect_timeout = 60s;
 constexpr Duration connect_interval = 100ms;
 // Longer than the network's delay, so that every client learns the start time before it passes.

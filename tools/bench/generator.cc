@@ -5,6 +5,7 @@ namespace {
 
 constexpr double parcel_exponent = 0.6;
 constexpr double depot_exponent = 1.1;
+constexpr double trailer_exponent = 1.1;
 constexpr double reads_per_write = 0.1;
 constexpr double events_per_retention_batch = 100;
 
@@ -34,6 +35,7 @@ Generator::Generator(const Options& options, const Schedule& schedule, std::size
       random_(options.seed * 65536 + compute_stream_index(options, worker_index)),
       parcel_ranks_(options.parcel_count, parcel_exponent),
       depot_ranks_(options.depot_count, depot_exponent),
+      trailer_ranks_(options.trailer_count, trailer_exponent),
       arrival_gap_microseconds_(compute_arrivals_per_microsecond(options)),
       next_serial_number_(schedule.get_first_serial_number() +
                           static_cast<std::int64_t>(compute_stream_index(options, worker_index))),
@@ -64,6 +66,9 @@ std::size_t Generator::draw_home_node_index() {
 }
 
 TransactionType Generator::draw_type() {
+  if (options_.workload == Workload::trailer_sort) {
+    return TransactionType::block_scan;
+  }
   if (options_.workload != Workload::evening_sort) {
     return options_.workload == Workload::scan ? TransactionType::scan
                                                : TransactionType::depot_counter;
@@ -114,6 +119,9 @@ Transaction Generator::draw_transaction(std::size_t home_node_index, MonotonicTi
                                : static_cast<std::int32_t>(depot_ranks_.draw_rank(random_));
     transaction.status = static_cast<std::int32_t>(1 + random_() % status_count);
     transaction.route_id = static_cast<std::int32_t>(1 + random_() % route_count);
+  }
+  if (transaction.type == TransactionType::block_scan) {
+    transaction.trailer_id = static_cast<std::int32_t>(trailer_ranks_.draw_rank(random_));
   }
   return transaction;
 }

@@ -67,6 +67,7 @@ class Generator {
   std::mt19937_64 random_;
   ZipfDistribution parcel_ranks_;
   ZipfDistribution depot_ranks_;
+  ZipfDistribution trailer_ranks_;
   std::exponential_distribution<double> arrival_gap_microseconds_;
   double next_arrival_microseconds_ = 0;
   std::int64_t next_serial_number_;

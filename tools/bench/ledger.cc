@@ -48,12 +48,17 @@ Ledger::Ledger(const Options& options)
       scan_counts_(options.parcel_count),
       reroute_counts_(options.parcel_count),
       depot_counts_(options.depot_count),
+      trailer_counts_(options.trailer_count),
       worker_rows_(options.thread_count) {}
 
 void Ledger::record_write(std::size_t worker_index, const Transaction& transaction,
                           bool is_acknowledged) {
   WorkerRows& rows = worker_rows_[worker_index];
   switch (transaction.type) {
+    case TransactionType::block_scan:
+      trailer_counts_.add_increment(transaction.trailer_id, is_acknowledged);
+      depot_counts_.add_increment(transaction.depot_id, is_acknowledged);
+      [[fallthrough]];
     case TransactionType::scan:
       scan_counts_.add_increment(transaction.parcel_id, is_acknowledged);
       rows.events.push_back({transaction.parcel_id, transaction.serial_number,
@@ -112,6 +117,7 @@ LedgerRecord Ledger::take_record() {
   return {scan_counts_.list_increments(),
           reroute_counts_.list_increments(),
           depot_counts_.list_increments(),
+          trailer_counts_.list_increments(),
           take_events(),
           take_reroutes(),
           get_last_discarded_serial_number(),
@@ -123,6 +129,7 @@ void Ledger::merge_record(const LedgerRecord& record) {
   scan_counts_.add_increments(record.scans);
   reroute_counts_.add_increments(record.reroutes);
   depot_counts_.add_increments(record.depots);
+  trailer_counts_.add_increments(record.trailers);
   worker_rows_.push_back({{record.event_rows.begin(), record.event_rows.end()},
                           {record.reroute_rows.begin(), record.reroute_rows.end()},
                           record.last_discarded_serial_number});

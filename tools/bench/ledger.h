@@ -66,6 +66,7 @@ struct LedgerRecord {
   CounterIncrements scans;
   CounterIncrements reroutes;
   CounterIncrements depots;
+  CounterIncrements trailers;
   std::vector<InsertedRow> event_rows;
   std::vector<InsertedRow> reroute_rows;
   std::int64_t last_discarded_serial_number = 0;
@@ -73,8 +74,8 @@ struct LedgerRecord {
   std::vector<std::string> violations;
 
   void serialize(auto& archive) {
-    archive(scans, reroutes, depots, event_rows, reroute_rows, last_discarded_serial_number,
-            violation_count, violations);
+    archive(scans, reroutes, depots, trailers, event_rows, reroute_rows,
+            last_discarded_serial_number, violation_count, violations);
   }
 };
 
@@ -92,6 +93,7 @@ class Ledger {
   CounterBounds& get_scan_counts() { return scan_counts_; }
   CounterBounds& get_reroute_counts() { return reroute_counts_; }
   CounterBounds& get_depot_counts() { return depot_counts_; }
+  CounterBounds& get_trailer_counts() { return trailer_counts_; }
 
   // These require that the workers have stopped. Rows are sorted by identity.
   std::vector<InsertedRow> take_events();
@@ -115,6 +117,7 @@ class Ledger {
   CounterBounds scan_counts_;
   CounterBounds reroute_counts_;
   CounterBounds depot_counts_;
+  CounterBounds trailer_counts_;
   std::vector<WorkerRows> worker_rows_;
   std::mutex violation_mutex_;
   std::uint64_t violation_count_ = 0;

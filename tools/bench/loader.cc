@@ -9,6 +9,7 @@
 #include "bench/bulk.h"
 #include "bench/generator.h"
 #include "bench/initial_events.h"
+#include "bench/trailer_sort.h"
 
 namespace quorate::bench {
 namespace {
@@ -94,6 +95,9 @@ void load_tables(const Options& options, const Backend& backend) {
       depots += fmt::format("{}\t0\n", id);
     }
     connection.load_rows("depots", depots);
+    if (options.workload == Workload::trailer_sort) {
+      load_trailers(options, connection);
+    }
     events.write_parameters(connection);
   });
   wait_for_replication(options, backend);

@@ -82,8 +82,9 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   add_choice_option(app, "workload", options.workload,
                     {{"evening-sort", Workload::evening_sort},
                      {"scan", Workload::scan},
+                     {"trailer-sort", Workload::trailer_sort},
                      {"hot-row", Workload::hot_row}},
-                    "The full mix, scans alone, or increments of one row")
+                    "The full mix, scans alone or in blocks, or increments of one row")
       ->required();
   auto* servers = app.add_option_group("Servers");
   servers->add_option("--directory", arguments.directory, "A cluster made by `quorate dev up`");
@@ -128,6 +129,9 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
       "--no-failover", [&options] { options.has_failover = false; },
       "Clients wait for their own node instead of using another");
   app.add_option("--parcels", options.parcel_count)->check(CLI::Range(1, 2'000'000'000));
+  app.add_option("--trailers", options.trailer_count,
+                 "For trailer-sort, which drops the table trailers")
+      ->check(CLI::Range(1, 100'000));
   app.add_option("--events-per-parcel", options.events_per_parcel,
                  "Events to load first; --retention then defaults to the time in which as many "
                  "arrive at --rate")

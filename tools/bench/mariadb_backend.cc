@@ -10,6 +10,7 @@
 
 #include "bench/backend.h"
 #include "bench/network_namespace.h"
+#include "bench/trailer_sort.h"
 
 namespace quorate::bench {
 namespace {
@@ -48,7 +49,16 @@ std::string format_request(const Request& request, bool is_in_transaction) {
     case Statement::rollback:
       return "ROLLBACK";
     case Statement::insert_event:
-      return format_call("scan_parcel", call, 6);
+      return request.size() == 1 ? fmt::format("INSERT INTO scan_events VALUES ({})",
+                                               fmt::join(call.parameters, ","))
+                                 : format_call("scan_parcel", call, 6);
+    case Statement::update_parcel:
+      return fmt::format(
+          "UPDATE parcels SET status = {1}, depot_id = {2}, scan_count = scan_count + 1 "
+          "WHERE id = {0}",
+          call.parameters[0], call.parameters[1], call.parameters[2]);
+    case Statement::load_trailer:
+      return format_trailer_update(std::to_string(call.parameters[0]));
     case Statement::select_parcel:
       return format_call(is_in_transaction ? "lock_parcel" : "track_parcel", call, 1);
     case Statement::update_route:

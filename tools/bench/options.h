@@ -25,7 +25,7 @@ struct Endpoint {
 };
 
 enum class Protocol : std::uint8_t { postgres, mariadb };
-enum class Workload : std::uint8_t { evening_sort, scan, hot_row };
+enum class Workload : std::uint8_t { evening_sort, scan, trailer_sort, hot_row };
 enum class RetentionMode : std::uint8_t { batched_delete, row_expiry, none };
 
 struct Options {
@@ -54,6 +54,7 @@ struct Options {
 
   std::int64_t parcel_count = 10'000'000;
   std::int64_t depot_count = 300;
+  std::int64_t trailer_count = 3000;
   // Loaded before the run; see InitialEvents.
   std::int64_t events_per_parcel = 0;
   RetentionMode retention_mode = RetentionMode::batched_delete;

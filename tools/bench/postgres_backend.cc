@@ -8,6 +8,7 @@
 
 #include "bench/backend.h"
 #include "bench/network_namespace.h"
+#include "bench/trailer_sort.h"
 
 namespace quorate::bench {
 namespace {
@@ -25,6 +26,7 @@ struct StatementDefinition {
 
 // Indexed by Statement.
 const std::vector<StatementDefinition>& get_statement_definitions() {
+  static const std::string trailer_update = format_trailer_update("$1");
   static const std::vector<StatementDefinition> definitions = {
       {"begin", "BEGIN ISOLATION LEVEL SERIALIZABLE", {}},
       {"commit", "COMMIT", {}},
@@ -56,6 +58,7 @@ const std::vector<StatementDefinition>& get_statement_definitions() {
       {"delete_events",
        "DELETE FROM scan_events WHERE parcel_id >= $1 AND parcel_id < $2 AND scanned_at < $3",
        {int8_oid, int8_oid, timestamptz_oid}},
+      {"load_trailer", trailer_update.c_str(), {int4_oid}},
   };
   return definitions;
 }
@@ -110,11 +113,13 @@ std::int64_t read_binary_int4(const PGresult* result, int column_index) {
 
 class PostgresAsyncConnection final : public AsyncConnection {
  public:
-  explicit PostgresAsyncConnection(ConnectionHandle connection)
+  PostgresAsyncConnection(ConnectionHandle connection, Workload workload)
       : connection_(std::move(connection)) {
     PGconn* handle = connection_.get();
     PQenterPipelineMode(handle);
-    for (const StatementDefinition& definition : get_statement_definitions()) {
+    const std::span definitions = get_statement_definitions();
+    for (const StatementDefinition& definition :
+         definitions.first(definitions.size() - (workload == Workload::trailer_sort ? 0 : 1))) {
       PQsendPrepare(handle, definition.name, definition.sql,
                     static_cast<int>(definition.parameter_types.size()),
                     definition.parameter_types.data());
@@ -280,7 +285,7 @@ class PostgresBackend final : public Backend {
 
   [[nodiscard]] std::unique_ptr<AsyncConnection> connect_async(
       const Endpoint& endpoint) const override {
-    return std::make_unique<PostgresAsyncConnection>(open_connection(endpoint));
+    return std::make_unique<PostgresAsyncConnection>(open_connection(endpoint), options_.workload);
   }
 
   [[nodiscard]] std::unique_ptr<BlockingConnection> connect_blocking(

@@ -3,19 +3,36 @@
 #include "common/assert.h"
 
 namespace quorate::bench {
+namespace {
+
+constexpr std::size_t block_scan_step_count = 6;
+
+}  // namespace
 
 Request build_request(const Transaction& transaction) {
   const std::int64_t parcel_id = transaction.parcel_id;
   const std::int64_t timestamp = transaction.timestamp.time_since_epoch().count();
   const Call select_parcel{Statement::select_parcel, {parcel_id}};
   const Call select_events{Statement::select_events, {parcel_id}};
+  const Call insert_event{Statement::insert_event,
+                          {parcel_id, transaction.device_id, transaction.serial_number,
+                           transaction.depot_id, transaction.status, timestamp}};
+  const Call update_parcel{Statement::update_parcel,
+                           {parcel_id, transaction.status, transaction.depot_id}};
   switch (transaction.type) {
     case TransactionType::scan:
     case TransactionType::resend:
-      return {{Statement::insert_event,
-               {parcel_id, transaction.device_id, transaction.serial_number, transaction.depot_id,
-                transaction.status, timestamp}},
-              {Statement::update_parcel, {parcel_id, transaction.status, transaction.depot_id}}};
+      return {insert_event, update_parcel};
+    case TransactionType::block_scan: {
+      const std::array<Call, block_scan_step_count> steps = {
+          Call{Statement::begin},
+          insert_event,
+          update_parcel,
+          Call{Statement::load_trailer, {transaction.trailer_id}},
+          Call{Statement::increment_depot, {transaction.depot_id}},
+          Call{Statement::commit}};
+      return {steps.at(transaction.step_index)};
+    }
     case TransactionType::reroute:
       switch (transaction.step_index) {
         case 0:
@@ -46,6 +63,9 @@ Request build_request(const Transaction& transaction) {
 }
 
 bool is_final_step(const Transaction& transaction) {
+  if (transaction.type == TransactionType::block_scan) {
+    return transaction.step_index == block_scan_step_count - 1;
+  }
   return transaction.type != TransactionType::reroute || transaction.step_index == 3;
 }
 

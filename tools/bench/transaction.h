@@ -11,6 +11,7 @@ namespace quorate::bench {
 
 enum class TransactionType : std::uint8_t {
   scan,
+  block_scan,
   resend,
   reroute,
   depot_counter,
@@ -20,8 +21,14 @@ enum class TransactionType : std::uint8_t {
 };
 
 // Indexed by TransactionType.
-inline constexpr std::array<std::string_view, 7> transaction_type_names = {
-    "scan", "resend", "reroute", "depot_counter", "tracking", "linearizable_tracking", "retention"};
+inline constexpr std::array<std::string_view, 8> transaction_type_names = {"scan",
+                                                                           "block_scan",
+                                                                           "resend",
+                                                                           "reroute",
+                                                                           "depot_counter",
+                                                                           "tracking",
+                                                                           "linearizable_tracking",
+                                                                           "retention"};
 
 // Whether the type counts toward the rate and the latency of writing transactions.
 constexpr bool is_counted_write(TransactionType type) {
@@ -48,6 +55,7 @@ struct Transaction {
   WallTime timestamp;
   std::int32_t device_id = 0;
   std::int32_t depot_id = 0;
+  std::int32_t trailer_id = 0;
   std::int32_t status = 0;
   std::int32_t route_id = 0;
   // For a reroute, what it read. For a linearizable read, the least that it may return.

@@ -26,6 +26,13 @@ Verdict interpret_success(Transaction& transaction, const Reply& reply, bool may
   switch (transaction.type) {
     case TransactionType::scan:
       return require_row_count(complete_with_write, transaction, reply, 2);
+    case TransactionType::block_scan:
+      if (is_final_step(transaction)) {
+        return {complete_with_write};
+      }
+      return transaction.step_index++ == 0
+                 ? Verdict{send_next_step}
+                 : require_row_count(send_next_step, transaction, reply, 1);
     case TransactionType::resend:
       return may_have_expired ? Verdict{complete_with_write}
                               : make_violation(complete_with_write, transaction,

@@ -77,7 +77,7 @@ void Worker::run_schedule(const Schedule& schedule) {
 
 void Worker::enqueue_transaction(const Transaction& transaction) {
   ++outstanding_count_;
-  scan_count_ += transaction.type == TransactionType::scan ? 1 : 0;
+  scan_count_ += transaction.type <= TransactionType::block_scan ? 1 : 0;
   queues_[transaction.home_node_index].push_back(transaction);
 }
 
