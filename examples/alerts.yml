@@ -91,6 +91,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Rows have not expired on {{ $labels.instance }} since a restore. Run `quorate expiry resume`."
+      - alert: QuorateOldSnapshot
+        expr: quorate_oldest_snapshot_age_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction on {{ $labels.instance }} keeps old data; see pg_stat_activity."
+      # A node forgets these two times when it restarts, so the rules look back.
+      - alert: QuorateArchiveLagging
+        expr: time() - (max(max_over_time(quorate_archive_timestamp_seconds[1d])) > 0) > 300
+        labels: {severity: critical}
+        annotations:
+          summary: The archive lacks more than 5 minutes of commits.
+      - alert: QuorateBackupOld
+        expr: time() - max(max_over_time(quorate_backup_timestamp_seconds[8d])) > 8 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: No backup was taken in 8 days.
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -1,6 +1,6 @@
 include(GNUInstallDirs)
 
-install(FILES quorate@.service DESTINATION lib/systemd/system)
+install(FILES quorate@.service quorate-archive@.service DESTINATION lib/systemd/system)
 install(FILES quorate.sysctl DESTINATION lib/sysctl.d RENAME 60-quorate.conf)
 install(FILES quorate.1 quorate-bench.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples

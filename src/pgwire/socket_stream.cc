@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "runtime/fiber.h"
+#include "runtime/wait_event.h"
 #include "sql/session/client_channel.h"
 
 namespace quorate::pgwire {
@@ -115,6 +116,7 @@ void SocketStream::write_all(std::string_view bytes) {
   while (!bytes.empty()) {
     const std::size_t byte_count = write_available(bytes);
     if (byte_count == 0) {
+      const WaitScope wait(WaitEvent::client_write);
       wait_for_event();
     }
     bytes.remove_prefix(byte_count);
@@ -123,6 +125,7 @@ void SocketStream::write_all(std::string_view bytes) {
 }
 
 void SocketStream::wait_until_readable() {
+  const WaitScope wait(WaitEvent::client_read);
   while (!is_readable_) {
     wait_for_event();
   }

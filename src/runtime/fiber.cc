@@ -24,6 +24,7 @@
 #include "common/prefetch.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/thread_allocations.h"
+#include "runtime/wait_event.h"
 
 #if defined(__has_feature)
 #define QUORATE_HAS_FEATURE(feature) __has_feature(feature)
@@ -119,6 +120,7 @@ class Fiber {
     working_set_count_ = 0;
     time_slice_ = {};
     allocated_size_ = 0;
+    wait_event_destination = nullptr;
   }
 
   void add_working_set(const void* address, std::size_t size) {
@@ -193,6 +195,8 @@ class Fiber {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] Executor& get_executor() const { return *executor_; }
   [[nodiscard]] const char* get_stack_bottom() const { return stack_bottom_; }
+
+  std::atomic<WaitEvent>* wait_event_destination = nullptr;
 
  private:
   [[noreturn]] static void run_bodies(context::transfer_t transfer) noexcept {
@@ -332,6 +336,16 @@ void yield_fiber() {
   }
 }
 
+std::atomic<WaitEvent>* get_wait_event_destination() {
+  return current_fiber != nullptr ? current_fiber->wait_event_destination : nullptr;
+}
+
+void set_wait_event_destination(std::atomic<WaitEvent>* destination) {
+  if (current_fiber != nullptr) {
+    current_fiber->wait_event_destination = destination;
+  }
+}
+
 std::int64_t get_fiber_allocated_size() {
   return current_fiber != nullptr ? current_fiber->get_allocated_size() : 0;
 }
@@ -368,6 +382,7 @@ bool check_time_slice() {
   Fiber* fiber = current_fiber;
   TimeSlice& slice = fiber->get_time_slice();
   slice.run_time += slice.check_time - slice.start_time;
+  const WaitScope wait(WaitEvent::time_slice);
   if (EpollLoop* loop = EpollLoop::get_current()) {
     loop->post_long_task(slice.run_time, [fiber] { resume_fiber(*fiber); });
     fiber->switch_out();

@@ -31,6 +31,9 @@ class AdminService {
   void handle_request(const std::string& bytes, AdminResponder responder);
   // Joins the service's thread. Requests that need it get no response from then on.
   void stop() { thread_.stop(); }
+  [[nodiscard]] BackupStatistics get_backup_statistics() const {
+    return backup_source_.get_statistics();
+  }
 
  private:
   void serve_request(const StatusRequest& request, AdminResponder responder) const;

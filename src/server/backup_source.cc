@@ -34,8 +34,9 @@ absl::StatusOr<BackupDescription> BackupSource::begin_backup() {
     return checkpoint.status();
   }
   const CheckpointManifest& manifest = (*checkpoint)->get_manifest();
-  checkpoints_.emplace(manifest.checkpoint_id,
-                       OpenCheckpoint{*checkpoint, clock_.get_monotonic_time()});
+  checkpoints_.emplace(
+      manifest.checkpoint_id,
+      OpenCheckpoint{*checkpoint, clock_.get_monotonic_time(), clock_.get_wall_time()});
   return BackupDescription{replica_.get_status().view.cluster_id, manifest};
 }
 
@@ -54,6 +55,9 @@ absl::StatusOr<std::string> BackupSource::read_backup(const ReadBackupRequest& r
   open.checkpoint->release_prefix(request.offset);
   absl::StatusOr<std::string> chunk = open.checkpoint->read_chunk(request.offset, chunk_size);
   if (!chunk.ok() || request.offset + chunk->size() == total_size) {
+    if (chunk.ok()) {
+      backup_time_ = open.creation_time;
+    }
     checkpoints_.erase(iterator);
   }
   return chunk;
@@ -67,8 +71,17 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
   }
   replica_.pin_log(request.first_sequence_number);
   last_log_read_time_ = clock_.get_monotonic_time();
-  return read_committed_batches(log_, storage_.get_applied_state().position,
-                                request.first_sequence_number);
+  const LogPosition applied = storage_.get_applied_state().position;
+  absl::StatusOr<SharedBytes> bytes =
+      read_committed_batches(log_, applied, request.first_sequence_number);
+  // The archiver has synced every entry before the one that it requests.
+  if (const auto batch = bytes.ok() ? Batch::parse_prefix(*bytes) : std::nullopt) {
+    archive_time_ = batch->get_header().timestamp;
+  } else if (request.first_sequence_number > applied.sequence_number &&
+             replica_.get_state() == NodeState::synced) {
+    archive_time_ = clock_.get_wall_time();
+  }
+  return bytes;
 }
 
 void BackupSource::release_abandoned_resources() {

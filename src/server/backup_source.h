@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -14,6 +15,14 @@ namespace quorate {
 absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition applied,
                                                    SequenceNumber first_sequence_number);
 
+// What this process has served. Both times are zero until it has.
+struct BackupStatistics {
+  // When the latest complete backup began.
+  WallTime backup_time;
+  // The archive holds every commit before this time.
+  WallTime archive_time;
+};
+
 // Serves checkpoints and applied log entries to `quorate backup` and `quorate archive`. Methods
 // block on the disk. Not thread-safe.
 class BackupSource {
@@ -26,11 +35,14 @@ class BackupSource {
   absl::StatusOr<SharedBytes> read_log(const ReadLogRequest& request);
   // Releases the checkpoints and the log pin of clients that have gone. Call it periodically.
   void release_abandoned_resources();
+  // Thread-safe.
+  [[nodiscard]] BackupStatistics get_statistics() const { return {backup_time_, archive_time_}; }
 
  private:
   struct OpenCheckpoint {
     std::shared_ptr<Checkpoint> checkpoint;
     MonotonicTime last_use_time;
+    WallTime creation_time;
   };
 
   Replica& replica_;
@@ -40,6 +52,8 @@ class BackupSource {
   // By checkpoint_id. Concurrent backups of an idle node may share an identifier.
   std::multimap<std::uint64_t, OpenCheckpoint> checkpoints_;
   std::optional<MonotonicTime> last_log_read_time_;
+  std::atomic<WallTime> backup_time_;
+  std::atomic<WallTime> archive_time_;
 };
 
 }  // namespace quorate

@@ -164,6 +164,10 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.engine.request_memory_size);
   metrics.add_value("quorate_prepared_memory_bytes", "Memory of prepared statements",
                     report.engine.prepared_memory_size);
+  const WallTime current_time = SystemClock().get_wall_time();
+  metrics.add_value("quorate_oldest_snapshot_age_seconds",
+                    "Age of the oldest client transaction that holds a snapshot",
+                    current_time - report.engine.oldest_snapshot_time.value_or(current_time));
   metrics.add_value("quorate_connections", "Open SQL connections",
                     report.sql_server.open_connection_count);
   metrics.add_value("quorate_accepted_connections_total", "SQL connections accepted",
@@ -185,6 +189,12 @@ void add_storage_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.storage.pending_compaction_byte_count);
   metrics.add_value("quorate_storage_stall_seconds_total", "Time that applying waited for the disk",
                     report.storage.stall_duration);
+  metrics.add_value("quorate_backup_timestamp_seconds",
+                    "Start of the latest backup that this process has served, or 0",
+                    report.backups.backup_time.time_since_epoch());
+  metrics.add_value("quorate_archive_timestamp_seconds",
+                    "Time up to which this process knows the archive to be complete, or 0",
+                    report.backups.archive_time.time_since_epoch());
   metrics.add_value("quorate_checksum_agreements_total", "Comparisons that agreed with a quorum",
                     report.verifier.agreement_count);
   metrics.add_value("quorate_checksum_mismatches_total",

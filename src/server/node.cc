@@ -156,6 +156,9 @@ void Node::start_services() {
   const std::filesystem::path temporary_directory = data_directory_.reset_temporary_directory();
   transaction_manager_->set_write_memory_limit(resources_.get_write_memory(), temporary_directory);
   sql::EngineOptions engine_options{
+      .node_index = static_cast<std::int32_t>(
+          std::ranges::find(configuration_.nodes, node_.name, &NodeConfiguration::name) -
+          configuration_.nodes.begin()),
       .slow_query_threshold = settings.slow_query_threshold,
       .plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
       .query_memory_size = resources_.get_query_memory(),
@@ -248,6 +251,7 @@ NodeReport Node::collect_report() const {
           .verifier = verifier_->get_statistics(),
           .is_row_expiry_paused =
               data_directory_.get_storage().get_snapshot()->get_expiry_pause_time() != no_expiry,
+          .backups = admin_service_->get_backup_statistics(),
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget};
 }

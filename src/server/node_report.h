@@ -5,6 +5,7 @@
 
 #include "pgwire/sql_server.h"
 #include "replication/status.h"
+#include "server/backup_source.h"
 #include "server/verifier.h"
 #include "sql/session/engine.h"
 #include "transaction/admission_queue.h"
@@ -26,6 +27,7 @@ struct NodeReport {
   SqlServerStatistics sql_server;
   VerifierStatistics verifier;
   bool is_row_expiry_paused = false;
+  BackupStatistics backups;
   WallTime certificate_expiry_time;
   std::uint64_t memory_budget = 0;
 };

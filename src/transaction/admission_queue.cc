@@ -7,6 +7,7 @@
 
 #include "runtime/one_shot_event.h"
 #include "transaction/errors.h"
+#include "runtime/wait_event.h"
 
 namespace quorate {
 namespace {
@@ -48,6 +49,7 @@ AdmissionPermit AdmissionQueue::wait_for_permit(std::size_t byte_count, Transact
     return nullptr;
   }
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
+  const WaitScope wait(WaitEvent::admission);
   Waiter waiter{.byte_count = byte_count};
   const auto entry = waiters_.emplace(virtual_time_ + byte_count, &waiter);
   for (admit_waiters(); !waiter.admission.is_signaled(); admit_waiters()) {

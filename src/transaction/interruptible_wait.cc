@@ -116,6 +116,7 @@ bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* clien
     event.wait();
     return true;
   }
+  const WaitScope scope(WaitEvent::lock);
   Wait wait{event, *client};
   if (Fiber* fiber = get_current_fiber()) {
     thread_local WaitList list;

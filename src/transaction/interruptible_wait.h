@@ -10,6 +10,7 @@
 
 #include "replication/submission.h"
 #include "runtime/one_shot_event.h"
+#include "runtime/wait_event.h"
 #include "transaction/errors.h"
 #include "transaction/transaction_client.h"
 
@@ -29,6 +30,7 @@ void throw_if_unavailable(OutcomeKind kind);
 
 // For a submission that cannot commit the transaction. Throws the client's error if interrupted.
 Outcome wait_for_auxiliary_outcome(TransactionClient* client, const auto& submit) {
+  const WaitScope wait(WaitEvent::barrier);
   std::optional<Outcome> outcome = wait_for_outcome(client, Duration::zero(), submit);
   if (!outcome) {
     client->throw_interruption();
@@ -41,6 +43,7 @@ Outcome wait_for_auxiliary_outcome(TransactionClient* client, const auto& submit
 Outcome wait_for_commit_outcome(const TransactionClient* client, const auto& submit) {
   // A known outcome is worth a short delay, and a healthy cluster delivers it within this time.
   constexpr Duration grace_period = std::chrono::milliseconds(250);
+  const WaitScope wait(WaitEvent::commit);
   std::optional<Outcome> outcome = wait_for_outcome(client, grace_period, submit);
   if (!outcome) {
     throw CommitOutcomeUnknownError("the statement was canceled or timed out");

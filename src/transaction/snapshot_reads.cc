@@ -14,6 +14,7 @@
 #include "runtime/thread_name.h"
 #include "storage/nonblocking_scope.h"
 #include "transaction/errors.h"
+#include "runtime/wait_event.h"
 
 namespace quorate {
 namespace {
@@ -44,6 +45,7 @@ bool is_loop_busy_with_disk_reads() {
 }
 
 void read_files(std::span<FileRead> reads) {
+  const WaitScope wait(WaitEvent::disk_read);
   if (try_read_through_ring(reads)) {
     return;
   }
@@ -75,6 +77,7 @@ void run_read(const auto& read, const auto& repeat) {
   }
   if (!status.ok()) [[unlikely]] {
     if (absl::IsUnavailable(status)) {
+      const WaitScope wait(WaitEvent::disk_read);
       run_on_reader_thread([&] { status = repeat(); });
     }
     if (!status.ok()) {

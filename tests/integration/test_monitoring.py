@@ -6,6 +6,7 @@ import os
 import re
 import socket
 import subprocess
+import time
 
 import pytest
 from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, wait_until
@@ -77,6 +78,35 @@ def test_alert_rules_use_exported_metrics(shared_cluster):
     assert set(re.findall(r"\b(?:quorate|process)_\w+", ALERTS_PATH.read_text())) <= exported_names
 
 
+def test_metrics_follow_the_backup_and_its_archive(shared_cluster, tmp_path):
+    def get_latest_time(kind):
+        name = f"quorate_{kind}_timestamp_seconds"
+        return max(node.get_metrics()[name] for node in shared_cluster.nodes)
+
+    for kind, options in [("backup", []), ("archive", ["--once"])]:
+        assert get_latest_time(kind) == 0
+        start_time = get_latest_time("backup") or time.time()
+        shared_cluster.run_command(kind, "--directory", tmp_path / "backup", *options)
+        assert start_time - 60 < get_latest_time(kind) <= time.time() + 1
+
+
+@pytest.mark.sanitizer
+def test_sessions_have_distinct_identifiers_and_show_their_waits(shared_cluster):
+    nodes = shared_cluster.nodes
+    assert len({node.execute_sql("SELECT pg_backend_pid() / 10000000")[0] for node in nodes}) == 3
+    statements = {
+        "PgSleep": b"SELECT pg_sleep(1000)",
+        "ClientWrite": b"SELECT repeat('x', 1000) FROM generate_series(1, 1000000)",
+    }
+    connections = [nodes[0].open_connection() for _ in statements]
+    for connection, statement in zip(connections, statements.values(), strict=True):
+        connection.pgconn.send_query(statement)
+    query = "SELECT array_agg(wait_event) FROM pg_stat_activity"
+    wait_until(lambda: set(nodes[0].execute_sql(query)[0][0]) > set(statements), "both wait")
+    for connection in connections:
+        connection.close()
+
+
 def test_tolerated_failures_follow_the_membership(cluster):
     def wait_for_tolerated_count(expected_count):
         wait_until(
@@ -139,7 +169,7 @@ def test_status_page_shows_both_sides_of_a_partition(create_cluster, tmp_path):
     page = render_status_page(majority, tmp_path / "majority")
     assert "In the primary component: 3 of 5 nodes" in page
     assert page.count('<td class="unreachable">unreachable') == 2
-    assert "<polyline" in page
+    assert "<polyline" in page and "aborts: " in page and "GB available" in page
     page = render_status_page(minority, tmp_path / "minority")
     assert "Outside the primary component" in page
     assert page.count('<td class="unreachable">unreachable') == 3

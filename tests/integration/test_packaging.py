@@ -66,9 +66,10 @@ def test_installed_programs_run_the_benchmark_without_root(root, install):
         reservation.close()
 
 
-def test_systemd_accepts_the_unit(tmp_path):
-    text = (REPOSITORY_DIRECTORY / "packaging/quorate@.service").read_text()
-    unit = tmp_path / "quorate@east-1.service"
+@pytest.mark.parametrize("name", ["quorate", "quorate-archive"])
+def test_systemd_accepts_the_unit(tmp_path, name):
+    text = (REPOSITORY_DIRECTORY / f"packaging/{name}@.service").read_text()
+    unit = tmp_path / f"{name}@east-1.service"
     unit.write_text(text.replace("ExecStart=", f"ExecStart={BINARY_DIRECTORY}/"))
     command = ["systemd-analyze", "verify", "--man=no", "--recursive-errors=no", unit]
     result = subprocess.run(command, capture_output=True, text=True)

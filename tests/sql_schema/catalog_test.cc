@@ -99,6 +99,20 @@ TEST_P(CatalogDependencyTest, WriteConflictsOnlyWithChangesOfWhatItResolved) {
 INSTANTIATE_TEST_SUITE_P(Cases, CatalogDependencyTest, testing::ValuesIn(list_dependency_cases()),
                          [](const auto& parameter) { return parameter.param.name; });
 
+TEST(AssumedRoleTest, WriteDoesNotCommitAfterTheMembershipIsRevoked) {
+  pgwire::TestDatabase node;
+  TestClient administrator(node.engine);
+  run_sql(administrator,
+          "CREATE TABLE t (v int); CREATE ROLE staff; GRANT ALL ON t TO staff;"
+          "CREATE USER app IN ROLE staff");
+  TestClient writer(node.engine, "app");
+  run_sql(writer, "SET ROLE staff");
+  run_sql(writer, "BEGIN; INSERT INTO t VALUES (1)");
+  run_sql(administrator, "REVOKE staff FROM app");
+  EXPECT_EQ(writer.run_query("COMMIT"), "E(40001) Z(I)");
+  EXPECT_EQ(writer.run_query("INSERT INTO t VALUES (1)"), "E(42501) Z(I)");
+}
+
 // A second SchemaService over the same storage stands for another node.
 class CatalogCacheTest : public testing::Test {
  protected:

@@ -19,6 +19,7 @@ struct Extension {
 
 inline constexpr Extension uuid_extension{"uuid-ossp", "1.1", "UUID generation"};
 inline constexpr std::array builtin_extensions = {
+    Extension{"pg_stat_statements", "1.10", "calls, rows and execution times"},
     Extension{"pgcrypto", "1.3", "only gen_random_uuid()"},
     Extension{"plpgsql", "1.0", "accepted by name; stored functions are not supported"},
     Extension{"quorate", "1", "the schema quorate"}, uuid_extension};

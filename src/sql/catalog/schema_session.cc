@@ -1,5 +1,6 @@
 #include "sql/catalog/schema_session.h"
 
+#include "sql/catalog/privileges.h"
 #include "sql/types/text.h"
 #include "transaction/transaction.h"
 
@@ -42,6 +43,12 @@ void SchemaSession::add_post_commit_task(std::function<void(StatementContext&)> 
 }
 
 void SchemaSession::run_deferred_checks() {
+  // SET ROLE may have run in an earlier transaction, on a snapshot that was never certified.
+  if (context_.assuming_role_oid != 0 && context_.transaction->has_writes() &&
+      !is_member_of_role(*context_.catalog, context_.assuming_role_oid, context_.role_oid)) {
+    throw SqlError(SqlState::insufficient_privilege,
+                   "permission denied: the session user is no longer a member of the current role");
+  }
   run_selected_checks([](const DeferredCheck&) { return true; });
 }
 

@@ -57,9 +57,9 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_uncertified_catalog() const {
     return catalog_;
   }
-  // Checks deferred foreign keys. Throws SqlError.
+  // Checks deferred foreign keys, and the membership that SET ROLE needed. Throws SqlError.
   void run_deferred_checks();
-  // The same for those that involve one table, before it is altered.
+  // Checks the foreign keys that involve one table, before it is altered.
   void run_deferred_checks(Oid table_oid);
   void run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected);
   // Completes online index builds and validations in transactions of their own. Waits. Throws

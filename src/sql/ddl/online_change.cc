@@ -171,7 +171,6 @@ class OnlineChange {
       not_null_column_ = constraint->columns[0];
     }
     try {
-      transaction.certify_key(make_descriptor_key(table_oid_));
       body(*table);
       transaction.commit();
       return true;

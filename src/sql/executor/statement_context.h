@@ -42,6 +42,8 @@ struct StatementContext {
   // Its check_interrupts callback yields the fiber, and throws on cancellation or timeout.
   EvaluationContext* evaluation = nullptr;
   Oid role_oid = 0;
+  // The role that became role_oid through SET ROLE, or zero.
+  Oid assuming_role_oid = 0;
   // Schema names, with "$user" already replaced. pg_catalog is implicit.
   std::span<const std::string> search_path;
   // A writing plan then fails with 25006.

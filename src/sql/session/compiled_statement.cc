@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include <xxhash.h>
+
 #include "sql/parser/nodes.h"
+#include "sql/session/statement_statistics.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -95,7 +98,7 @@ bool CompiledStatement::can_run_after_failure() const {
          command == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO;
 }
 
-std::string_view CompiledStatement::get_display_text() const {
+std::string_view CompiledStatement::get_redacted_text() const {
   if (kind == StatementKind::utility) {
     if (parsed.node->node_case == PG_QUERY__NODE__NODE_CREATE_ROLE_STMT) {
       return "CREATE ROLE <redacted>";
@@ -104,10 +107,14 @@ std::string_view CompiledStatement::get_display_text() const {
       return "ALTER ROLE <redacted>";
     }
   }
-  if (text.size() <= max_display_character_count) {
-    return text;
-  }
-  return std::string_view(text).substr(0, find_character_offset(text, max_display_character_count));
+  return text;
+}
+
+std::string_view CompiledStatement::get_display_text() const {
+  const std::string_view redacted = get_redacted_text();
+  return redacted.size() <= max_display_character_count
+             ? redacted
+             : redacted.substr(0, find_character_offset(redacted, max_display_character_count));
 }
 
 bool depends_on_catalog(Type type) {
@@ -130,6 +137,8 @@ StatementPointer classify_statement(ParsedStatement parsed, std::string_view tex
     statement->is_writing = is_writing_statement(*parsed.node, statement->kind);
   }
   statement->parsed = std::move(parsed);
+  const std::string query = normalize_query(statement->get_redacted_text());
+  statement->query_id = XXH3_64bits(query.data(), query.size());
   return statement;
 }
 

@@ -69,6 +69,8 @@ struct CompiledStatement {
   // Set in a cache entry whose text is a query's shape rather than SQL.
   std::shared_ptr<const LiteralTemplate> literal_template;
   std::size_t memory_size = 0;
+  // A hash of the normalized text.
+  std::uint64_t query_id = 0;
   mutable SharedCharge charge;
 
   [[nodiscard]] bool needs_plan() const {
@@ -79,7 +81,9 @@ struct CompiledStatement {
   }
   // True for the statements that a failed transaction block accepts.
   [[nodiscard]] bool can_run_after_failure() const;
-  // For logs and views: shortened, and without passwords.
+  // Without passwords.
+  [[nodiscard]] std::string_view get_redacted_text() const;
+  // The same, shortened for logs and views.
   [[nodiscard]] std::string_view get_display_text() const;
 };
 

@@ -1,6 +1,7 @@
 #include "sql/session/engine.h"
 
 #include "sql/planner/plan.h"
+#include "sql/session/activity_views.h"
 #include "sql/session/engine_state.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/session_views.h"
@@ -23,6 +24,7 @@ const FunctionRegistry& get_function_registry() {
 
 std::vector<Relation> list_virtual_tables(const EngineOptions& options) {
   std::vector<Relation> tables = make_session_views();
+  add_activity_views(tables);
   tables.insert(tables.end(), options.virtual_tables.begin(), options.virtual_tables.end());
   return tables;
 }
@@ -53,6 +55,16 @@ EngineShard& Engine::State::get_thread_shard() {
   return *shard;
 }
 
+std::vector<EngineShard*> Engine::State::list_shards() {
+  const std::lock_guard lock(shard_mutex);
+  std::vector<EngineShard*> result;
+  result.reserve(shards.size());
+  for (const auto& [thread_id, shard] : shards) {
+    result.push_back(shard.get());
+  }
+  return result;
+}
+
 Engine::Engine(TransactionManager& transaction_manager, EngineOptions options)
     : state_(std::make_unique<State>(transaction_manager, std::move(options))) {}
 
@@ -68,8 +80,8 @@ EngineStatistics Engine::get_statistics() const {
       .request_memory_size = static_cast<std::uint64_t>(memory.get_request_byte_count()),
       .prepared_memory_size =
           memory.plans.used_byte_count + memory.prepared_statements.used_byte_count};
-  const std::lock_guard lock(state_->shard_mutex);
-  for (const auto& [thread_id, shard] : state_->shards) {
+  statistics.oldest_snapshot_time = state_->sessions.find_oldest_snapshot_time();
+  for (const EngineShard* shard : state_->list_shards()) {
     statistics.statement_count += shard->statement_count;
     statistics.error_count += shard->error_count;
     statistics.slow_statement_count += shard->slow_statement_count;

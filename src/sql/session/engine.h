@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ namespace quorate::sql {
 class SchemaService;
 
 struct EngineOptions {
+  // Differs between the nodes of a cluster, and so do their sessions' process identifiers.
+  std::int32_t node_index = 0;
   // The default of log_min_duration_statement. Negative disables the slow-query log.
   Duration slow_query_threshold = std::chrono::seconds(1);
   // Bytes of parse trees and plans that the connections of each thread share.
@@ -43,6 +46,8 @@ struct EngineStatistics {
   // See NodeMemory.
   std::uint64_t request_memory_size = 0;
   std::uint64_t prepared_memory_size = 0;
+  // The start of the oldest transaction of a session that holds a snapshot.
+  std::optional<WallTime> oldest_snapshot_time;
 };
 
 // What the SQL sessions of one node share. It also executes replays while the node is the

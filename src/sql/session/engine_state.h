@@ -13,6 +13,7 @@
 #include "sql/session/plan_cache.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/settings.h"
+#include "sql/session/statement_statistics.h"
 
 namespace quorate::sql {
 
@@ -31,6 +32,7 @@ struct alignas(64) EngineShard {
   std::atomic<std::int64_t> slow_log_second = 0;
   std::atomic<std::uint32_t> slow_log_line_count = 0;
   PlanCache plan_cache;
+  StatementStatistics statement_statistics;
   // Those of the latest login. Sessions with equal settings share them, which keeps them cached.
   std::shared_ptr<const Settings> login_settings;
 };
@@ -41,13 +43,14 @@ struct Engine::State {
 
   // Returns the calling thread's shard, which lives as long as the engine.
   [[nodiscard]] EngineShard& get_thread_shard();
+  [[nodiscard]] std::vector<EngineShard*> list_shards();
 
   TransactionManager& transaction_manager;
   const EngineOptions options;
   const FunctionRegistry& functions;
   const WallTime start_time;
   NodeMemory memory;
-  SessionRegistry sessions;
+  SessionRegistry sessions{options.node_index};
   SchemaService schema_service;
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.

@@ -96,6 +96,7 @@ void Session::State::send_notice(const SqlError& notice) {
 }
 
 void Session::State::send_command_complete(std::string_view tag) {
+  monitor.record_completion(tag);
   completion_begin = channel.get_output_position();
   channel.send_command_complete(tag);
   completion_end = channel.get_output_position();

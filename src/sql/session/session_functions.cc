@@ -97,6 +97,7 @@ Value sleep_seconds(const FunctionCall& call) {
     if (!(remaining.count() > 0)) {
       return Value::from_string("");
     }
+    const WaitScope wait(WaitEvent::sleep);
     sleep_for(remaining < sleep_step ? std::chrono::ceil<Duration>(remaining) : sleep_step);
   }
 }
@@ -120,6 +121,18 @@ std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
   }
   session.forbid_rerun();
   return target;
+}
+
+Value reset_statement_statistics(const FunctionCall& call) {
+  StatementEnvironment& environment = get_session(call).environment;
+  if (!is_superuser(environment.get_catalog(), environment.get_context().role_oid)) {
+    throw SqlError(SqlState::insufficient_privilege,
+                   "permission denied for function pg_stat_statements_reset");
+  }
+  for (EngineShard* shard : environment.get_engine().list_shards()) {
+    shard->statement_statistics.remove_entries();
+  }
+  return Value::from_string("");
 }
 
 Value cancel_backend(const FunctionCall& call) {
@@ -184,6 +197,8 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function(
       "pg_advisory_unlock_all", {}, types::void_type,
       [](const FunctionCall&) { return Value::from_string(""); }, volatile_options);
+  registry.add_function("pg_stat_statements_reset", {}, types::void_type,
+                        reset_statement_statistics, volatile_options);
   registry.add_function("pg_sleep", {types::float8}, types::void_type, sleep_seconds,
                         volatile_options);
   registry.add_function("pg_cancel_backend", {types::int4}, types::boolean, cancel_backend,

@@ -20,10 +20,11 @@ void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record,
                     record->user_name);
   }
   ++session_count;
+  constexpr std::int32_t process_ids_per_node = 10'000'000;
   do {
-    last_process_id_ = last_process_id_ % INT32_MAX + 1;
-  } while (!records_.try_emplace(last_process_id_, record).second);
-  record->key.process_id = last_process_id_;
+    last_session_number_ = last_session_number_ % (process_ids_per_node - 1) + 1;
+    record->key.process_id = node_index_ * process_ids_per_node + last_session_number_;
+  } while (!records_.try_emplace(record->key.process_id, record).second);
 }
 
 void SessionRegistry::remove_session(const SessionRecord& record) {
@@ -59,6 +60,18 @@ std::vector<std::shared_ptr<SessionRecord>> SessionRegistry::list_sessions() {
   }
   std::ranges::sort(records, {}, [](const auto& record) { return record->key.process_id; });
   return records;
+}
+
+std::optional<WallTime> SessionRegistry::find_oldest_snapshot_time() {
+  std::optional<WallTime> oldest_time;
+  for (const std::shared_ptr<SessionRecord>& record : list_sessions()) {
+    const std::lock_guard lock(record->mutex);
+    if (record->activity.holds_snapshot) {
+      oldest_time =
+          std::min(oldest_time.value_or(WallTime::max()), record->activity.transaction_time);
+    }
+  }
+  return oldest_time;
 }
 
 }  // namespace quorate::sql

@@ -10,6 +10,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "runtime/wait_event.h"
 #include "sql/session/compiled_statement.h"
 #include "sql/session/session.h"
 
@@ -18,11 +19,13 @@ namespace quorate::sql {
 // What the sessions view shows.
 struct SessionActivity {
   bool is_running = false;
+  bool holds_snapshot = false;
   TransactionStatus status = TransactionStatus::idle;
   // The running or latest statement's display text.
   std::string statement_text;
   WallTime statement_time;
   WallTime transaction_time;
+  WallTime state_change_time;
   std::uint64_t statement_count = 0;
   std::uint64_t error_count = 0;
   std::uint64_t conflict_count = 0;
@@ -33,6 +36,7 @@ struct SessionActivity {
 // The part of a session that other threads may see.
 struct SessionRecord {
   std::atomic<bool> is_cancel_requested = false;
+  std::atomic<WaitEvent> wait_event = WaitEvent::none;
   std::mutex mutex;
   SessionActivity activity;  // Guarded by `mutex`.
 
@@ -49,6 +53,8 @@ struct SessionRecord {
 // A node's sessions. Thread-safe. Only connecting, disconnecting, cancelling and the views lock it.
 class SessionRegistry {
  public:
+  explicit SessionRegistry(std::int32_t node_index) : node_index_(node_index) {}
+
   // Assigns record->key. Throws 53300 if the role already has that many sessions.
   void add_session(const std::shared_ptr<SessionRecord>& record,
                    std::optional<std::uint32_t> role_connection_limit);
@@ -58,12 +64,14 @@ class SessionRegistry {
   void terminate_session(std::int32_t process_id);
   // Ordered by process identifier.
   [[nodiscard]] std::vector<std::shared_ptr<SessionRecord>> list_sessions();
+  [[nodiscard]] std::optional<WallTime> find_oldest_snapshot_time();
 
  private:
+  const std::int32_t node_index_;
   std::mutex mutex_;
   absl::flat_hash_map<std::int32_t, std::shared_ptr<SessionRecord>> records_;
   absl::flat_hash_map<Oid, std::uint32_t> session_counts_by_role_;
-  std::int32_t last_process_id_ = 0;
+  std::int32_t last_session_number_ = 0;
 };
 
 }  // namespace quorate::sql

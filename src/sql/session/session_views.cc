@@ -6,29 +6,13 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/session/error_mapping.h"
-#include "sql/session/session_state.h"
+#include "sql/session/view_values.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/value_io.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
 namespace {
-
-using RowSink = absl::FunctionRef<void(std::span<const Value>)>;
-
-SessionState& get_session(const StatementContext& context) {
-  return context.evaluation->get_service<SessionState>();
-}
-
-Value make_text(std::string_view text) {
-  return Value::from_string(text);
-}
-Value make_count(std::uint64_t count) {
-  return Value::from_integer(static_cast<std::int64_t>(count));
-}
-Value make_timestamp(WallTime time) {
-  return time == WallTime() ? Value() : Value::from_integer(convert_to_timestamp(time));
-}
 
 void list_settings(StatementContext& context, RowSink emit_row) {
   constexpr std::array<std::string_view, 6> type_names{"bool",    "integer", "integer",
@@ -80,68 +64,6 @@ void list_cursors(StatementContext& context, RowSink emit_row) {
   }
 }
 
-std::string_view get_state_name(const SessionActivity& activity) {
-  if (activity.is_running) {
-    return "active";
-  }
-  return activity.status == TransactionStatus::idle       ? "idle"
-         : activity.status == TransactionStatus::in_block ? "idle in transaction"
-                                                          : "idle in transaction (aborted)";
-}
-
-std::vector<RecordField> list_activity_columns() {
-  return {{"datid", types::oid},
-          {"datname", types::name},
-          {"pid", types::int4},
-          {"usesysid", types::oid},
-          {"usename", types::name},
-          {"application_name", types::text},
-          {"client_addr", types::text},
-          {"client_port", types::int4},
-          {"backend_start", types::timestamptz},
-          {"xact_start", types::timestamptz},
-          {"query_start", types::timestamptz},
-          {"state", types::text},
-          {"query", types::text},
-          {"backend_type", types::text}};
-}
-
-// Lists the sessions of the roles whose privileges the reader has.
-template <bool includes_counters>
-void list_sessions(StatementContext& context, RowSink emit_row) {
-  for (const auto& record :
-       get_session(context).environment.get_engine().sessions.list_sessions()) {
-    if (!has_privileges_of_role(*context.catalog, context.role_oid, record->role_oid)) {
-      continue;
-    }
-    std::unique_lock lock(record->mutex);
-    const SessionActivity activity = record->activity;
-    lock.unlock();
-    const bool is_in_transaction =
-        activity.is_running || activity.status != TransactionStatus::idle;
-    std::vector<Value> row{make_count(database_oid),
-                           make_text(database_name),
-                           Value::from_integer(record->key.process_id),
-                           make_count(record->role_oid),
-                           make_text(record->user_name),
-                           make_text(activity.application_name),
-                           make_text(record->client_address),
-                           make_count(record->client_port),
-                           make_timestamp(record->start_time),
-                           is_in_transaction ? make_timestamp(activity.transaction_time) : Value(),
-                           make_timestamp(activity.statement_time),
-                           make_text(get_state_name(activity)),
-                           make_text(activity.statement_text),
-                           make_text("client backend")};
-    if (includes_counters) {
-      row.insert(row.end(), {make_count(activity.statement_count), make_count(activity.error_count),
-                             make_count(activity.conflict_count),
-                             Value::from_interval({activity.busy_duration.count()})});
-    }
-    emit_row(row);
-  }
-}
-
 // Hexadecimal for a type whose key does not restore its value.
 std::string format_key(std::string_view key, const Index& index, const EvaluationContext& context) {
   std::string text;
@@ -182,11 +104,6 @@ void list_conflicting_keys(StatementContext& context, RowSink emit_row) {
 }  // namespace
 
 std::vector<Relation> make_session_views() {
-  std::vector<RecordField> session_columns = list_activity_columns();
-  session_columns.insert(session_columns.end(), {{"statement_count", types::int8},
-                                                 {"error_count", types::int8},
-                                                 {"conflict_count", types::int8},
-                                                 {"busy_time", types::interval}});
   return {
       make_virtual_table(pg_catalog_schema_oid, "pg_settings",
                          {{"name", types::text},
@@ -212,9 +129,6 @@ std::vector<Relation> make_session_views() {
                           {"is_binary", types::boolean},
                           {"is_scrollable", types::boolean}},
                          list_cursors),
-      make_virtual_table(pg_catalog_schema_oid, "pg_stat_activity", list_activity_columns(),
-                         list_sessions<false>),
-      make_virtual_table(quorate_schema_oid, "sessions", session_columns, list_sessions<true>),
       make_virtual_table(quorate_schema_oid, "conflicting_keys",
                          {{"table_name", types::name},
                           {"index_name", types::name},

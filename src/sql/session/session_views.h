@@ -6,7 +6,7 @@
 
 namespace quorate::sql {
 
-// Returns pg_settings, pg_prepared_statements, pg_cursors, pg_stat_activity, quorate.sessions and
+// Returns pg_settings, pg_prepared_statements, pg_cursors and
 // quorate.conflicting_keys. Each describes the reader's own session or node.
 [[nodiscard]] std::vector<Relation> make_session_views();
 

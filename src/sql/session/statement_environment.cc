@@ -40,6 +40,7 @@ void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings
   const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
   evaluation_.settings = settings_->value_settings;
   context_.role_oid = settings_->get_current_role_oid();
+  context_.assuming_role_oid = settings_->role_oid != 0 ? settings_->session_role_oid : 0;
   context_.memory_limit = settings_->statement_memory_limit;
   if (!previous || previous->search_path != settings_->search_path ||
       previous->get_current_role_oid() != context_.role_oid) {
@@ -159,6 +160,7 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
                                  .source_text = parsed.source_text,
                                  .literal_context = source.literal_context.get()});
   statement->text = source.text;
+  statement->query_id = source.query_id;
   statement->type_hints.assign(type_hints.begin(), type_hints.end());
   statement->kind = source.kind;
   statement->is_writing = statement->plan->is_writing;

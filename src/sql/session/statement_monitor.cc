@@ -1,6 +1,7 @@
 #include "sql/session/statement_monitor.h"
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -28,6 +29,9 @@ StatementMonitor::StatementMonitor(StatementEnvironment& environment)
 }
 
 StatementMonitor::~StatementMonitor() {
+  if (get_wait_event_destination() == &record_->wait_event) {
+    set_wait_event_destination(nullptr);
+  }
   if (is_registered_) {
     environment_.get_engine().sessions.remove_session(*record_);
   }
@@ -47,6 +51,7 @@ void StatementMonitor::begin_work() {
     record_->is_cancel_requested.store(false, std::memory_order_relaxed);
   }
   is_working_ = true;
+  set_wait_event_destination(&record_->wait_event);
   work_start_time_ = SystemClock().get_monotonic_time();
   environment_.get_evaluation().statement_time = SystemClock().get_wall_time();
 }
@@ -56,13 +61,27 @@ void StatementMonitor::record_statement(const StatementPointer& statement) {
   if (!statement->can_run_after_failure()) {
     memory_.check_usage(0);
   }
+  if (!is_restarting_) {
+    running_statement_ = statement;
+  }
   const EvaluationContext& evaluation = environment_.get_evaluation();
   const std::lock_guard lock(record_->mutex);
   SessionActivity& activity = record_->activity;
-  activity.is_running = true;
+  activity.is_running = activity.holds_snapshot = true;
   activity.statement_text = statement->get_display_text();
-  activity.statement_time = evaluation.statement_time;
+  activity.statement_time = activity.state_change_time = evaluation.statement_time;
   activity.transaction_time = evaluation.transaction_time;
+}
+
+void StatementMonitor::record_completion(std::string_view command_tag) {
+  if (const StatementPointer statement = std::move(running_statement_)) {
+    const std::string_view last_word = command_tag.substr(command_tag.rfind(' ') + 1);
+    std::uint64_t row_count = 0;
+    std::from_chars(last_word.data(), last_word.data() + last_word.size(), row_count);
+    environment_.get_shard().statement_statistics.record_call(
+        environment_.get_context().role_oid, *statement,
+        SystemClock().get_monotonic_time() - work_start_time_, row_count);
+  }
 }
 
 void StatementMonitor::end_work() {
@@ -88,6 +107,8 @@ void StatementMonitor::finish_request(TransactionStatus status) {
     const std::lock_guard lock(record_->mutex);
     SessionActivity& activity = record_->activity;
     activity.is_running = false;
+    activity.holds_snapshot = environment_.get_context().transaction != nullptr;
+    activity.state_change_time = SystemClock().get_wall_time();
     activity.status = status;
     activity.statement_count += request_statement_count_;
     activity.busy_duration += request_duration_;
@@ -105,6 +126,7 @@ void StatementMonitor::finish_request(TransactionStatus status) {
     memory_.reset_usage();
   }
   is_in_request_ = false;
+  running_statement_ = nullptr;
   request_statement_count_ = 0;
   request_duration_ = {};
 }

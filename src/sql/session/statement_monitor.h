@@ -26,6 +26,8 @@ class StatementMonitor final : public TransactionClient {
   // Starts the timeout for a message's or a statement's work, and sets statement_time.
   void begin_work();
   void record_statement(const StatementPointer& statement);
+  // Adds that statement to pg_stat_statements.
+  void record_completion(std::string_view command_tag);
   // Adds the time since begin_work() to the request's.
   void end_work();
   // Between these, the statements that run again count as part of the work that met the conflict,
@@ -52,6 +54,7 @@ class StatementMonitor final : public TransactionClient {
   StatementEnvironment& environment_;
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
   RequestMemory memory_;
+  StatementPointer running_statement_;
   bool is_in_request_ = false;
   bool is_working_ = false;
   bool is_restarting_ = false;

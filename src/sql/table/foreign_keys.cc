@@ -42,9 +42,6 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
     append_key(key, get_value(foreign_key.parent_key_order[key_index]),
                index.keys[key_index].order);
   }
-  if (intent != ReadIntent::uncertified) {
-    transaction.certify_key(foreign_key.parent_descriptor_key);
-  }
   return key.size() <= max_key_size && transaction.contains(key, {intent, Visibility::latest});
 }
 
@@ -267,8 +264,7 @@ ForeignKey::ForeignKey(const Catalog& catalog, const Relation& child_table,
     : child(&child_table),
       constraint(&definition),
       parent(&catalog.get_relation(definition.referenced_table_oid)),
-      parent_index(parent->find_index(definition.index_oid)),
-      parent_descriptor_key(make_descriptor_key(parent->oid)) {
+      parent_index(parent->find_index(definition.index_oid)) {
   const std::vector<ColumnIndex>& columns = definition.referenced_columns;
   for (const IndexKey& key : parent_index->keys) {
     parent_key_order.push_back(

@@ -25,7 +25,6 @@ struct ForeignKey {
   const Index* parent_index;
   // Per key of parent_index, the index into constraint->columns.
   std::vector<std::size_t> parent_key_order;
-  std::string parent_descriptor_key;
 };
 
 // Work that waits for the end of the statement.

@@ -22,7 +22,6 @@ struct WritePlan {
 
   std::shared_ptr<const Catalog> catalog;
   const Relation* table;
-  std::string descriptor_key;
   RowEncoder encoder;
   RowDecoder decoder;
   std::optional<ColumnIndex> row_id_column;
@@ -79,7 +78,6 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
                                                    StatementContext& context) {
   WritePlan plan{.catalog = context.catalog->make_shared_copy(),
                  .table = &table,
-                 .descriptor_key = make_descriptor_key(table.oid),
                  .encoder = RowEncoder(table),
                  .decoder = RowDecoder(table, list_all_columns(table)),
                  .outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table),
@@ -110,9 +108,7 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
 }
 
 RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
-    : plan_(&plan), context_(&context) {
-  context.transaction->certify_key(plan.descriptor_key);
-}
+    : plan_(&plan), context_(&context) {}
 
 RowWriter::RowWriter(RowWriter&&) noexcept = default;
 RowWriter& RowWriter::operator=(RowWriter&&) noexcept = default;

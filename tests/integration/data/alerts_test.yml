@@ -74,3 +74,15 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="a"}', value: 3}]
+  - name: old snapshots, archives and backups are reported, also after a restart
+    interval: 1m
+    input_series:
+      - {series: 'quorate_state{instance="a",state="synced"}', values: 1x20}
+      - {series: 'quorate_oldest_snapshot_age_seconds{instance="a"}', values: 0+60x20}
+      - {series: 'quorate_archive_timestamp_seconds{instance="a"}', values: 1+60x5 0x14}
+      - {series: 'quorate_backup_timestamp_seconds{instance="a"}', values: -690600x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 8m, exp_samples: []}
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{value: 3}]

@@ -1,0 +1,157 @@
+#include "sql/session/statement_statistics.h"
+
+#include <algorithm>
+#include <charconv>
+#include <vector>
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t max_normalized_character_count = 8192;
+constexpr std::size_t max_stored_character_count = 2048;
+
+enum class TokenKind : std::uint8_t { space, constant, other };
+
+bool is_word_character(char character) {
+  return absl::ascii_isalnum(character) || character == '_' || !absl::ascii_isascii(character);
+}
+
+// Both return at most text.size().
+std::size_t skip_past(std::string_view text, std::string_view delimiter, std::size_t offset) {
+  offset = text.find(delimiter, offset);
+  return offset == std::string_view::npos ? text.size() : offset + delimiter.size();
+}
+
+std::size_t skip_string(std::string_view text, bool has_escapes) {
+  std::size_t offset = has_escapes ? 2 : 1;
+  while (offset < text.size() && (text[offset] != '\'' || text.substr(offset, 2) == "''")) {
+    offset += text[offset] == '\'' || (has_escapes && text[offset] == '\\') ? 2 : 1;
+  }
+  return std::min(offset + 1, text.size());
+}
+
+// Returns the kind and size of the first token. Only the grouping of statistics depends on it, and
+// libpg_query's normalizer would parse each statement a second time.
+std::pair<TokenKind, std::size_t> scan_token(std::string_view text) {
+  const auto measure_run = [&](auto predicate) {
+    return static_cast<std::size_t>(std::find_if_not(text.begin() + 1, text.end(), predicate) -
+                                    text.begin());
+  };
+  if (text.starts_with("--") || text.starts_with("/*")) {
+    return {TokenKind::space, skip_past(text, text[0] == '-' ? "\n" : "*/", 2)};
+  }
+  if (text[0] == '\'' || text.starts_with("E'") || text.starts_with("e'")) {
+    return {TokenKind::constant, skip_string(text, text[0] != '\'')};
+  }
+  if (text[0] == '"') {
+    return {TokenKind::other, skip_past(text, "\"", 1)};
+  }
+  if (is_digit(text[0])) {
+    return {TokenKind::constant,
+            measure_run([](char character) { return is_digit(character) || character == '.'; })};
+  }
+  if (text[0] != '$' && !is_word_character(text[0])) {
+    return {is_whitespace(text[0]) || text[0] == ';' ? TokenKind::space : TokenKind::other, 1};
+  }
+  const std::size_t size = measure_run(is_word_character);
+  if (text[0] == '$' && text.substr(size).starts_with('$')) {
+    return {TokenKind::constant, skip_past(text, text.substr(0, size + 1), size + 1)};
+  }
+  return {TokenKind::other, size};
+}
+
+void visit_tokens(std::string_view text, const auto& visit) {
+  while (!text.empty()) {
+    const auto [kind, size] = scan_token(text);
+    visit(kind, text.substr(0, size));
+    text.remove_prefix(size);
+  }
+}
+
+}  // namespace
+
+std::string normalize_query(std::string_view text) {
+  text = text.substr(0, find_character_offset(text, max_normalized_character_count));
+  unsigned parameter_count = 0;
+  if (text.find('$') != std::string_view::npos) {
+    visit_tokens(text, [&](TokenKind, std::string_view token) {
+      if (unsigned number = 0; token[0] == '$') {
+        std::from_chars(token.data() + 1, token.data() + token.size(), number);
+        parameter_count = std::max(parameter_count, number);
+      }
+    });
+  }
+  std::string query;
+  query.reserve(text.size());
+  visit_tokens(text, [&](TokenKind kind, std::string_view token) {
+    if (kind == TokenKind::other) {
+      query += token;
+    } else if (kind == TokenKind::constant) {
+      query.append("$").append(fmt::format_int(++parameter_count).c_str());
+    } else if (!query.empty() && query.back() != ' ') {
+      query += ' ';
+    }
+  });
+  query.resize(query.find_last_not_of(' ') + 1);
+  return query;
+}
+
+void StatementTotals::add_totals(const StatementTotals& other) {
+  call_count += other.call_count;
+  row_count += other.row_count;
+  total_duration += other.total_duration;
+  min_duration = std::min(min_duration, other.min_duration);
+  max_duration = std::max(max_duration, other.max_duration);
+  squared_duration_sum += other.squared_duration_sum;
+}
+
+void StatementStatistics::record_call(Oid role_oid, const CompiledStatement& statement,
+                                      Duration duration, std::uint64_t row_count) {
+  const Key key(role_oid, statement.query_id);
+  const std::lock_guard lock(mutex_);
+  auto position = entries_.find(key);
+  if (position == entries_.end()) [[unlikely]] {
+    if (entries_.size() >= max_entry_count) {
+      evict_entries();
+    }
+    const std::string query = normalize_query(statement.get_redacted_text());
+    position = entries_.try_emplace(key).first;
+    position->second.query =
+        query.substr(0, find_character_offset(query, max_stored_character_count));
+  }
+  const auto microseconds = static_cast<double>(duration.count());
+  position->second.add_totals(
+      {1, row_count, duration, duration, duration, microseconds * microseconds});
+}
+
+void StatementStatistics::evict_entries() {
+  std::vector<std::pair<Duration, Key>> ranks;
+  ranks.reserve(entries_.size());
+  for (const auto& [key, totals] : entries_) {
+    ranks.emplace_back(totals.total_duration, key);
+  }
+  const auto end = ranks.begin() + std::ssize(ranks) / 4;
+  std::ranges::nth_element(ranks, end);
+  std::for_each(ranks.begin(), end, [this](const auto& rank) { entries_.erase(rank.second); });
+}
+
+void StatementStatistics::add_entries_to(std::map<Key, StatementTotals>& totals) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, entry] : entries_) {
+    if (const auto [position, is_new] = totals.try_emplace(key, entry); !is_new) {
+      position->second.add_totals(entry);
+    }
+  }
+}
+
+void StatementStatistics::remove_entries() {
+  const std::lock_guard lock(mutex_);
+  entries_.clear();
+}
+
+}  // namespace quorate::sql
