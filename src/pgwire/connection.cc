@@ -23,7 +23,7 @@ constexpr Duration disconnected_statement_timeout = std::chrono::seconds(1);
 
 Connection::Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin)
     : loop_(loop),
-      stream_(descriptor, loop.get_context().options.get_tls_context),
+      stream_(descriptor, loop.get_context().options.get_tls_context, loop.get_tls_executor()),
       reader_(stream_, [this](std::size_t size) { session_->check_memory(size); }),
       channel_(stream_, reader_),
       handshake_(std::make_unique<Handshake>(loop.get_context().engine, stream_, reader_, channel_,
@@ -47,7 +47,12 @@ void Connection::handle_events(std::uint32_t events) {
   if (session_) {
     start_fiber();
   } else if (!std::exchange(is_handshake_queued_, true)) {
-    loop_.queue_handshake(id_);
+    // Logins yield to the requests of established sessions.
+    loop_.get_executor().post_long_task(Duration::zero(), [&loop = loop_, id = id_] {
+      if (Connection* connection = loop.find_connection(id)) {
+        connection->continue_handshake();
+      }
+    });
   }
 }
 

@@ -20,8 +20,6 @@ class Connection final : public DescriptorHandler {
   Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin);
 
   void handle_events(std::uint32_t events) override;
-  // See ConnectionLoop::queue_handshake().
-  void continue_handshake();
 
   // Ends the connection with 57P01 as soon as it is outside a transaction.
   void close_when_idle();
@@ -29,6 +27,7 @@ class Connection final : public DescriptorHandler {
   void terminate(sql::SqlError error);
 
  private:
+  void continue_handshake();
   void start_fiber();
   void process_input();
   bool process_handshake();

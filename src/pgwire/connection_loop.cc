@@ -5,10 +5,12 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "storage/thread_priority.h"
+
 namespace quorate::pgwire {
 namespace {
 
-constexpr Duration handshake_time_slice{500};
+constexpr int tls_handshake_niceness = 10;
 
 }  // namespace
 
@@ -39,7 +41,9 @@ bool ServerContext::wait_until_connections_close(Duration timeout) {
 }
 
 ConnectionLoop::ConnectionLoop(ServerContext& context, std::string thread_name)
-    : context_(context), loop_(std::move(thread_name)) {}
+    : context_(context), loop_(std::move(thread_name)) {
+  tls_thread_.post([] { lower_thread_priority(tls_handshake_niceness); });
+}
 
 ConnectionLoop::~ConnectionLoop() {
   loop_.stop();
@@ -86,26 +90,6 @@ void ConnectionLoop::terminate_connections() {
 Connection* ConnectionLoop::find_connection(std::uint64_t id) {
   const auto position = connections_.find(id);
   return position == connections_.end() ? nullptr : position->second.get();
-}
-
-void ConnectionLoop::queue_handshake(std::uint64_t id) {
-  handshake_queue_.push_back(id);
-  if (handshake_queue_.size() == 1) {
-    loop_.post([this] { run_queued_handshakes(); });
-  }
-}
-
-void ConnectionLoop::run_queued_handshakes() {
-  const MonotonicTime deadline = SystemClock().get_monotonic_time() + handshake_time_slice;
-  do {
-    if (Connection* connection = find_connection(handshake_queue_.front())) {
-      connection->continue_handshake();
-    }
-    handshake_queue_.pop_front();
-  } while (!handshake_queue_.empty() && SystemClock().get_monotonic_time() < deadline);
-  if (!handshake_queue_.empty()) {
-    loop_.post([this] { run_queued_handshakes(); });
-  }
 }
 
 void ConnectionLoop::remove_connection(std::uint64_t id) {

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -13,7 +12,7 @@
 
 #include "pgwire/connection.h"
 #include "pgwire/sql_server.h"
-#include "runtime/epoll_loop.h"
+#include "runtime/worker_thread.h"
 
 namespace quorate::pgwire {
 
@@ -53,24 +52,20 @@ class ConnectionLoop {
 
   // Null once the connection has been destroyed.
   [[nodiscard]] Connection* find_connection(std::uint64_t id);
-  // Calls Connection::continue_handshake() from a queue. A TLS handshake takes milliseconds, so the
-  // loop handles the other connections' events between any two of them.
-  void queue_handshake(std::uint64_t id);
   // Destroys the connection in a later task.
   void remove_connection(std::uint64_t id);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] ServerContext& get_context() { return context_; }
-  [[nodiscard]] Executor& get_executor() { return loop_; }
+  [[nodiscard]] EpollLoop& get_executor() { return loop_; }
+  [[nodiscard]] Executor& get_tls_executor() { return tls_thread_; }
 
  private:
-  void run_queued_handshakes();
-
   ServerContext& context_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
-  // Non-empty exactly while run_queued_handshakes() is posted or running.
-  std::deque<std::uint64_t> handshake_queue_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
+  // A TLS handshake computes for milliseconds, and cannot yield.
+  WorkerThread tls_thread_{"sql-tls"};
   EpollLoop loop_;
 };
 

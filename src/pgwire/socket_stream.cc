@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "runtime/fiber.h"
+#include "runtime/offload.h"
 #include "runtime/wait_event.h"
 #include "sql/session/client_channel.h"
 
@@ -25,8 +26,9 @@ namespace {
 
 }  // namespace
 
-SocketStream::SocketStream(int descriptor, const TlsContextSource& get_tls_context)
-    : descriptor_(descriptor), get_tls_context_(get_tls_context) {}
+SocketStream::SocketStream(int descriptor, const TlsContextSource& get_tls_context,
+                           Executor& tls_executor)
+    : descriptor_(descriptor), get_tls_context_(get_tls_context), tls_executor_(tls_executor) {}
 
 SocketStream::~SocketStream() {
   close_socket();
@@ -46,6 +48,10 @@ void SocketStream::close_socket() {
 }
 
 ssize_t SocketStream::receive_bytes(std::span<char> buffer) {
+  if (is_in_tls_handshake_) {
+    // The loop's thread may be writing the other flags.
+    return recv(descriptor_, buffer.data(), buffer.size(), 0);
+  }
   if (!is_readable_) {
     errno = EAGAIN;
     return -1;
@@ -60,6 +66,29 @@ ssize_t SocketStream::send_bytes(std::string_view bytes) const {
   return send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
 }
 
+bool SocketStream::continue_tls_handshake() {
+  while (is_in_tls_handshake_ && std::exchange(is_readable_, false)) {
+    int error = SSL_ERROR_NONE;
+    run_offloaded([this](Task task) { tls_executor_.post(std::move(task)); },
+                  [&] {
+                    error = SSL_get_error(tls_, SSL_do_handshake(tls_));
+                    ERR_clear_error();
+                  });
+    if (error == SSL_ERROR_NONE) {
+      is_in_tls_handshake_ = false;
+      is_readable_ = true;
+    } else if (error == SSL_ERROR_WANT_WRITE && !are_waits_aborted_) {
+      // The socket's edge may have passed during the offloaded call.
+      sleep_for(std::chrono::milliseconds(10));
+      is_readable_ = true;
+    } else if (error != SSL_ERROR_WANT_READ) {
+      is_output_broken_ = true;
+      throw sql::ConnectionClosedError();
+    }
+  }
+  return !is_in_tls_handshake_;
+}
+
 std::size_t SocketStream::read_available(std::span<char> buffer) {
   if (tls_ == nullptr) {
     const ssize_t byte_count = receive_bytes(buffer);
@@ -70,6 +99,9 @@ std::size_t SocketStream::read_available(std::span<char> buffer) {
       return 0;
     }
     throw sql::ConnectionClosedError();
+  }
+  if (is_in_tls_handshake_ && !continue_tls_handshake()) {
+    return 0;
   }
   while (is_readable_ || SSL_has_pending(tls_) != 0) {
     std::size_t byte_count = 0;
@@ -110,7 +142,7 @@ std::size_t SocketStream::write_available(std::string_view bytes) {
 }
 
 void SocketStream::write_all(std::string_view bytes) {
-  if (std::exchange(is_output_broken_, true)) {
+  if (std::exchange(is_output_broken_, true) || is_in_tls_handshake_) {
     throw sql::ConnectionClosedError();
   }
   while (!bytes.empty()) {
@@ -202,6 +234,7 @@ void SocketStream::start_tls() {
   SSL_set_options(tls_, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_set_num_tickets(tls_, 0);
   SSL_set_accept_state(tls_);
+  is_in_tls_handshake_ = true;
 }
 
 std::optional<std::string> SocketStream::get_channel_binding() const {

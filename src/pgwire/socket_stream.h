@@ -6,6 +6,7 @@
 
 #include <sys/types.h>
 
+#include "common/executor.h"
 #include "pgwire/byte_stream.h"
 
 struct ssl_ctx_st;
@@ -24,8 +25,9 @@ using TlsContextSource = std::function<std::shared_ptr<ssl_ctx_st>()>;
 // that a short read drained the socket, so it never makes a read that would block. Not thread-safe.
 class SocketStream final : public ByteStream {
  public:
-  // Owns `descriptor`. `get_tls_context` may be empty, and must outlive the stream.
-  SocketStream(int descriptor, const TlsContextSource& get_tls_context);
+  // Owns `descriptor`. `get_tls_context` may be empty, and must outlive the stream, as must
+  // `tls_executor`, which runs the TLS handshake.
+  SocketStream(int descriptor, const TlsContextSource& get_tls_context, Executor& tls_executor);
   ~SocketStream() override;
   SocketStream(const SocketStream&) = delete;
   SocketStream& operator=(const SocketStream&) = delete;
@@ -47,6 +49,8 @@ class SocketStream final : public ByteStream {
 
  private:
   static const bio_method_st* get_bio_method();
+  // Returns whether the handshake is complete.
+  bool continue_tls_handshake();
   ssize_t receive_bytes(std::span<char> buffer);
   [[nodiscard]] ssize_t send_bytes(std::string_view bytes) const;
   std::size_t write_available(std::string_view bytes);
@@ -55,12 +59,14 @@ class SocketStream final : public ByteStream {
   int descriptor_;
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
+  bool is_in_tls_handshake_ = false;
   bool are_waits_aborted_ = false;
   // A write was abandoned, possibly in the middle of a message.
   bool is_output_broken_ = false;
   Fiber* waiting_fiber_ = nullptr;
   ssl_st* tls_ = nullptr;
   const TlsContextSource& get_tls_context_;
+  Executor& tls_executor_;
 };
 
 }  // namespace quorate::pgwire

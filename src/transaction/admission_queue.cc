@@ -6,8 +6,8 @@
 #include <fmt/format.h>
 
 #include "runtime/one_shot_event.h"
-#include "transaction/errors.h"
 #include "runtime/wait_event.h"
+#include "transaction/errors.h"
 
 namespace quorate {
 namespace {

@@ -12,9 +12,9 @@
 #include "runtime/offload.h"
 #include "runtime/read_ring.h"
 #include "runtime/thread_name.h"
+#include "runtime/wait_event.h"
 #include "storage/nonblocking_scope.h"
 #include "transaction/errors.h"
-#include "runtime/wait_event.h"
 
 namespace quorate {
 namespace {
