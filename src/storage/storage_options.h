@@ -54,6 +54,10 @@ struct DiskStorageOptions {
   // before the log runs out of space.
   std::uint64_t reserved_disk_size = std::uint64_t{384} << 20U;
   KeyPrefixRule key_prefix_rule;
+  // Gives each large table a column family with universal compaction and resident filters, which
+  // speeds up data that exceeds the memory. Off while it is compared with another engine, and
+  // because release 0.1 cannot open such a snapshot. See journal/rocksdb-per-table.md.
+  bool separates_large_tables = false;
   // Optional, and called from a thread of the storage: the bytes by which the process may still
   // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
   std::function<std::int64_t()> measure_free_memory;

@@ -512,6 +512,35 @@ TEST_F(DiskStorageTest, CompactionSeparatesLargeTablesAndCombinesSmallOnes) {
   expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
 }
 
+TEST_F(DiskStorageTest, TablesInTheirOwnColumnFamiliesMatchTheModel) {
+  DiskStorageOptions options = make_options("families");
+  options.separates_large_tables = true;
+  options.key_prefix_rule.get_table_prefix_size = [](std::string_view key) -> std::size_t {
+    return key.starts_with('a') || key.starts_with('p') ? 1 : 0;
+  };
+  for (int round = 0; round < 4; ++round) {
+    storage.reset();
+    storage = open_disk_storage(options).value();
+    load_rows(no_expiry);
+    apply_random_batches(200);
+    const std::pair old_snapshots(storage->get_snapshot(), model->get_snapshot());
+    std::string discard;
+    append_mutation(discard, {MutationKind::discard_range, "a", round % 2 == 0 ? "a01" : "b"});
+    apply({discard});
+    apply_random_batches(20);
+    const auto checkpoint = storage->create_checkpoint().value();
+    const auto joiner = open_storage("joiner");
+    stage_until(*checkpoint, *joiner, checkpoint->get_manifest().get_total_size());
+    ASSERT_OK(joiner->install_staged_checkpoint());
+    expect_equal_snapshots(*joiner->get_snapshot(), *model->get_snapshot());
+    expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+    expect_equal_snapshots(*old_snapshots.first, *old_snapshots.second);
+    std::vector<std::string> names;
+    ASSERT_TRUE(rocksdb::DB::ListColumnFamilies({}, root / "families/database-1", &names).ok());
+    EXPECT_EQ(std::ranges::count(names, "61"), round % 2 == 0 ? 1 : 0);
+  }
+}
+
 TEST_F(DiskStorageTest, DirectCompactionsAndCheckpointReadsMatchTheModel) {
   DiskStorageOptions options = make_options("direct");
   options.page_cache_size = 0;
@@ -760,11 +789,13 @@ TEST_F(DiskStorageTest, ReadErrorIsReportedAsDamageAndVerifiedByTheNextStart) {
 TEST_F(DiskStorageTest, ScanFailsAtADamagedFirstOrLastBlockOfAFile) {
   load_rows(no_expiry);
   storage.reset();
-  rocksdb::Options options;
+  DatabaseOptions options;
   options.target_file_size_base = 100'000;
   options.compression = rocksdb::kNoCompression;
   std::unique_ptr<rocksdb::DB> database;
-  ASSERT_TRUE(open_rocksdb(options, root / "node/database-1", database).ok());
+  FamilyHandles handles;
+  ASSERT_TRUE(open_rocksdb(options, root / "node/database-1", database, handles).ok());
+  handles.clear();
   rocksdb::CompactRangeOptions compaction;
   compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
   ASSERT_TRUE(database->CompactRange(compaction, nullptr, nullptr).ok());

@@ -21,10 +21,11 @@ constexpr std::uint64_t max_read_ahead_size = std::uint64_t{512} << 10U;
 class DatabaseIterator final : public RowIterator {
  public:
   DatabaseIterator(rocksdb::DB& database, const rocksdb::Snapshot& snapshot,
-                   DamageMarker& damage_marker, const KeyPrefixRule& prefix_rule, KeyRange range,
-                   ScanDirection direction)
+                   rocksdb::ColumnFamilyHandle* family, DamageMarker& damage_marker,
+                   const KeyPrefixRule& prefix_rule, KeyRange range, ScanDirection direction)
       : database_(database),
         snapshot_(snapshot),
+        family_(family),
         damage_marker_(damage_marker),
         prefix_rule_(prefix_rule),
         begin_(range.begin),
@@ -91,13 +92,14 @@ class DatabaseIterator final : public RowIterator {
         has_skip_limit ? NonblockingScope::max_skipped_row_count : 0;
     use_prefix_filter(options, prefix_rule_, {begin_, end_});
     has_skip_limit_ = has_skip_limit;
-    iterator_.reset(database_.NewIterator(options));
+    iterator_.reset(database_.NewIterator(options, family_));
     is_forward_ ? iterator_->Seek(lower_bound_) : iterator_->SeekToLast();
     return true;
   }
 
   rocksdb::DB& database_;
   const rocksdb::Snapshot& snapshot_;
+  rocksdb::ColumnFamilyHandle* family_;
   DamageMarker& damage_marker_;
   const KeyPrefixRule& prefix_rule_;
   std::string begin_;
@@ -114,15 +116,48 @@ class DatabaseIterator final : public RowIterator {
   StoredRow row_;
 };
 
+class ConcatenatingIterator final : public RowIterator {
+ public:
+  // The last part is read first.
+  explicit ConcatenatingIterator(std::vector<std::unique_ptr<RowIterator>> parts)
+      : parts_(std::move(parts)) {}
+
+  const StoredRow* read_next() override {
+    for (;; parts_.pop_back()) {
+      if (const StoredRow* row = parts_.back()->read_next();
+          row != nullptr || parts_.size() == 1 || !get_status().ok()) {
+        return row;
+      }
+    }
+  }
+  [[nodiscard]] absl::Status get_status() const override { return parts_.back()->get_status(); }
+
+ private:
+  std::vector<std::unique_ptr<RowIterator>> parts_;
+};
+
 }  // namespace
 
 std::unique_ptr<RowIterator> make_database_iterator(rocksdb::DB& database,
                                                     const rocksdb::Snapshot& snapshot,
+                                                    const ColumnFamilies& families,
                                                     DamageMarker& damage_marker,
                                                     const KeyPrefixRule& prefix_rule,
                                                     KeyRange range, ScanDirection direction) {
-  return std::make_unique<DatabaseIterator>(database, snapshot, damage_marker, prefix_rule, range,
-                                            direction);
+  const auto make_part = [&](const ColumnFamilies::Segment& segment) {
+    return std::make_unique<DatabaseIterator>(database, snapshot, segment.handle, damage_marker,
+                                              prefix_rule, segment.range, direction);
+  };
+  const auto segments = families.split_range(range);
+  if (segments.size() == 1) {
+    return make_part(segments[0]);
+  }
+  std::vector<std::unique_ptr<RowIterator>> parts(segments.size());
+  std::ranges::transform(segments, parts.begin(), make_part);
+  if (direction == ScanDirection::forward) {
+    std::ranges::reverse(parts);
+  }
+  return std::make_unique<ConcatenatingIterator>(std::move(parts));
 }
 
 }  // namespace quorate

@@ -140,6 +140,28 @@ rocksdb::Options make_flush_options(const DatabaseOptions& database_options) {
   return options;
 }
 
+rocksdb::Options make_table_family_options(const DatabaseOptions& database_options) {
+  rocksdb::Options options = make_flush_options(database_options);
+  auto table_options = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table_options.cache_index_and_filter_blocks = false;
+  table_options.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  options.sst_partitioner_factory = nullptr;
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level_compaction_dynamic_level_bytes = false;
+  options.num_levels = universal_level_count;
+  options.level0_file_num_compaction_trigger = 7;
+  // From a quarter of the way to this count, RocksDB runs several compactions at once.
+  options.level0_slowdown_writes_trigger = 10;
+  rocksdb::CompactionOptionsUniversal& universal = options.compaction_options_universal;
+  universal.size_ratio = 40;
+  universal.min_merge_width = 3;
+  universal.max_size_amplification_percent = 60;
+  universal.incremental = true;
+  universal.allow_trivial_move = true;
+  return options;
+}
+
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options,
                                       std::shared_ptr<BackgroundIo> io) {
   const MemoryPlan plan(storage_options);
@@ -149,6 +171,7 @@ DatabaseOptions make_database_options(const DiskStorageOptions& storage_options,
   options.reclamation_interval = storage_options.reclamation_interval;
   // The filters being built take about 20 bytes per key. A full recent table has half as many keys.
   options.max_flush_file_key_count = storage_options.memory_budget / 256;
+  options.min_family_size = storage_options.separates_large_tables ? plan.recent_table_size / 2 : 0;
   options.background_io = std::move(io);
   options.environment = make_database_environment(options.background_io);
   options.env = options.environment.get();

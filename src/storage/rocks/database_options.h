@@ -13,6 +13,8 @@ struct DatabaseOptions : rocksdb::Options {
   std::shared_ptr<BackgroundIo> background_io;
   Duration reclamation_interval{};
   std::size_t max_flush_file_key_count = 0;
+  // A table gets its own column family at this size. Zero: never.
+  std::uint64_t min_family_size = 0;
   // Owns `env`.
   std::shared_ptr<rocksdb::Env> environment;
 };
@@ -26,7 +28,9 @@ std::size_t resize_block_cache(const rocksdb::Options& options, std::size_t cach
 // Copies share one block cache.
 DatabaseOptions make_database_options(const DiskStorageOptions& storage_options,
                                       std::shared_ptr<BackgroundIo> io);
-// For the files that flushes write.
+// For the column family of one large table, and its flushes.
+rocksdb::Options make_table_family_options(const DatabaseOptions& database_options);
+// For the files that flushes write to the default column family.
 rocksdb::Options make_flush_options(const DatabaseOptions& database_options);
 
 }  // namespace quorate

@@ -17,7 +17,7 @@ constexpr std::size_t min_file_count = 4;
 }  // namespace
 
 void LevelZeroCompactor::compact_if_due(rocksdb::DB& database, bool is_disk_nearly_full) {
-  if (count_level_zero_files(database) < min_file_count) {
+  if (count_level_zero_files(database, database.DefaultColumnFamily()) < min_file_count) {
     return;
   }
   const std::uint64_t oldest_snapshot =
@@ -48,10 +48,11 @@ void LevelZeroCompactor::compact_if_due(rocksdb::DB& database, bool is_disk_near
   }
 }
 
-std::size_t count_level_zero_files(rocksdb::DB& database) {
+std::size_t count_level_zero_files(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family) {
   std::string count;
-  return database.GetProperty(Properties::kNumFilesAtLevelPrefix + "0", &count) ? std::stoul(count)
-                                                                                : 0;
+  return database.GetProperty(family, Properties::kNumFilesAtLevelPrefix + "0", &count)
+             ? std::stoul(count)
+             : 0;
 }
 
 }  // namespace quorate

@@ -25,6 +25,7 @@ class LevelZeroCompactor {
   std::size_t due_file_count_ = choose_file_count();
 };
 
-[[nodiscard]] std::size_t count_level_zero_files(rocksdb::DB& database);
+[[nodiscard]] std::size_t count_level_zero_files(rocksdb::DB& database,
+                                                 rocksdb::ColumnFamilyHandle* family);
 
 }  // namespace quorate

@@ -30,6 +30,7 @@ class PrefixCollector final : public rocksdb::TablePropertiesCollector {
     is_complete_ &= type != rocksdb::kEntryRangeDeletion && hashes_.size() < max_prefix_count;
     if (const std::size_t size = rule_.get_prefix_size(key.ToStringView());
         is_complete_ && size > 0) {
+      has_longer_keys_ |= size < key.size();
       if (const KeyHash hash({key.data(), size}); hashes_.empty() || hashes_.back() != hash) {
         hashes_.push_back(hash);
       }
@@ -37,7 +38,7 @@ class PrefixCollector final : public rocksdb::TablePropertiesCollector {
     return rocksdb::Status::OK();
   }
   rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
-    if (is_complete_) {
+    if (is_complete_ && has_longer_keys_) {
       std::vector<std::uint64_t> words(hashes_.size() / prefixes_per_word + 1);
       for (const KeyHash hash : hashes_) {
         words[hash.get_index(words.size())] |= hash.get_filter_mask();
@@ -56,6 +57,8 @@ class PrefixCollector final : public rocksdb::TablePropertiesCollector {
   KeyPrefixRule rule_;
   std::deque<KeyHash> hashes_;
   bool is_complete_ = true;
+  // Otherwise the filter of whole keys says the same.
+  bool has_longer_keys_ = false;
 };
 
 class PrefixCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {

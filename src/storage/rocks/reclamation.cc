@@ -142,10 +142,10 @@ void configure_reclamation(rocksdb::Options& options,
   options.table_properties_collector_factories = {std::make_shared<GarbageCollectorFactory>()};
 }
 
-void compact_expired_files(rocksdb::DB& database, const ExpiryState& horizon,
-                           const std::atomic<bool>& should_stop) {
+void compact_expired_files(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family,
+                           const ExpiryState& horizon, const std::atomic<bool>& should_stop) {
   rocksdb::TablePropertiesCollection properties_by_path;
-  if (!database.GetPropertiesOfAllTables(&properties_by_path).ok()) {
+  if (!database.GetPropertiesOfAllTables(family, &properties_by_path).ok()) {
     return;
   }
   rocksdb::CompactionOptions options;
@@ -162,7 +162,7 @@ void compact_expired_files(rocksdb::DB& database, const ExpiryState& horizon,
         samples == properties.end() ||
         is_rewrite_due(decode<std::vector<VersionSample>>(std::string_view(samples->second)),
                        horizon)) {
-      database.CompactFiles(options, {file.name}, file.level).PermitUncheckedError();
+      database.CompactFiles(options, family, {file.name}, file.level).PermitUncheckedError();
     }
   }
 }

@@ -17,7 +17,7 @@ void configure_reclamation(rocksdb::Options& options, std::shared_ptr<const Expi
 
 // Rewrites the files in which a third of the rows have expired, which no write may ever overlap.
 // Checks `should_stop` between files. Errors are left for RocksDB's own compactions to report.
-void compact_expired_files(rocksdb::DB& database, const ExpiryState& horizon,
-                           const std::atomic<bool>& should_stop);
+void compact_expired_files(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family,
+                           const ExpiryState& horizon, const std::atomic<bool>& should_stop);
 
 }  // namespace quorate

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include <absl/strings/escaping.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/sst_file_manager.h>
 #include <rocksdb/sst_file_reader.h>
@@ -14,6 +15,7 @@
 #include <rocksdb/version.h>
 
 #include "storage/nonblocking_scope.h"
+#include "storage/overlay_iterator.h"
 #include "storage/periodic_thread.h"
 #include "storage/rocks/database_iterator.h"
 #include "storage/rocks/flush_writer.h"
@@ -24,6 +26,8 @@
 namespace quorate {
 namespace {
 
+// The prefixes of the tables that have their own column family.
+constexpr std::string_view families_key = "\xFFprefixes";
 constexpr std::string_view state_key = "\xFFstate";
 constexpr std::uint32_t storage_format_version = 1;
 // Ingestion bypasses RocksDB's own write stalls.
@@ -63,23 +67,57 @@ SequenceNumber read_last_sequence_number(const std::filesystem::path& path) {
                            : SequenceNumber{};
 }
 
+class BorrowedIterator final : public RowIterator {
+ public:
+  explicit BorrowedIterator(RowIterator& rows) : rows_(rows) {}
+  const StoredRow* read_next() override { return rows_.read_next(); }
+  [[nodiscard]] absl::Status get_status() const override { return rows_.get_status(); }
+
+ private:
+  RowIterator& rows_;
+};
+
+std::uint64_t estimate_segment_size(rocksdb::DB& database, const ColumnFamilies::Segment& segment) {
+  const rocksdb::Range bounds(segment.range.begin,
+                              std::max(segment.range.begin, segment.range.end));
+  std::uint64_t size = 0;
+  return database.GetApproximateSizes(segment.handle, &bounds, 1, &size).ok() ? size : 0;
+}
+
 }  // namespace
 
-rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
-                             std::unique_ptr<rocksdb::DB>& database, DatabaseMode mode) {
+rocksdb::Status open_rocksdb(const DatabaseOptions& options, const std::string& directory,
+                             std::unique_ptr<rocksdb::DB>& database, FamilyHandles& handles,
+                             DatabaseMode mode) {
+  std::vector<std::string> names;
+  if (!rocksdb::DB::ListColumnFamilies(options, directory, &names).ok()) {
+    // Opening reports the error, or creates the database.
+    names = {rocksdb::kDefaultColumnFamilyName};
+  }
+  std::vector<rocksdb::ColumnFamilyDescriptor> families;
+  families.reserve(names.size());
+  for (const std::string& name : names) {
+    families.emplace_back(name, name == rocksdb::kDefaultColumnFamilyName
+                                    ? static_cast<const rocksdb::Options&>(options)
+                                    : make_table_family_options(options));
+  }
+  std::vector<rocksdb::ColumnFamilyHandle*> opened_handles;
   const auto open = [&](auto* result) {
     return mode == DatabaseMode::read_only
-               ? rocksdb::DB::OpenForReadOnly(options, directory, result)
-               : rocksdb::DB::Open(options, directory, result);
+               ? rocksdb::DB::OpenForReadOnly(options, directory, families, &opened_handles, result)
+               : rocksdb::DB::Open(options, directory, families, &opened_handles, result);
   };
 #if ROCKSDB_MAJOR >= 10
-  return open(&database);
+  rocksdb::Status status = open(&database);
 #else
   rocksdb::DB* opened = nullptr;
   rocksdb::Status status = open(&opened);
   database.reset(opened);
-  return status;
 #endif
+  for (rocksdb::ColumnFamilyHandle* handle : opened_handles) {
+    handles[handle->GetName()].reset(handle);
+  }
+  return status;
 }
 
 class RocksDatabase::DatabaseSnapshot final : public Snapshot {
@@ -87,6 +125,7 @@ class RocksDatabase::DatabaseSnapshot final : public Snapshot {
   DatabaseSnapshot(std::shared_ptr<RocksDatabase> database, const StorageState& state,
                    ExpiryState expiry)
       : database_(std::move(database)),
+        families_(database_->get_families()),
         sequence_number_(state.position.sequence_number),
         timestamp_(state.timestamp),
         reader_(database_->expiry_horizon_->add_reader(std::move(expiry))) {
@@ -111,7 +150,7 @@ class RocksDatabase::DatabaseSnapshot final : public Snapshot {
     rocksdb::PinnableSlice stored_value;
     CachedReadAttempt attempt(NonblockingScope::is_active());
     const rocksdb::Status status =
-        database.Get(options_, database.DefaultColumnFamily(), key, &stored_value);
+        database.Get(options_, families_->find_handle(key), key, &stored_value);
     if (attempt.has_missed()) {
       return NonblockingScope::make_error();
     }
@@ -129,18 +168,21 @@ class RocksDatabase::DatabaseSnapshot final : public Snapshot {
   }
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
-    return make_database_iterator(*database_->rocksdb_, *options_.snapshot,
+    return make_database_iterator(*database_->rocksdb_, *options_.snapshot, *families_,
                                   database_->damage_marker_, database_->options_.key_prefix_rule,
                                   range, direction);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
-    const rocksdb::Range bounds(range.begin, std::max(range.begin, range.end));
     std::uint64_t size = 0;
-    return database_->rocksdb_->GetApproximateSizes(&bounds, 1, &size).ok() ? size : 0;
+    for (const ColumnFamilies::Segment& segment : families_->split_range(range)) {
+      size += estimate_segment_size(*database_->rocksdb_, segment);
+    }
+    return size;
   }
 
  private:
   std::shared_ptr<RocksDatabase> database_;
+  std::shared_ptr<const ColumnFamilies> families_;
   SequenceNumber sequence_number_;
   WallTime timestamp_;
   ExpiryHorizon::Reader reader_;
@@ -162,6 +204,8 @@ RocksDatabase::~RocksDatabase() {
     stop_background_work();
     compaction_thread_ = {};
   }
+  families_.reset();
+  unused_families_.clear();
   rocksdb_.reset();
   if (is_obsolete_) {
     options_.background_io->remover.remove_directory(directory_);
@@ -210,8 +254,9 @@ absl::StatusOr<StorageState> RocksDatabase::validate(const std::filesystem::path
 absl::StatusOr<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
     const std::filesystem::path& directory, DatabaseOptions options, DatabaseMode mode) {
   std::shared_ptr<RocksDatabase> database(new RocksDatabase(directory, std::move(options)));
+  FamilyHandles handles;
   const rocksdb::Status status =
-      open_rocksdb(database->options_, directory, database->rocksdb_, mode);
+      open_rocksdb(database->options_, directory, database->rocksdb_, handles, mode);
   if (status.IsInvalidArgument() || status.IsNotFound()) {  // The file CURRENT is missing.
     return absl::DataLossError(convert_status(status).message());
   }
@@ -223,6 +268,9 @@ absl::StatusOr<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
     return state.status();
   }
   database->state_ = *state;
+  if (absl::Status loaded = database->load_families(std::move(handles), mode); !loaded.ok()) {
+    return loaded;
+  }
   if (mode == DatabaseMode::read_write) {
     database->compaction_thread_ = start_periodic_thread(
         "storage-compact", std::min(database->options_.reclamation_interval, poll_interval),
@@ -231,40 +279,193 @@ absl::StatusOr<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
   return database;
 }
 
+absl::Status RocksDatabase::load_families(FamilyHandles handles, DatabaseMode mode) {
+  std::string encoded;
+  const rocksdb::Status status = rocksdb_->Get({}, families_key, &encoded);
+  if (!status.ok() && !status.IsNotFound()) {
+    return convert_status(status);
+  }
+  ColumnFamilies families{.shared = handles.extract(rocksdb::kDefaultColumnFamilyName).mapped()};
+  for (Decoder decoder{std::string_view(encoded)}; !decoder.is_at_end();) {
+    std::string prefix;
+    decoder(prefix);
+    const auto entry = handles.extract(absl::BytesToHexString(prefix));
+    if (entry.empty()) {
+      return absl::DataLossError(fmt::format("{} lacks a column family", directory_.string()));
+    }
+    families.add_table({prefix, entry.mapped()});
+  }
+  families_ = std::make_shared<ColumnFamilies>(std::move(families));
+  for (const auto& [name, handle] : handles) {
+    if (mode == DatabaseMode::read_write) {
+      if (const rocksdb::Status dropped = rocksdb_->DropColumnFamily(handle.get()); !dropped.ok()) {
+        return convert_status(dropped);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::shared_ptr<const ColumnFamilies> RocksDatabase::get_families() const {
+  const std::scoped_lock lock(families_mutex_);
+  return families_;
+}
+
+rocksdb::Status RocksDatabase::create_due_families(ColumnFamilies& families,
+                                                   const DiscardedRanges& discarded_ranges,
+                                                   std::vector<DiscardedRange>& moved) {
+  // A larger table is older than this layout, and copying it would stall the flushes.
+  const std::uint64_t max_size = std::uint64_t{2} << 30U;
+  for (const std::string& prefix : std::exchange(written_prefixes_, {})) {
+    ColumnFamilies::Table table(prefix, nullptr);
+    const std::uint64_t size =
+        estimate_segment_size(*rocksdb_, {families.shared.get(), {prefix, table.end}});
+    if (size < options_.min_family_size || size > max_size ||
+        std::ranges::any_of(discarded_ranges.get_ranges(), [&](const DiscardedRange& range) {
+          return range.begin < table.end && prefix < range.end;
+        })) {
+      continue;
+    }
+    const std::string name = absl::BytesToHexString(prefix);
+    if (!unused_families_.contains(name)) {
+      rocksdb::ColumnFamilyHandle* handle = nullptr;
+      if (rocksdb::Status status =
+              rocksdb_->CreateColumnFamily(make_table_family_options(options_), name, &handle);
+          !status.ok()) {
+        return status;
+      }
+      unused_families_[name].reset(handle);
+    }
+    table.handle = unused_families_[name];
+    moved.push_back({prefix, table.end});
+    families.add_table(std::move(table));
+  }
+  return rocksdb::Status::OK();
+}
+
+// A dropped column family stays readable until the last snapshot releases its handle.
+void RocksDatabase::publish_families(ColumnFamilies families) {
+  const std::shared_ptr<const ColumnFamilies> previous = get_families();
+  for (const ColumnFamilies::Table& table : previous->tables) {
+    if (families.find_handle(table.prefix) != table.handle.get()) {
+      rocksdb_->DropColumnFamily(table.handle.get()).PermitUncheckedError();
+    }
+  }
+  for (const ColumnFamilies::Table& table : families.tables) {
+    unused_families_.erase(table.handle->GetName());
+  }
+  const std::scoped_lock lock(families_mutex_);
+  families_ = std::make_shared<ColumnFamilies>(std::move(families));
+}
+
 rocksdb::Status RocksDatabase::write_and_ingest(RowIterator& rows,
                                                 const DiscardedRanges& discarded_ranges,
                                                 const StorageState& state) {
-  FlushWriter writer(make_flush_options(options_), directory_ / "part",
-                     options_.max_flush_file_key_count);
+  const std::shared_ptr<const Snapshot> previous = take_snapshot({});
+  ColumnFamilies families = *get_families();
   for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
-    writer.add_discarded_range({range.begin, range.end});
+    std::erase_if(families.tables, [&](const ColumnFamilies::Table& table) {
+      return range.begin <= table.prefix && table.end <= range.end;
+    });
   }
-  for (const StoredRow* row = nullptr;
-       !writer.has_failed() && (row = rows.read_next()) != nullptr;) {
-    if (!discarded_ranges.hides_row(*row)) {
-      writer.add_row(*row);
+  std::vector<DiscardedRange> moved_ranges;
+  rocksdb::Status status = create_due_families(families, discarded_ranges, moved_ranges);
+  if (!status.ok()) {
+    return status;
+  }
+
+  std::map<rocksdb::ColumnFamilyHandle*, FlushWriter> writers;
+  const auto get_writer = [&](rocksdb::ColumnFamilyHandle* handle) -> FlushWriter& {
+    if (const auto entry = writers.find(handle); entry != writers.end()) {
+      return entry->second;
+    }
+    return writers
+        .try_emplace(handle,
+                     handle == families.shared.get() ? make_flush_options(options_)
+                                                     : make_table_family_options(options_),
+                     directory_ / fmt::format("family{}-part", handle->GetID()),
+                     options_.max_flush_file_key_count)
+        .first->second;
+  };
+  FlushWriter& shared_writer = get_writer(families.shared.get());
+  for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
+    for (const ColumnFamilies::Segment& segment : families.split_range({range.begin, range.end})) {
+      get_writer(segment.handle).add_discarded_range(segment.range);
     }
   }
-  if (const absl::Status read_status = rows.get_status(); !read_status.ok()) {
+  std::unique_ptr<RowIterator> all_rows = std::make_unique<BorrowedIterator>(rows);
+  for (const DiscardedRange& range : moved_ranges) {
+    shared_writer.add_discarded_range({range.begin, range.end});
+    all_rows = make_overlay_iterator(
+        std::move(all_rows), previous->scan({range.begin, range.end}, ScanDirection::forward),
+        ScanDirection::forward, std::nullopt);
+  }
+  while (const StoredRow* row = all_rows->read_next()) {
+    if (discarded_ranges.hides_row(*row)) {
+      continue;
+    }
+    FlushWriter& writer = get_writer(families.find_handle(row->key));
+    writer.add_row(*row);
+    if (writer.has_failed()) {
+      break;
+    }
+    if (&writer == &shared_writer && options_.min_family_size > 0 &&
+        options_.key_prefix_rule.get_table_prefix_size != nullptr) {
+      if (const std::size_t size = options_.key_prefix_rule.get_table_prefix_size(row->key);
+          size > 0 &&
+          (written_prefixes_.empty() || !row->key.starts_with(*written_prefixes_.rbegin()))) {
+        written_prefixes_.emplace(row->key.substr(0, size));
+      }
+    }
+  }
+  if (const absl::Status read_status = all_rows->get_status(); !read_status.ok()) {
     const std::string message(read_status.message());
     return absl::IsDataLoss(read_status) ? rocksdb::Status::Corruption(message)
                                          : rocksdb::Status::IOError(message);
   }
-  writer.add_raw_value(state_key, encode(storage_format_version, state));
-  if (rocksdb::Status status = writer.finish(); !status.ok()) {
-    return status;
+  std::string prefixes;
+  for (const ColumnFamilies::Table& table : families.tables) {
+    prefixes += encode(table.prefix);
   }
-  rocksdb::IngestExternalFileOptions options;
-  options.move_files = true;
-  options.write_global_seqno = false;
-  return rocksdb_->IngestExternalFile(writer.get_paths(), options);
+  shared_writer.add_raw_value(families_key, prefixes);
+  shared_writer.add_raw_value(state_key, encode(storage_format_version, state));
+
+  std::vector<rocksdb::IngestExternalFileArg> arguments;
+  for (auto& [handle, writer] : writers) {
+    if (status = writer.finish(); !status.ok()) {
+      return status;
+    }
+    arguments.push_back({.column_family = handle,
+                         .external_files = writer.get_paths(),
+                         .options = {.move_files = true, .write_global_seqno = false}});
+  }
+  if (status = rocksdb_->IngestExternalFiles(arguments); status.ok()) {
+    publish_families(std::move(families));
+  }
+  return status;
+}
+
+// A large table has about four sorted runs beyond level 0.
+std::size_t RocksDatabase::count_backlog_files() const {
+  const std::shared_ptr<const ColumnFamilies> families = get_families();
+  std::size_t file_count = count_level_zero_files(*rocksdb_, families->shared.get());
+  for (const ColumnFamilies::Table& table : families->tables) {
+    file_count = std::max(file_count, count_level_zero_files(*rocksdb_, table.handle.get()) + 4);
+  }
+  return file_count;
+}
+
+std::uint64_t RocksDatabase::sum_property(const std::string& name) const {
+  std::uint64_t sum = 0;
+  rocksdb_->GetAggregatedIntProperty(name, &sum);
+  return sum;
 }
 
 // RocksDB refuses ingestion with the error of a compaction that has met a damaged block.
 absl::Status RocksDatabase::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
                                    const StorageState& state) {
   adjust_background_rates();
-  if (count_level_zero_files(*rocksdb_) >= max_level_zero_file_count) {
+  if (count_backlog_files() >= max_level_zero_file_count) {
     const rocksdb::Status status = rocksdb_->Resume();
     return status.ok() || status.IsBusy()
                ? absl::UnavailableError("level 0 is full")
@@ -329,7 +530,10 @@ void RocksDatabase::run_due_compactions() {
   adjust_background_rates();
   level_zero_compactor_.compact_if_due(*rocksdb_, is_disk_nearly_full());
   if (std::chrono::steady_clock::now() - last_reclamation_time_ >= options_.reclamation_interval) {
-    compact_expired_files(*rocksdb_, expiry_horizon_->get_oldest_state(), is_stopping_);
+    for (const auto families = get_families();
+         rocksdb::ColumnFamilyHandle * family : families->list_handles()) {
+      compact_expired_files(*rocksdb_, family, expiry_horizon_->get_oldest_state(), is_stopping_);
+    }
     last_reclamation_time_ = std::chrono::steady_clock::now();
   }
 }
@@ -353,7 +557,7 @@ void RocksDatabase::adjust_background_rates() {
   constexpr double full_disk_rate = 20 * min_rate;
   const double base_rate = is_disk_nearly_full() ? full_disk_rate : min_rate;
 
-  const auto file_count = static_cast<double>(count_level_zero_files(*rocksdb_));
+  const auto file_count = static_cast<double>(count_backlog_files());
   const auto pending_size = static_cast<double>(
       get_integer_property(*rocksdb_, rocksdb::DB::Properties::kEstimatePendingCompactionBytes));
   options_.background_io->compaction_pacer.set_rate(std::max(
@@ -375,10 +579,10 @@ StorageStatistics RocksDatabase::get_statistics() const {
   rocksdb::DB& database = *rocksdb_;
   constexpr double max_usual_file_count = 10;
   const double excess_file_count =
-      static_cast<double>(count_level_zero_files(database)) - max_usual_file_count;
-  return {.disk_byte_count = get_integer_property(database, Properties::kTotalSstFilesSize),
+      static_cast<double>(count_backlog_files()) - max_usual_file_count;
+  return {.disk_byte_count = sum_property(Properties::kTotalSstFilesSize),
           .memory_byte_count = get_integer_property(database, Properties::kBlockCacheUsage) +
-                               get_integer_property(database, Properties::kEstimateTableReadersMem),
+                               sum_property(Properties::kEstimateTableReadersMem),
           .pending_compaction_byte_count =
               get_integer_property(database, Properties::kEstimatePendingCompactionBytes),
           .compaction_debt = std::max(
@@ -386,9 +590,14 @@ StorageStatistics RocksDatabase::get_statistics() const {
 }
 
 std::size_t RocksDatabase::resize_caches(std::size_t cache_size) {
-  return resize_block_cache(
-      options_, cache_size,
-      get_integer_property(*rocksdb_, rocksdb::DB::Properties::kTotalSstFilesSize));
+  using Properties = rocksdb::DB::Properties;
+  cache_size -= std::min<std::uint64_t>(cache_size / 8 * 7,
+                                        sum_property(Properties::kEstimateTableReadersMem));
+  // The blocks of large tables are mostly read once, and the row cache uses memory better.
+  const std::size_t min_row_cache_size = get_families()->tables.empty() ? 0 : cache_size / 4 * 3;
+  return min_row_cache_size +
+         resize_block_cache(options_, cache_size - min_row_cache_size,
+                            get_integer_property(*rocksdb_, Properties::kTotalSstFilesSize));
 }
 
 void RocksDatabase::stop_background_work() {

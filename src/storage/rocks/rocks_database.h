@@ -2,7 +2,10 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -10,6 +13,7 @@
 
 #include "storage/damage_marker.h"
 #include "storage/database.h"
+#include "storage/rocks/column_families.h"
 #include "storage/rocks/database_options.h"
 #include "storage/rocks/level_zero_compaction.h"
 #include "storage/rocks/reclamation.h"
@@ -22,9 +26,11 @@ enum class DatabaseMode : std::uint8_t {
   read_write,
 };
 
-// rocksdb::DB::Open(), whose signature differs between releases.
-rocksdb::Status open_rocksdb(const rocksdb::Options& options, const std::string& directory,
-                             std::unique_ptr<rocksdb::DB>& database,
+using FamilyHandles = std::map<std::string, std::shared_ptr<rocksdb::ColumnFamilyHandle>>;
+
+// Opens every column family, and assigns them to `handles` by name.
+rocksdb::Status open_rocksdb(const DatabaseOptions& options, const std::string& directory,
+                             std::unique_ptr<rocksdb::DB>& database, FamilyHandles& handles,
                              DatabaseMode mode = DatabaseMode::read_write);
 
 // One RocksDB directory. It changes only by ingesting sorted files, each with its StorageState, so
@@ -59,6 +65,15 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   RocksDatabase(std::filesystem::path directory, DatabaseOptions options);
   [[nodiscard]] absl::StatusOr<StorageState> read_state() const;
   [[nodiscard]] std::vector<std::string> list_files_by_expected_lifetime() const;
+  absl::Status load_families(FamilyHandles handles, DatabaseMode mode);
+  [[nodiscard]] std::shared_ptr<const ColumnFamilies> get_families() const;
+  // Adds the tables that have grown large to `families`, and appends their ranges to `moved`.
+  rocksdb::Status create_due_families(ColumnFamilies& families,
+                                      const DiscardedRanges& discarded_ranges,
+                                      std::vector<DiscardedRange>& moved);
+  void publish_families(ColumnFamilies families);
+  [[nodiscard]] std::size_t count_backlog_files() const;
+  [[nodiscard]] std::uint64_t sum_property(const std::string& name) const;
   void run_due_compactions();
   [[nodiscard]] bool is_disk_nearly_full() const;
   void adjust_background_rates();
@@ -75,6 +90,12 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_obsolete_ = false;
   std::unique_ptr<rocksdb::DB> rocksdb_;
+  mutable std::mutex families_mutex_;
+  std::shared_ptr<const ColumnFamilies> families_;
+  // Created for an ingestion that has not succeeded.
+  FamilyHandles unused_families_;
+  // The tables that the last ingestion wrote to the default column family.
+  std::set<std::string> written_prefixes_;
   StorageState state_;
   std::chrono::steady_clock::time_point last_reclamation_time_ = std::chrono::steady_clock::now();
   std::jthread compaction_thread_;

@@ -171,7 +171,8 @@ class InfoLogWriter final : public rocksdb::FSWritableFileOwnerWrapper {
 class CompactionListener final : public rocksdb::EventListener {
  public:
   void OnSubcompactionBegin(const rocksdb::SubcompactionJobInfo& job) override {
-    is_compacting_below_level_zero = job.base_input_level > 0;
+    is_compacting_below_level_zero =
+        job.base_input_level > 0 || job.output_level >= universal_level_count - 3;
   }
   void OnSubcompactionCompleted(const rocksdb::SubcompactionJobInfo&) override {
     is_compacting_below_level_zero = false;

@@ -13,6 +13,9 @@ namespace quorate {
 // Of a table file being flushed. RocksDB ignores files without one of its own suffixes.
 inline constexpr const char* flush_file_suffix = "flush.partial";
 
+// Of a large table's column family. Each sorted run has a level, and the largest has the last.
+inline constexpr int universal_level_count = 12;
+
 // RocksDB's default environment, except that its table files obey CachedReadAttempt and `io`.
 std::unique_ptr<rocksdb::Env> make_database_environment(std::shared_ptr<BackgroundIo> io);
 
