@@ -1,6 +1,5 @@
-// Measures certification, apply, background work and reads on the rows of evening-sort's scan.
-// Usage: storage_benchmark NEW_DIRECTORY [WRITE_SET_COUNT [WRITE_SETS_PER_SECOND [MEMORY_MIB
-//        [PARCEL_COUNT]]]]
+// Runs one of five nodes' share of evening-sort against storage alone: it applies every write, and
+// reads for a fifth of them. Also measures certification. See --help.
 
 #include <atomic>
 #include <cmath>
@@ -8,6 +7,8 @@
 #include <fstream>
 #include <random>
 #include <thread>
+
+#include <CLI/CLI.hpp>
 
 #include "certification/conflict_index.h"
 #include "certification/write_set.h"
@@ -21,10 +22,11 @@ using SteadyClock = std::chrono::steady_clock;
 using Seconds = std::chrono::duration<double>;
 
 std::uint64_t parcel_count = 10'000'000;
+std::uint64_t events_per_parcel = 0;
 constexpr std::size_t batch_size = 64;
-// The log's clock advances as it would at 150,000 write-sets per second.
-constexpr Duration batch_interval{batch_size * 1'000'000 / 150'000};
-constexpr Duration event_lifetime = std::chrono::seconds(30);
+constexpr std::uint64_t node_count = 5;
+// The log's clock advances as it would at 60,000 write-sets per second.
+constexpr Duration batch_interval{batch_size * 1'000'000 / 60'000};
 // A table byte and a parcel.
 constexpr std::size_t key_prefix_size = 5;
 
@@ -40,11 +42,17 @@ double measure_cpu_microseconds(const auto& function) {
   return get_cpu_microseconds() - start;
 }
 
-double get_written_byte_count() {
+// The loaded events expire as fast as others arrive.
+Duration get_event_lifetime() {
+  return std::max<Duration>(std::chrono::seconds(30),
+                            batch_interval * (parcel_count * events_per_parcel / batch_size));
+}
+
+double read_io_counter(std::string_view counter_name) {
   std::ifstream counters("/proc/self/io");
   std::string name;
   double value = 0;
-  while (counters >> name >> value && name != "wchar:") {
+  while (counters >> name >> value && name != counter_name) {
   }
   return value;
 }
@@ -88,6 +96,15 @@ class Workload {
     }
     return value;
   }
+  void append_loaded_events(std::string& mutations, std::uint64_t parcel, WallTime timestamp) {
+    std::vector<std::string> keys(events_per_parcel);
+    std::ranges::generate(keys, [&] { return make_event_key(parcel); });
+    std::ranges::sort(keys);
+    for (const std::string& key : keys) {
+      append_mutation(mutations, {MutationKind::put, key, make_value(16),
+                                  timestamp + Duration(random_() % get_event_lifetime().count())});
+    }
+  }
   // One write-set in 20 also moves an entry of the route index, and adds an audit row.
   std::string make_scan_mutations(WallTime timestamp = {}) {
     const std::uint64_t parcel = choose_parcel();
@@ -98,7 +115,7 @@ class Workload {
       append_mutation(mutations, {MutationKind::put, make_route_key('c', parcel)});
     } else {
       append_mutation(mutations, {MutationKind::put, make_event_key(parcel), make_value(16),
-                                  timestamp + event_lifetime});
+                                  timestamp + get_event_lifetime()});
     }
     append_mutation(mutations, {MutationKind::put, make_key('p', parcel), make_value(192)});
     return mutations;
@@ -139,6 +156,9 @@ void load_parcels(Storage& storage, StorageState& state, Workload& workload) {
                       {MutationKind::put,
                        Workload::make_route_key('b', parcel + index % 5 * 1000 + index / 5)});
     }
+    for (std::uint64_t index = 0; index < 5000; ++index) {
+      workload.append_loaded_events(mutations, parcel + index, state.timestamp);
+    }
     for (const std::uint64_t end = parcel + 5000; parcel < end; ++parcel) {
       append_mutation(mutations, {MutationKind::put, Workload::make_key('p', parcel),
                                   workload.make_value(192)});
@@ -148,16 +168,30 @@ void load_parcels(Storage& storage, StorageState& state, Workload& workload) {
   wait_until_idle(storage);
 }
 
-// Returns the thread's CPU time.
-double measure_reads(const Storage& storage, const std::atomic<bool>& is_done) {
-  constexpr int group_size = 20;
-  Workload workload(2);
+// CPU times are sums over all readers, in microseconds.
+struct ReadProgress {
+  std::atomic<std::uint64_t> due_write_count = 0;
+  std::atomic<std::uint64_t> write_count = 0;
+  std::atomic<double> absent_time = 0;
+  std::atomic<double> present_time = 0;
+  std::atomic<double> scan_time = 0;
+  std::atomic<double> thread_time = 0;
+};
+
+// A write reads an absent event and a parcel. Reroutes and look-ups scan a parcel's events.
+constexpr int writes_per_group = 20;
+constexpr int scans_per_group = 3;
+
+void run_reader(const std::stop_token& stop_token, const Storage& storage, std::uint64_t seed,
+                ReadProgress& progress) {
+  Workload workload(seed);
   std::string value;
-  double absent_time = 0;
-  double present_time = 0;
-  double scan_time = 0;
-  double read_count = 0;
-  for (; !is_done; read_count += group_size) {
+  while (!stop_token.stop_requested()) {
+    if (progress.write_count >= progress.due_write_count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      continue;
+    }
+    progress.write_count += writes_per_group;
     const auto snapshot = storage.get_snapshot();
     const auto repeat = [&](int count, const auto& read) {
       return measure_cpu_microseconds([&] {
@@ -166,24 +200,22 @@ double measure_reads(const Storage& storage, const std::atomic<bool>& is_done) {
         }
       });
     };
-    absent_time += repeat(group_size, [&](std::uint64_t parcel) {
+    progress.absent_time += repeat(writes_per_group, [&](std::uint64_t parcel) {
       QUORATE_ASSERT(!snapshot->get(workload.make_event_key(parcel), nullptr)->is_present(),
                      "a new event of parcel={} exists", parcel);
     });
-    present_time += repeat(group_size, [&](std::uint64_t parcel) {
+    progress.present_time += repeat(writes_per_group, [&](std::uint64_t parcel) {
       QUORATE_ASSERT(snapshot->get(Workload::make_key('p', parcel), &value)->is_present(),
                      "parcel={} is missing", parcel);
     });
-    scan_time += repeat(group_size / 5, [&](std::uint64_t parcel) {
+    progress.scan_time += repeat(scans_per_group, [&](std::uint64_t parcel) {
       const std::string prefix = Workload::make_key('e', parcel);
       const auto rows = snapshot->scan({prefix, prefix + '\xFF'}, ScanDirection::forward);
       while (rows->read_next() != nullptr) {
       }
     });
   }
-  fmt::print("get_absent_us={:.2f} get_present_us={:.2f} scan_us={:.2f} ", absent_time / read_count,
-             present_time / read_count, scan_time * 5 / read_count);
-  return get_cpu_microseconds();
+  progress.thread_time += get_cpu_microseconds();
 }
 
 void measure_certification() {
@@ -229,11 +261,15 @@ void measure_storage(const DiskStorageOptions& options, double write_set_count, 
     return get_cpu_microseconds(CLOCK_PROCESS_CPUTIME_ID) - get_cpu_microseconds();
   };
   const double initial_background_cpu = get_other_threads_cpu();
-  const double initial_written_byte_count = get_written_byte_count();
+  const double initial_written_byte_count = read_io_counter("wchar:");
+  const double initial_read_count = read_io_counter("syscr:");
   const Duration initial_stall_duration = storage->get_statistics().stall_duration;
-  std::atomic<bool> is_done = false;
-  double reader_cpu = 0;
-  std::thread reader([&] { reader_cpu = measure_reads(*storage, is_done); });
+  ReadProgress reads;
+  std::vector<std::jthread> readers(8);
+  for (std::uint64_t seed = 2; std::jthread & reader : readers) {
+    reader = std::jthread(run_reader, std::cref(*storage), seed++, std::ref(reads));
+  }
+  double log_size = 0;
   const auto start_time = SteadyClock::now();
   double apply_cpu = 0;
   for (std::uint64_t count = 0; static_cast<double>(count) < write_set_count; count += batch_size) {
@@ -241,46 +277,62 @@ void measure_storage(const DiskStorageOptions& options, double write_set_count, 
     std::ranges::generate(batch, [&] { return workload.make_scan_mutations(state.timestamp); });
     std::this_thread::sleep_until(start_time + Seconds(static_cast<double>(count) / rate));
     apply_cpu += apply_batch(*storage, state, batch);
+    for (const std::string& mutations : batch) {
+      log_size += static_cast<double>(mutations.size());
+    }
+    reads.due_write_count = count / node_count;
+    while (reads.write_count + 10'000 < reads.due_write_count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
   }
   const Seconds elapsed = SteadyClock::now() - start_time;
-  is_done = true;
-  reader.join();
-  wait_until_idle(*storage);
+  readers.clear();
   const StorageStatistics statistics = storage->get_statistics();
+  const auto own_write_count = static_cast<double>(reads.write_count);
   fmt::print(
-      "apply_us={:.2f} background_us={:.2f} written_bytes={:.0f} per_second={:.0f} stall_s={:.1f} "
-      "disk_mib={}\n",
+      "get_absent_us={:.2f} get_present_us={:.2f} scan_us={:.2f} reads_per_own_write={:.3f} ",
+      reads.absent_time / own_write_count, reads.present_time / own_write_count,
+      reads.scan_time * writes_per_group / scans_per_group / own_write_count,
+      (read_io_counter("syscr:") - initial_read_count) / own_write_count);
+  fmt::print(
+      "apply_us={:.2f} background_us={:.2f} written_per_log_byte={:.1f} per_second={:.0f} "
+      "stall_s={:.1f} "
+      "disk_mib={} memory_mib={}\n",
       apply_cpu / write_set_count,
-      (get_other_threads_cpu() - initial_background_cpu - reader_cpu) / write_set_count,
-      (get_written_byte_count() - initial_written_byte_count) / write_set_count,
+      (get_other_threads_cpu() - initial_background_cpu - reads.thread_time) / write_set_count,
+      (read_io_counter("wchar:") - initial_written_byte_count) / log_size,
       write_set_count / elapsed.count(),
       Seconds(statistics.stall_duration - initial_stall_duration).count(),
-      statistics.disk_byte_count >> 20U);
+      statistics.disk_byte_count >> 20U, statistics.memory_byte_count >> 20U);
+}
+
+int run_benchmark(int argument_count, char** arguments) {
+  DiskStorageOptions options{
+      .memory_budget = std::size_t{4} << 30U,
+      .key_prefix_rule = {
+          "benchmark",
+          [](std::string_view key) { return key.size() < key_prefix_size ? 0 : key_prefix_size; },
+          [](std::string_view key) -> std::size_t { return is_valid_key(key) ? 1 : 0; }}};
+  double write_set_count = 15e6;
+  double rate = 1e9;
+  CLI::App app;
+  app.add_option("directory", options.directory)->required()->check(CLI::NonexistentPath);
+  app.add_option("--writes", write_set_count, "Write-sets to apply");
+  app.add_option("--rate", rate, "Write-sets per second, at most");
+  app.add_option("--parcels", parcel_count);
+  app.add_option("--events-per-parcel", events_per_parcel, "Loaded first; 12 is the full size");
+  app.add_option("--memory", options.memory_budget)->transform(CLI::AsSizeValue(false));
+  app.add_option("--page-cache", options.page_cache_size)->transform(CLI::AsSizeValue(false));
+  CLI11_PARSE(app, argument_count, arguments);
+  measure_certification();
+  measure_storage(options, write_set_count, rate);
+  std::filesystem::remove_all(options.directory);
+  return 0;
 }
 
 }  // namespace
 }  // namespace quorate
 
 int main(int argument_count, char** arguments) {
-  if (argument_count < 2 || std::filesystem::exists(arguments[1])) {
-    fmt::print(stderr,
-               "usage: storage_benchmark NEW_DIRECTORY [WRITE_SET_COUNT [WRITE_SETS_PER_SECOND "
-               "[MEMORY_MIB [PARCEL_COUNT]]]]\n");
-    return 2;
-  }
-  const auto get_argument = [&](int index, double default_value) {
-    return index < argument_count ? std::stod(arguments[index]) : default_value;
-  };
-  quorate::parcel_count = static_cast<std::uint64_t>(get_argument(5, 10e6));
-  quorate::measure_certification();
-  quorate::measure_storage({.directory = arguments[1],
-                            .memory_budget = static_cast<std::size_t>(get_argument(4, 4096)) << 20U,
-                            .key_prefix_rule = {"benchmark",
-                                                [](std::string_view key) {
-                                                  return key.size() < quorate::key_prefix_size
-                                                             ? 0
-                                                             : quorate::key_prefix_size;
-                                                }}},
-                           get_argument(2, 15e6), get_argument(3, 1e9));
-  std::filesystem::remove_all(arguments[1]);
+  return quorate::run_benchmark(argument_count, arguments);
 }
