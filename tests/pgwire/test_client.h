@@ -9,7 +9,7 @@
 
 #include "pgwire/command_dispatcher.h"
 #include "sql/catalog/bootstrap.h"
-#include "transaction/local_database.h"
+#include "support/local_database.h"
 
 namespace quorate::pgwire {
 

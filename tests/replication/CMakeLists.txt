@@ -1,1 +1,1 @@
-quorate_add_tests(quorate_replication quorate_simulated_file_system)
+quorate_add_tests(quorate_replication quorate_memory_storage quorate_simulated_file_system)

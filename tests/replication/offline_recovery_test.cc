@@ -5,7 +5,7 @@
 #include "log/log.h"
 #include "replication/entry.h"
 #include "simulated_file_system.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 
 namespace quorate::simulation {
 namespace {

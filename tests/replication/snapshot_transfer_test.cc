@@ -10,7 +10,7 @@
 #include "replication/origin.h"
 #include "replication/snapshot_receiver.h"
 #include "simulated_file_system.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 #include "transport/network.h"
 
 namespace quorate::simulation {

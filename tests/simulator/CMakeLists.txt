@@ -3,13 +3,13 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_fuzzer\\.cc$")
 add_library(quorate_simulation OBJECT ${sources})
-target_link_libraries(quorate_simulation PUBLIC quorate_replication quorate_simulated_file_system
+target_link_libraries(quorate_simulation PUBLIC quorate_replication quorate_memory_storage quorate_simulated_file_system
                       CLI11::CLI11)
 
 add_executable(quorate-simulator)
 target_link_libraries(quorate-simulator PRIVATE quorate_simulation)
 
-quorate_add_fuzzer(peer_message_fuzzer quorate_replication)
+quorate_add_fuzzer(peer_message_fuzzer quorate_replication quorate_memory_storage)
 
 add_test(NAME simulator.replay COMMAND quorate-simulator --count 300 --check-replay --jobs 4)
 set_tests_properties(simulator.replay PROPERTIES PROCESSORS 4)

@@ -6,7 +6,7 @@
 
 #include "common/file_system.h"
 #include "model.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 
 namespace quorate::simulation {
 

@@ -7,7 +7,7 @@
 #include "replication/batch_cache.h"
 #include "replication/batch_replay.h"
 #include "replication/message_codec.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 
 namespace quorate {
 namespace {

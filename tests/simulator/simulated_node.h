@@ -8,7 +8,7 @@
 #include "scenario.h"
 #include "simulated_file_system.h"
 #include "simulated_network.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 #include "table_files.h"
 
 namespace quorate::simulation {

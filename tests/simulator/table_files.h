@@ -1,7 +1,7 @@
 #pragma once
 
 #include "simulated_file_system.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 
 namespace quorate::simulation {
 

@@ -1,11 +1,11 @@
 find_package(PostgreSQL REQUIRED)
-quorate_add_tests(quorate_sql PostgreSQL::PostgreSQL)
+quorate_add_tests(quorate_sql quorate_local_database PostgreSQL::PostgreSQL)
 target_compile_definitions(sql_query_test PRIVATE SCRIPT_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 
 find_package(benchmark REQUIRED)
 pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
 add_executable(statement_benchmark statement_benchmark.cc)
-target_link_libraries(statement_benchmark PRIVATE quorate_sql benchmark::benchmark)
+target_link_libraries(statement_benchmark PRIVATE quorate_sql quorate_local_database benchmark::benchmark)
 if(NOT QUORATE_SANITIZERS)
   target_link_libraries(statement_benchmark PRIVATE PkgConfig::JEMALLOC)
 endif()

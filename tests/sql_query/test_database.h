@@ -13,7 +13,7 @@
 #include "sql/session/engine.h"
 #include "sql/session/session.h"
 #include "sql/types/value_io.h"
-#include "transaction/local_database.h"
+#include "support/local_database.h"
 
 namespace quorate::sql {
 

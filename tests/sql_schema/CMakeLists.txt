@@ -1,3 +1,3 @@
-quorate_add_tests(quorate_pgwire)
+quorate_add_tests(quorate_pgwire quorate_local_database)
 target_include_directories(sql_schema_test PRIVATE ../pgwire)
 quorate_add_fuzzer(copy_fuzzer quorate_sql)

@@ -1,4 +1,4 @@
-quorate_add_tests(quorate_storage)
+quorate_add_tests(quorate_storage quorate_memory_storage)
 
 find_package(CLI11 REQUIRED)
 add_executable(storage_benchmark storage_benchmark.cc)

@@ -22,10 +22,10 @@
 
 #include "common/file_descriptor.h"
 #include "storage/checkpoint_files.h"
-#include "storage/memory_storage.h"
 #include "storage/nonblocking_scope.h"
 #include "storage/rocks/rocks_database.h"
 #include "storage/rocks/rocks_engine.h"
+#include "support/memory_storage.h"
 
 namespace quorate {
 namespace {

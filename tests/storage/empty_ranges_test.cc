@@ -6,8 +6,8 @@
 #include <gtest/gtest.h>
 
 #include "storage/layered_snapshot.h"
-#include "storage/memory_storage.h"
 #include "storage/nonblocking_scope.h"
+#include "support/memory_storage.h"
 
 namespace quorate {
 namespace {

@@ -8,7 +8,7 @@
 #include <unistd.h>
 
 #include "storage/disk_storage.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 
 namespace quorate {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "storage/memory_storage.h"
 #include "storage/row_cache.h"
+#include "support/memory_storage.h"
 
 namespace quorate {
 namespace {

@@ -1,1 +1,1 @@
-quorate_add_tests(quorate_transaction)
+quorate_add_tests(quorate_transaction quorate_local_database)

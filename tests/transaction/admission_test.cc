@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 
 #include "runtime/fiber.h"
+#include "support/local_database.h"
 #include "transaction/admission_queue.h"
 #include "transaction/limits.h"
-#include "transaction/local_database.h"
 
 namespace quorate {
 namespace {

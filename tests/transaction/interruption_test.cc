@@ -7,7 +7,7 @@
 #include "runtime/fiber.h"
 #include "runtime/one_shot_event.h"
 #include "runtime/worker_thread.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 #include "transaction/commit_channel.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"

@@ -5,10 +5,10 @@
 #include <gtest/gtest.h>
 
 #include "certification/key_interval_set.h"
-#include "storage/memory_storage.h"
+#include "support/local_database.h"
+#include "support/memory_storage.h"
 #include "transaction/commit_channel.h"
 #include "transaction/limits.h"
-#include "transaction/local_database.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate {

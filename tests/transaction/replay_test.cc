@@ -7,7 +7,7 @@
 
 #include "key_incrementer.h"
 #include "runtime/one_shot_event.h"
-#include "transaction/local_database.h"
+#include "support/local_database.h"
 #include "transaction/replay_executor.h"
 
 namespace quorate {

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "transaction/local_database.h"
+#include "support/local_database.h"
 #include "transaction/loss_table.h"
 #include "transaction/reservation_table.h"
 

@@ -8,8 +8,8 @@
 #include "runtime/fiber.h"
 #include "runtime/one_shot_event.h"
 #include "runtime/worker_thread.h"
+#include "support/local_database.h"
 #include "transaction/limits.h"
-#include "transaction/local_database.h"
 
 namespace quorate {
 namespace {

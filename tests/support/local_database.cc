@@ -1,11 +1,11 @@
-#include "transaction/local_database.h"
+#include "support/local_database.h"
 
 #include <map>
 #include <mutex>
 #include <utility>
 
 #include "common/assert.h"
-#include "storage/memory_storage.h"
+#include "support/memory_storage.h"
 #include "transaction/commit_channel.h"
 
 namespace quorate {

@@ -1,0 +1,6 @@
+add_library(quorate_memory_storage STATIC memory_storage.cc)
+target_include_directories(quorate_memory_storage PUBLIC ..)
+target_link_libraries(quorate_memory_storage PUBLIC quorate_storage)
+
+add_library(quorate_local_database STATIC local_database.cc)
+target_link_libraries(quorate_local_database PUBLIC quorate_memory_storage quorate_transaction)
