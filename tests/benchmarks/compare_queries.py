@@ -7,10 +7,12 @@ other load on the machine affects them alike.
 """
 
 import argparse
+import contextlib
 import re
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -128,7 +130,11 @@ def load_parcels(row_count: int, server: Server) -> None:
         last = min(first + LOAD_BATCH_SIZE - 1, row_count)
         server.connection.execute(LOAD.format(first=first, last=last, route_count=row_count // 100))
     server.connection.execute("VACUUM ANALYZE")
-    # Compaction would count as CPU time of the first statements.
+    wait_until_idle(server)
+
+
+def wait_until_idle(server: Server) -> None:
+    """Compaction would count as CPU time of the first statements."""
     idle_seconds = 0
     while idle_seconds < 3:
         start_seconds = server.read_cpu_seconds()
@@ -136,15 +142,44 @@ def load_parcels(row_count: int, server: Server) -> None:
         idle_seconds = idle_seconds + 1 if server.read_cpu_seconds() - start_seconds < 0.1 else 0
 
 
-def measure_statement(statement: str, server: Server) -> tuple[float, list[Any]]:
+def measure_statement(statement: str, server: Server, **options: Any) -> tuple[float, list[Any]]:
     """Returns the mean CPU milliseconds of the runs in one sample, and the sorted rows."""
     start_seconds = server.read_cpu_seconds()
     run_count = 0
     while True:
-        rows = server.connection.execute(statement, prepare=True).fetchall()
+        rows = server.connection.execute(statement, **options).fetchall()
         run_count += 1
         if (seconds := server.read_cpu_seconds() - start_seconds) >= MIN_SAMPLE_SECONDS:
             return 1000 * seconds / run_count, sorted(rows, key=repr)
+
+
+def compare_statement(
+    servers: list[Server], statement: str, repeat_count: int, **options: Any
+) -> list[list[float]]:
+    """Returns each server's samples in milliseconds. `options` go to Connection.execute."""
+    with ThreadPoolExecutor(len(servers)) as pool:
+        measure = partial(measure_statement, statement, **options)
+        runs = [list(pool.map(measure, servers)) for _ in range(repeat_count)]
+    if any(quorate[1] != postgres[1] for quorate, postgres in runs):
+        raise SystemExit(f"the results of {statement!r} differ")
+    return [[run[index][0] for run in runs] for index in range(len(servers))]
+
+
+@contextlib.contextmanager
+def start_servers(**postgres_settings: object) -> Iterator[list[Server]]:
+    """Yields an empty Quorate node and an empty PostgreSQL server, in that order."""
+    settings = {"memory_budget": "4GiB", "log_retention_size": "256MiB"}
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_postgres(**postgres_settings) as postgres_address,
+        Cluster(Path(directory), node_count=1, settings=settings) as cluster,
+        cluster.initialize_cluster().nodes[0].open_connection(sslmode="disable") as quorate,
+        psycopg.connect(postgres_address, autocommit=True) as postgres,
+    ):
+        postgres.execute(POSTGRES_SETTINGS)
+        process = cluster.nodes[0].process
+        assert process is not None
+        yield [Server(quorate, process.pid), Server(postgres, postgres.info.backend_pid)]
 
 
 def print_comparison(servers: list[Server], arguments: argparse.Namespace) -> None:
@@ -157,13 +192,7 @@ def print_comparison(servers: list[Server], arguments: argparse.Namespace) -> No
         for name, statement in statements.items():
             if not re.search(arguments.filter, name):
                 continue
-            runs = [
-                list(pool.map(partial(measure_statement, statement), servers))
-                for _ in range(arguments.repeat_count)
-            ]
-            if any(quorate[1] != postgres[1] for quorate, postgres in runs):
-                raise SystemExit(f"the results of {name!r} differ")
-            times = [[run[index][0] for run in runs] for index in range(len(servers))]
+            times = compare_statement(servers, statement, arguments.repeat_count, prepare=True)
             medians = [statistics.median(values) for values in times]
             digit_count = 0 if min(medians) >= 10 else 3
             cells = [
@@ -180,20 +209,9 @@ def main() -> None:
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--filter", default="", help="a regular expression for feature names")
     arguments = parser.parse_args()
-    settings = {"memory_budget": "4GiB", "log_retention_size": "256MiB"}
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        run_postgres() as postgres_address,
-        Cluster(Path(directory), node_count=1, settings=settings) as cluster,
-        cluster.initialize_cluster().nodes[0].open_connection() as quorate,
-        psycopg.connect(postgres_address, autocommit=True) as postgres,
-    ):
-        quorate.execute(SCHEMA.format(persistence=""))
-        postgres.execute(SCHEMA.format(persistence="UNLOGGED"))
-        postgres.execute(POSTGRES_SETTINGS)
-        process = cluster.nodes[0].process
-        assert process is not None
-        servers = [Server(quorate, process.pid), Server(postgres, postgres.info.backend_pid)]
+    with start_servers() as servers:
+        for server, persistence in zip(servers, ("", "UNLOGGED"), strict=True):
+            server.connection.execute(SCHEMA.format(persistence=persistence))
         print_comparison(servers, arguments)
 
 

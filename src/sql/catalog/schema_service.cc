@@ -6,6 +6,7 @@
 #include "sql/catalog/system/system_tables.h"
 #include "sql/ddl/change_supervisor.h"
 #include "sql/ddl/change_workers.h"
+#include "sql/statistics/statistics_service.h"
 #include "sql/table/index_check.h"
 #include "sql/table/sequences.h"
 
@@ -59,6 +60,7 @@ SchemaService::SchemaService(TransactionManager& transaction_manager,
       catalog_cache_(
           std::make_unique<CatalogCache>(make_system_catalog(std::move(virtual_tables)))),
       sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)),
+      statistics_service_(std::make_unique<StatisticsService>(*this)),
       change_workers_(std::make_unique<ChangeWorkers>()),
       change_supervisor_(std::make_unique<ChangeSupervisor>(*this)) {}
 

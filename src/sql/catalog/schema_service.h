@@ -17,6 +17,7 @@ class ChangeSupervisor;
 class ChangeWorkers;
 class FunctionRegistry;
 class SequenceAllocator;
+class StatisticsService;
 
 // Describes a virtual table for SchemaService. Everyone may read it.
 [[nodiscard]] Relation make_virtual_table(Oid schema_oid, std::string name,
@@ -52,11 +53,13 @@ class SchemaService {
   [[nodiscard]] CatalogCache& get_catalog_cache() { return *catalog_cache_; }
   [[nodiscard]] SequenceAllocator& get_sequence_allocator() { return *sequence_allocator_; }
   [[nodiscard]] ChangeWorkers& get_change_workers() { return *change_workers_; }
+  [[nodiscard]] StatisticsService& get_statistics_service() { return *statistics_service_; }
 
  private:
   TransactionManager& transaction_manager_;
   std::unique_ptr<CatalogCache> catalog_cache_;
   std::unique_ptr<SequenceAllocator> sequence_allocator_;
+  std::unique_ptr<StatisticsService> statistics_service_;
   std::unique_ptr<ChangeWorkers> change_workers_;
   std::unique_ptr<ChangeSupervisor> change_supervisor_;
 };

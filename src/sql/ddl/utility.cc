@@ -12,6 +12,7 @@
 #include "sql/ddl/copy.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
+#include "sql/statistics/statistics_service.h"
 #include "sql/table/row_codec.h"
 
 namespace quorate::sql {
@@ -45,12 +46,28 @@ std::string make_rename_tag(const PgQuery__RenameStmt& statement) {
                             : statement.rename_type);
 }
 
-// Storage needs no maintenance and the planner keeps no statistics, so only the names are checked.
-std::string execute_vacuum(const PgQuery__VacuumStmt& statement, const StatementContext& context,
+// Storage needs no maintenance, so only ANALYZE has an effect.
+std::string execute_vacuum(const PgQuery__VacuumStmt& statement, StatementContext& context,
                            const UtilityOptions& options) {
   if (statement.is_vacuumcmd != 0 && !options.is_only_statement) {
     throw_sql_error(SqlState::active_sql_transaction,
                     "VACUUM cannot run inside a transaction block");
+  }
+  const bool is_analyzing =
+      statement.is_vacuumcmd == 0 ||
+      std::ranges::any_of(QUORATE_NODES(statement, options), [](const Node* node) {
+        return std::string_view(node->def_elem->defname) == "analyze" &&
+               get_option_boolean(*node->def_elem);
+      });
+  const auto analyze_table = [&](const Relation& table) {
+    if (is_analyzing && table.kind == RelationKind::table) {
+      StatisticsService::from_context(context).analyze_table(table, context);
+    }
+  };
+  if (statement.n_rels == 0) {
+    for (const auto& [oid, table] : context.catalog->get_relations()) {
+      analyze_table(*table);
+    }
   }
   for (const Node* node : QUORATE_NODES(statement, rels)) {
     const PgQuery__VacuumRelation& target = *node->vacuum_relation;
@@ -59,6 +76,7 @@ std::string execute_vacuum(const PgQuery__VacuumStmt& statement, const Statement
     for (const Node* column : QUORATE_NODES(target, va_cols)) {
       std::ignore = resolve_column(table, get_string(*column));
     }
+    analyze_table(table);
   }
   return statement.is_vacuumcmd != 0 ? "VACUUM" : "ANALYZE";
 }

@@ -188,7 +188,7 @@ Value evaluate_array_comparison(const Expression& expression, Frame& frame) {
   }
   const std::span<const Value> elements = array.get_elements();
   if (expression.cache_index != Expression::no_cache_index && !expression.is_invariant &&
-      elements.size() >= min_hashed_array_size && !left.is_null() &&
+      frame.instance != nullptr && elements.size() >= min_hashed_array_size && !left.is_null() &&
       expression.function.definition->comparison == Comparison::equal) {
     const ValueSet& set = frame.instance->get_element_set(expression.cache_index, elements);
     return set.contains(left)      ? Value::from_bool(true)
@@ -280,7 +280,8 @@ Value compute_operation(const Expression& expression, Frame& frame) {
 }  // namespace
 
 Value evaluate_operation(const Expression& expression, Frame& frame) {
-  if (expression.cache_index == Expression::no_cache_index || !expression.is_invariant) {
+  if (expression.cache_index == Expression::no_cache_index || !expression.is_invariant ||
+      frame.instance == nullptr) {
     return compute_operation(expression, frame);
   }
   std::optional<Value>& cached_value = frame.instance->get_cached_value(expression.cache_index);

@@ -19,7 +19,7 @@ std::string_view get_command_name(CommandKind command) {
 
 Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> parameters,
                      StatementContext& context)
-    : plan_(std::move(plan)) {
+    : plan_(select_plan_variant(std::move(plan), parameters, context)) {
   QUORATE_ASSERT(parameters.size() == plan_->parameter_types.size(),
                  "the plan takes {} parameters, not {}", plan_->parameter_types.size(),
                  parameters.size());

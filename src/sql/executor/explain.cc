@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sql/executor/expression_printer.h"
+#include "sql/table/index_cursor.h"
 
 namespace quorate::sql {
 namespace {
@@ -27,6 +28,10 @@ double to_milliseconds(std::chrono::nanoseconds time) {
   return std::chrono::duration<double, std::milli>(time).count();
 }
 
+bool is_index_only(const ScanNode& scan) {
+  return scan.index != scan.table->indexes.data() && scan.layout->is_covering();
+}
+
 class NodeDescriber {
  public:
   NodeDescriber(const ExpressionPrinter& printer, NodeDescription& description)
@@ -37,7 +42,10 @@ class NodeDescriber {
     const Relation& table = *scan.table->relation;
     const bool is_full_scan = scan.index_conditions.empty() && !scan.is_backward &&
                               (scan.index == nullptr || scan.index->index == &table.indexes[0]);
-    description_.type = is_full_scan ? "Seq Scan" : "Index Scan";
+    description_.type = is_full_scan          ? "Seq Scan"
+                        : scan.merges_ranges  ? "Merging Index Scan"
+                        : is_index_only(scan) ? "Index Only Scan"
+                                              : "Index Scan";
     if (!is_full_scan) {
       description_.target =
           fmt::format("{} using {}", scan.is_backward ? " Backward" : "", scan.index->index->name);
@@ -46,6 +54,10 @@ class NodeDescriber {
     }
     set_relation(table.name, scan.table->alias);
     add_conditions("Index Cond", scan.index_conditions);
+    add_conditions("Index Filter", scan.entry_conditions);
+    for (const PlanNodePtr& child : description_.node->children) {
+      add_property("Intersected With", std::get<ScanNode>(child->details).index->index->name);
+    }
   }
   void operator()(const ValuesNode&) { description_.type = "Values Scan"; }
   void operator()(const FilterNode& filter) {
@@ -78,7 +90,7 @@ class NodeDescriber {
     add_property("Group Key", printer_.print_list(keys));
   }
   void operator()(const SortNode& sort) {
-    description_.type = "Sort";
+    description_.type = sort.presorted_key_count > 0 ? "Incremental Sort" : "Sort";
     add_property("Sort Key", printer_.print_keys(sort.keys));
   }
   void operator()(const UniqueNode&) { description_.type = "Unique"; }
@@ -86,7 +98,9 @@ class NodeDescriber {
   void operator()(const SetOperationNode& operation) {
     constexpr std::array<std::string_view, 4> names = {"Append", "HashSetOp Intersect",
                                                        "HashSetOp Except", "Recursive Union"};
-    description_.type = names.at(static_cast<std::size_t>(operation.kind));
+    description_.type = operation.merge_keys.empty()
+                            ? names.at(static_cast<std::size_t>(operation.kind))
+                            : "Merge Append";
   }
   void operator()(const WorkTableScanNode& scan) {
     description_.type = "WorkTable Scan";

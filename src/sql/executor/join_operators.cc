@@ -267,16 +267,27 @@ class LookupOperator final : public HashingOperator {
   enum class BuildState : std::uint8_t { not_started, paused, complete, abandoned };
 
   // The build reads rows that no probe asks for, which enlarges the read-set. Index probes are
-  // therefore replaced only after thousands of them, and never in a statement that writes.
+  // therefore replaced only after thousands of them, or a hundred if the planner expects far
+  // more, and never in a statement that writes.
   static constexpr std::uint64_t min_selective_work = 50'000;
+  static constexpr std::uint64_t min_expected_selective_work = 1500;
+
+  // In a block, a later write would certify the rows that the build reads.
+  [[nodiscard]] bool expects_build() const {
+    const StatementContext& context = instance.get_context();
+    return lookup_.expects_build && (!context.is_in_block || context.is_read_only);
+  }
+  // The work that the build may do for each unit that direct probes have done.
+  [[nodiscard]] std::uint64_t get_build_ratio() const { return expects_build() ? 16 : 1; }
 
   [[nodiscard]] bool should_build() const {
     if (direct_ == nullptr) {
       return true;
     }
-    return state_ != BuildState::abandoned && direct_work_ > 2 * build_work_ &&
+    return state_ != BuildState::abandoned && direct_work_ * get_build_ratio() > 2 * build_work_ &&
            (!lookup_.is_direct_selective ||
-            (direct_work_ >= min_selective_work && !instance.is_writing()));
+            (direct_work_ >= (expects_build() ? min_expected_selective_work : min_selective_work) &&
+             !instance.is_writing()));
   }
 
   void continue_build() {
@@ -295,7 +306,7 @@ class LookupOperator final : public HashingOperator {
         state_ = BuildState::abandoned;
         return;
       }
-      if (direct_ != nullptr && build_work_ > direct_work_) {
+      if (direct_ != nullptr && build_work_ > direct_work_ * get_build_ratio()) {
         return;
       }
     }

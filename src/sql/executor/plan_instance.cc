@@ -52,6 +52,7 @@ OperatorPtr make_operator(const PlanNode& node, PlanInstance& instance) {
                      [](const JoinNode&) { return make_join_operator; },
                      [](const LookupNode&) { return make_lookup_operator; },
                      [](const AggregateNode&) { return make_aggregate_operator; },
+                     [](const SortNode&) { return make_sort_operator; },
                      [](const WindowNode&) { return make_window_operator; },
                      [](const ModifyNode&) { return make_modify_operator; },
                      [](const SetOperationNode&) { return make_set_operator; },

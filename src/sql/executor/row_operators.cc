@@ -3,7 +3,6 @@
 #include "common/assert.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/row_hash_table.h"
-#include "sql/executor/sorter.h"
 #include "sql/table/index_cursor.h"
 
 namespace quorate::sql {
@@ -117,59 +116,6 @@ class ProjectOperator final : public UnaryOperator<ProjectNode> {
   }
 };
 
-class SortOperator final : public UnaryOperator<SortNode> {
- public:
-  SortOperator(const PlanNode& node, PlanInstance& plan_instance)
-      : UnaryOperator(node, plan_instance) {
-    if (details.bound_slot) {
-      input.defer_slots(collect_slots(get_key_expressions(details.keys)));
-    }
-  }
-
-  void open() override {
-    sorter_.clear();
-    if (details.bound_slot && !frame.slots[*details.bound_slot].is_null()) {
-      sorter_.set_bound(frame.slots[*details.bound_slot].get_integer());
-    }
-    for (input.open(); input.next();) {
-      key_.clear();
-      for (const SortKey& key : details.keys) {
-        Value storage;
-        append_key(key_, evaluate_in_place(*key.expression, frame, storage), key.order);
-      }
-      if (sorter_.accepts_key(key_)) {
-        if (details.bound_slot) {
-          input.complete_row();
-        }
-        save_slots(details.saved_slots, row_.data());
-        sorter_.add_row(key_, row_);
-      }
-    }
-    sorter_.sort();
-  }
-
-  bool next() override {
-    if (!sorter_.next()) {
-      return false;
-    }
-    sorter_.read_row(row_);
-    for (std::size_t index = 0; index < row_.size(); ++index) {
-      frame.slots[details.saved_slots[index]] = std::move(row_[index]);
-    }
-    return true;
-  }
-
-  void reset() override {
-    sorter_.clear();
-    std::ranges::fill(row_, Value());
-  }
-
- private:
-  Sorter sorter_{instance};
-  std::string key_;
-  std::vector<Value> row_ = std::vector<Value>(details.saved_slots.size());
-};
-
 // Detects where a run of rows with equal keys ends.
 class RunDetector {
  public:
@@ -219,7 +165,12 @@ class UniqueOperator final : public UnaryOperator<UniqueNode> {
 
 class LimitOperator final : public UnaryOperator<LimitNode> {
  public:
-  using UnaryOperator::UnaryOperator;
+  LimitOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : UnaryOperator(node, plan_instance) {
+    if (is_deferring_) {
+      input.defer_slots({});
+    }
+  }
 
   void open() override {
     skipped_row_count_ = evaluate_count(details.offset, "OFFSET",
@@ -254,6 +205,9 @@ class LimitOperator final : public UnaryOperator<LimitNode> {
     if (!input.next()) {
       return false;
     }
+    if (is_deferring_) {
+      input.complete_row();
+    }
     if (--remaining_row_count_ == 0) {
       ties_.add_row(frame);
     }
@@ -275,6 +229,8 @@ class LimitOperator final : public UnaryOperator<LimitNode> {
     return value.get_integer();
   }
 
+  // The rows that OFFSET skips are not fetched.
+  bool is_deferring_ = details.offset != nullptr && details.tie_keys.empty();
   std::int64_t skipped_row_count_ = 0;
   std::int64_t remaining_row_count_ = 0;
   bool is_empty_ = false;
@@ -411,7 +367,6 @@ OperatorPtr make_row_operator(const PlanNode& node, PlanInstance& instance) {
                                       : create(std::type_identity<FilterOperator>());
           },
           [&](const ProjectNode&) { return create(std::type_identity<ProjectOperator>()); },
-          [&](const SortNode&) { return create(std::type_identity<SortOperator>()); },
           [&](const UniqueNode&) { return create(std::type_identity<UniqueOperator>()); },
           [&](const LimitNode&) { return create(std::type_identity<LimitOperator>()); },
           [&](const SetFunctionNode&) { return create(std::type_identity<SetFunctionOperator>()); },

@@ -1,3 +1,5 @@
+#include <list>
+
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery_runner.h"
@@ -11,16 +13,87 @@ constexpr auto seek_work = static_cast<std::uint64_t>(seek_cost);
 // For check_interrupts(), so that a query of point reads yields about as often as a scan.
 constexpr std::uint32_t seek_step_count = 4;
 
+// A set of rows, by the hashes of their clustered keys. It may report a row that it does not have.
+class RowBitmap {
+ public:
+  void reset(double expected_row_count) {
+    constexpr double bits_per_row = 32;
+    bits_.assign(
+        static_cast<std::size_t>(std::clamp(expected_row_count * bits_per_row, 65536.0, 2e6)),
+        false);
+  }
+  void release_memory() { bits_ = std::vector<bool>(); }
+  [[nodiscard]] std::vector<bool>::reference get_bit(const TableReference& table,
+                                                     const Frame& frame) {
+    std::uint64_t hash = 0;
+    for (const ExpressionPtr& key : table.indexes[0].keys) {
+      hash = hash_value(frame.slots[key->index], hash);
+    }
+    return bits_[(hash >> 32U) * bits_.size() >> 32U];
+  }
+
+ private:
+  std::vector<bool> bits_;
+};
+
+// Yields the entries of several ranges in the order of their key suffixes.
+class RangeMerger {
+ public:
+  explicit RangeMerger(bool is_backward) : is_backward_(is_backward) {}
+
+  // `cursor` is at its first entry.
+  void add_cursor(IndexCursor cursor) { push_cursor(&cursors_.emplace_back(std::move(cursor))); }
+  // Returns the cursor of the next entry, whose columns it assigns to `row`, or null at the end.
+  IndexCursor* read_next_entry(std::span<Value> row) {
+    if (current_ != nullptr && current_->read_next_entry(row)) {
+      push_cursor(current_);
+    }
+    if (heap_.empty()) {
+      return current_ = nullptr;
+    }
+    std::ranges::pop_heap(heap_, std::bind_front(&RangeMerger::comes_later, this));
+    current_ = heap_.back();
+    heap_.pop_back();
+    current_->decode_current_entry(row);
+    return current_;
+  }
+  void clear() {
+    cursors_.clear();
+    heap_.clear();
+    current_ = nullptr;
+  }
+
+ private:
+  [[nodiscard]] bool comes_later(const IndexCursor* left, const IndexCursor* right) const {
+    const int order = left->get_key_suffix().compare(right->get_key_suffix());
+    return is_backward_ ? order < 0 : order > 0;
+  }
+  void push_cursor(IndexCursor* cursor) {
+    heap_.push_back(cursor);
+    std::ranges::push_heap(heap_, std::bind_front(&RangeMerger::comes_later, this));
+  }
+
+  bool is_backward_;
+  std::list<IndexCursor> cursors_;
+  std::vector<IndexCursor*> heap_;
+  IndexCursor* current_ = nullptr;
+};
+
 class IndexScanOperator final : public Operator {
  public:
-  IndexScanOperator(const ScanNode& scan, PlanInstance& plan_instance)
+  IndexScanOperator(const PlanNode& node, const ScanNode& scan, PlanInstance& plan_instance)
       : Operator(plan_instance),
         scan_(scan),
         row_(frame.slots + scan.table->first_slot, scan.table->relation->columns.size()),
-        row_work_(scan.layout->is_covering() ? 1 : 1 + seek_work),
         cursor_(*scan.layout),
         key_values_(scan.key_prefix.size()),
-        key_sorter_(plan_instance) {}
+        key_sorter_(plan_instance),
+        merger_(scan.is_backward) {
+    if (!node.children.empty()) {
+      filtering_scan_ = &plan_instance.create_operator(*node.children[0]);
+      filtering_row_count_ = node.children[0]->estimate.row_count;
+    }
+  }
 
   void open() override {
     has_range_ = is_key_unmatched_ = false;
@@ -28,26 +101,42 @@ class IndexScanOperator final : public Operator {
     if (!evaluate_range()) {
       return;
     }
+    if (filtering_scan_ != nullptr) {
+      bitmap_.reset(filtering_row_count_);
+      for (filtering_scan_->open(); filtering_scan_->next();) {
+        bitmap_.get_bit(*scan_.table, frame) = true;
+      }
+    }
     if (scan_.key_set == nullptr) {
       seek();
       return;
     }
     sort_key_set();
     has_more_keys_ = true;
+    if (scan_.merges_ranges) {
+      merger_.clear();
+      while (read_next_entry()) {
+        merger_.add_cursor(std::exchange(cursor_, IndexCursor(*scan_.layout)));
+        has_range_ = false;
+      }
+    }
   }
 
   bool next() override {
-    instance.get_context().check_interrupts(row_work_ > 1 ? seek_step_count : 1);
-    while (!has_range_ || !cursor_.next(row_)) {
-      if (std::exchange(is_key_unmatched_, false) && is_target()) {
-        instance.get_context().has_unconfirmed_answer = true;
+    do {
+      instance.get_context().check_interrupts();
+      if (scan_.merges_ranges) {
+        current_cursor_ = merger_.read_next_entry(row_);
       }
-      if (!seek_next_key()) {
+      if (scan_.merges_ranges ? current_cursor_ == nullptr : !read_next_entry()) {
         return false;
       }
+      ++instance.storage_work;
+    } while ((filtering_scan_ != nullptr && !bitmap_.get_bit(*scan_.table, frame)) ||
+             !test_conditions(scan_.entry_conditions, frame));
+    if (!scan_.layout->is_covering() && !is_fetch_deferred_) {
+      fetch_row();
     }
-    is_key_unmatched_ = false;
-    instance.storage_work += row_work_;
     return true;
   }
 
@@ -57,11 +146,20 @@ class IndexScanOperator final : public Operator {
     lower_bound_ = upper_bound_ = Value();
     if (scan_.key_set != nullptr) {
       key_sorter_.clear();
+      merger_.clear();
+    }
+    if (filtering_scan_ != nullptr) {
+      bitmap_.release_memory();
     }
   }
 
   void defer_slots(const SlotSet& early_slots) override {
     const Relation& table = *scan_.table->relation;
+    is_fetch_deferred_ = !scan_.layout->is_covering() &&
+                         std::ranges::all_of(scan_.needed_columns, [&](ColumnIndex column) {
+                           return !early_slots.contains(scan_.table->first_slot + column) ||
+                                  is_column_in_entries(table, *scan_.index->index, column);
+                         });
     // A scan by equal keys is too short to repay a second layout.
     if (!scan_.key_prefix.empty() || scan_.index->index != &table.get_clustered_index()) {
       return;
@@ -81,6 +179,8 @@ class IndexScanOperator final : public Operator {
   void complete_row() override {
     if (late_decoder_ != nullptr) {
       cursor_.decode_current_row(*late_decoder_, row_);
+    } else if (is_fetch_deferred_) {
+      fetch_row();
     }
   }
 
@@ -92,6 +192,26 @@ class IndexScanOperator final : public Operator {
   [[nodiscard]] ReadIntent get_read_intent() const {
     return instance.get_context().is_snapshot_current && is_target() ? ReadIntent::search
                                                                      : ReadIntent::plain;
+  }
+
+  // Reads the ranges one after the other.
+  bool read_next_entry() {
+    while (!has_range_ || !cursor_.read_next_entry(row_)) {
+      if (std::exchange(is_key_unmatched_, false) && is_target()) {
+        instance.get_context().has_unconfirmed_answer = true;
+      }
+      if (!seek_next_key()) {
+        return false;
+      }
+    }
+    is_key_unmatched_ = false;
+    return true;
+  }
+
+  void fetch_row() {
+    instance.get_context().check_interrupts(seek_step_count);
+    instance.storage_work += seek_work;
+    current_cursor_->fetch_row(row_);
   }
 
   // Returns false if a NULL makes the range empty.
@@ -176,11 +296,13 @@ class IndexScanOperator final : public Operator {
 
   const ScanNode& scan_;
   std::span<Value> row_;
-  std::uint64_t row_work_;
   // Set by defer_slots().
   std::unique_ptr<ScanLayout> early_layout_;
   std::unique_ptr<RowDecoder> late_decoder_;
+  bool is_fetch_deferred_ = false;
   IndexCursor cursor_;
+  // That of the current entry.
+  IndexCursor* current_cursor_ = &cursor_;
   std::vector<Value> key_values_;
   Value lower_bound_;
   Value upper_bound_;
@@ -191,6 +313,10 @@ class IndexScanOperator final : public Operator {
   Sorter key_sorter_;
   // While the set is read, the last key that was sought.
   std::string encoded_key_;
+  RangeMerger merger_;
+  Operator* filtering_scan_ = nullptr;
+  double filtering_row_count_ = 0;
+  RowBitmap bitmap_;
 };
 
 // Produces the table's rows once per execution.
@@ -245,7 +371,7 @@ OperatorPtr make_scan_operator(const PlanNode& node, PlanInstance& instance) {
   if (scan.index == nullptr) {
     return std::make_unique<VirtualScanOperator>(scan, instance);
   }
-  return std::make_unique<IndexScanOperator>(scan, instance);
+  return std::make_unique<IndexScanOperator>(node, scan, instance);
 }
 
 }  // namespace quorate::sql

@@ -52,6 +52,51 @@ class AppendOperator final : public SetOperator {
   std::size_t input_index_ = 0;
 };
 
+// UNION ALL of sorted inputs. Each input has slots of its own, which hold its current row.
+class MergeOperator final : public SetOperator {
+ public:
+  using SetOperator::SetOperator;
+
+  void open() override {
+    heap_.clear();
+    current_index_.reset();
+    for (std::size_t index = 0; index < inputs.size(); ++index) {
+      inputs[index]->open();
+      advance_input(index);
+    }
+  }
+  bool next() override {
+    if (current_index_) {
+      advance_input(*current_index_);
+    }
+    if (heap_.empty()) {
+      return false;
+    }
+    std::ranges::pop_heap(heap_, std::greater());
+    current_index_ = heap_.back().second;
+    heap_.pop_back();
+    assign_slots(operation.slots, operation.inputs[*current_index_]);
+    return true;
+  }
+  void reset() override { heap_.clear(); }
+
+ private:
+  void advance_input(std::size_t index) {
+    if (!inputs[index]->next()) {
+      return;
+    }
+    std::string& encoded_key = heap_.emplace_back("", index).first;
+    for (const SortKey& key : operation.merge_keys[index]) {
+      append_key(encoded_key, evaluate_expression(*key.expression, frame), key.order);
+    }
+    std::ranges::push_heap(heap_, std::greater());
+  }
+
+  // The encoded key and the index of each input that has a row.
+  std::vector<std::pair<std::string, std::size_t>> heap_;
+  std::optional<std::size_t> current_index_;
+};
+
 // INTERSECT and EXCEPT count the rows of the right input, then stream the left.
 class CountingSetOperator final : public SetOperator {
  public:
@@ -217,6 +262,9 @@ OperatorPtr make_set_operator(const PlanNode& node, PlanInstance& instance) {
   }
   switch (std::get<SetOperationNode>(node.details).kind) {
     case SetOperationKind::append:
+      if (!std::get<SetOperationNode>(node.details).merge_keys.empty()) {
+        return std::make_unique<MergeOperator>(node, instance);
+      }
       return std::make_unique<AppendOperator>(node, instance);
     case SetOperationKind::recursive_union:
       return std::make_unique<RecursiveUnionOperator>(node, instance);

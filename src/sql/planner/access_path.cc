@@ -1,26 +1,24 @@
-// The choice of an index and a key range for one table.
+// The choice among the indexes of one table.
 
 #include <algorithm>
 
-#include "sql/planner/local_time_bound.h"
+#include "sql/planner/index_matching.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
-#include "sql/table/row_codec.h"
-#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
 
-// A plan outlives the size of its tables. Assuming that none is small keeps the plan of a new table
-// on its indexes, which also keeps its read-set precise.
-constexpr double min_table_row_count = 10'000;
-constexpr double assumed_column_size = 8;
 constexpr double assumed_virtual_table_row_count = 300;
-constexpr double assumed_rows_per_key = 10;
-constexpr double assumed_array_size = 10;
-constexpr double max_array_size_for_cost = 50;
-constexpr double range_selectivity = 0.01;
+constexpr double secondary_entry_cost = 0.7;
+constexpr double row_fetch_cost = 10;
+// A scan without a key conflicts with every writer of its table, so it has to save this much.
+constexpr double unkeyed_scan_penalty = 3000;
+// In a statement that writes, each row that is read and then rejected is a needless conflict.
+constexpr double rejected_row_penalty = 100;
 constexpr std::size_t max_index_union_size = 16;
+// Each merged range has an open cursor.
+constexpr double max_merged_range_count = 100;
 
 // The entries of such an index follow the default settings, and a query those of its session.
 bool depends_on_settings(const BoundIndex& index) {
@@ -31,360 +29,265 @@ bool depends_on_settings(const BoundIndex& index) {
          std::ranges::any_of(index.predicate_conjuncts, is_dependent);
 }
 
-// The literal text that every match of a LIKE pattern starts with.
-std::string find_like_prefix(const Expression& condition, const Expression& key) {
-  if (condition.kind != ExpressionKind::function || condition.function.definition->name != "~~" ||
-      !condition.function.argument_types[0].is(types::text) ||
-      !are_expressions_equal(*condition.arguments[0], key) ||
-      !condition.arguments[1]->is_constant() || condition.arguments[1]->value.is_null()) {
-    return {};
-  }
-  const std::string_view pattern = condition.arguments[1]->value.get_string();
-  return std::string(pattern.substr(0, pattern.find_first_of("%_\\")));
-}
-
-// `a = 1 OR a = 2` as an array of the operands.
-ExpressionPtr match_equality_list(const Expression& condition, const Expression& key,
-                                  const SlotSet& row_slots) {
-  ExpressionList elements;
-  for (const ExpressionPtr& alternative : condition.arguments) {
-    const std::optional<Restriction> restriction = match_restriction(*alternative, key, row_slots);
-    if (!restriction || restriction->comparison != Comparison::equal) {
-      return nullptr;
-    }
-    elements.push_back(restriction->operand);
-  }
-  return make_expression(ExpressionKind::array_constructor, types::anyarray, std::move(elements));
-}
-
 }  // namespace
 
 class AccessPathPlanner {
  public:
-  AccessPathPlanner(Optimizer& optimizer, std::shared_ptr<const TableReference> table,
-                    ExpressionList conditions, const Request& request)
+  AccessPathPlanner(Optimizer& optimizer, const ScanNode& scan, ExpressionList conditions,
+                    const Request& request)
       : optimizer_(optimizer),
-        table_(std::move(table)),
+        estimator_(optimizer.estimator_),
+        scan_(scan),
         conditions_(std::move(conditions)),
         request_(request),
-        table_row_count_(optimizer.estimate_row_count(*table_->relation)) {
-    for (Slot offset = 0; offset < table_->relation->columns.size(); ++offset) {
-      row_slots_.insert(table_->first_slot + offset);
-    }
-  }
+        row_slots_(scan.table->get_slots()) {}
 
   PlannedNode plan(bool allows_index_union) {
-    std::vector<Path> paths;
-    double result_row_count = table_row_count_;
-    for (const BoundIndex& index : table_->indexes) {
-      if (index.index->is_ready && !depends_on_settings(index) &&
-          is_implied(index.predicate_conjuncts, conditions_)) {
-        const Path& path = paths.emplace_back(make_path(index));
-        result_row_count = std::min(
-            result_row_count, scale_row_count(path.estimate.row_count,
-                                              estimate_selectivity(path.remaining_conditions)));
-      }
+    std::vector<IndexMatch> matches = list_matches();
+    const bool has_obvious_path = std::ranges::any_of(
+        matches, [&](const IndexMatch& match) { return is_direct_key_match(match); });
+    if (has_obvious_path) {
+      std::erase_if(matches, [](const IndexMatch& match) {
+        return !is_keyed(match.scan) && !match.is_ordered;
+      });
     }
+    const auto is_disjunction = [](const ExpressionPtr& condition) {
+      return condition->kind == ExpressionKind::logical_or &&
+             condition->arguments.size() <= max_index_union_size;
+    };
+    allows_index_union &=
+        std::ranges::any_of(conditions_, is_disjunction) && !matches[0].scan.has_unique_key();
+    if (matches.size() > 1 || allows_index_union) {
+      estimator_.enable_statistics();
+    }
+    table_row_count_ = estimator_.estimate_row_count(*scan_.table);
+    result_row_count_ = estimate_result_rows(matches[0]);
     // On a tie, the clustered index wins because it comes first.
-    Path& best = *std::ranges::min_element(paths, {}, [&](const Path& path) {
-      return request_.get_cost({result_row_count, path.estimate.cost}, path.is_ordered);
-    });
-    const double best_cost =
-        request_.get_cost({result_row_count, best.estimate.cost}, best.is_ordered);
-    if (allows_index_union && best.scan.index_conditions.empty()) {
-      for (const ExpressionPtr& condition : conditions_) {
-        const PlanNodePtr node = plan_index_union(condition);
-        if (node != nullptr && request_.get_cost(node->estimate, false) < best_cost) {
-          return {node};
+    for (const IndexMatch& match : matches) {
+      consider_match(match, nullptr);
+      for (const IndexMatch& other : matches) {
+        if (can_filter_by(match, other)) {
+          consider_match(match, &other);
         }
       }
     }
-    return {optimizer_.add_filter(make_node(std::move(best.scan), {}, best.estimate),
-                                  std::move(best.remaining_conditions)),
-            best.is_ordered};
+    for (const ExpressionPtr& condition : conditions_) {
+      if (allows_index_union && is_disjunction(condition) && optimizer_.has_search_budget()) {
+        consider_index_union(condition);
+      }
+    }
+    return best_;
   }
 
  private:
-  struct Path {
-    ScanNode scan;
-    ExpressionList remaining_conditions;
-    Estimate estimate;
-    bool is_ordered = false;
-    double key_set_size = 1;
-    double key_set_cost = 0;
-  };
-
-  static void consume_condition(Path& path, const ExpressionPtr& condition) {
-    path.scan.index_conditions.push_back(condition);
-    std::erase(path.remaining_conditions, condition);
+  static bool is_keyed(const ScanNode& scan) {
+    return !scan.index_conditions.empty() || !scan.index->predicate_conjuncts.empty();
+  }
+  static bool is_point_read(const IndexMatch& match) {
+    return match.scan.has_unique_key() && match.scan.key_set == nullptr;
+  }
+  static const Subquery* find_set_subquery(const ScanNode& scan) {
+    const Subquery* subquery = scan.key_set != nullptr ? scan.key_set->subquery.get() : nullptr;
+    return subquery != nullptr && subquery->kind == SubqueryKind::any ? subquery : nullptr;
+  }
+  [[nodiscard]] bool is_clustered(const ScanNode& scan) const {
+    return scan.index == scan_.table->indexes.data();
+  }
+  // Such a path is better than a scan of the whole table, whatever the statistics say.
+  [[nodiscard]] bool is_direct_key_match(const IndexMatch& match) const {
+    return is_keyed(match.scan) && find_set_subquery(match.scan) == nullptr &&
+           (is_clustered(match.scan) || match.scan.has_unique_key());
+  }
+  [[nodiscard]] double estimate_selectivity(const ExpressionList& conditions) const {
+    return estimator_.estimate_selectivity(conditions, row_slots_, table_row_count_);
   }
 
-  Path make_path(const BoundIndex& index) {
-    Path path{.scan = {.table = table_, .index = &index}, .remaining_conditions = conditions_};
-    // A secondary index continues with the clustered key, but ranges cover its own keys only.
-    std::size_t position = 0;
-    while (position < index.keys.size() && (add_single_key(path, *index.keys[position]) ||
-                                            add_set_key(path, *index.keys[position]))) {
-      ++position;
+  [[nodiscard]] double estimate_result_rows(const IndexMatch& first_match) const {
+    if (!is_point_read(first_match)) {
+      // A join order must not count on a first input that is almost empty.
+      return std::max(table_row_count_ * estimate_selectivity(conditions_),
+                      request_.start_count > 1 ? 0.0 : 2.0);
     }
-    if (path.scan.key_set != nullptr && path.scan.key_set->subquery != nullptr) {
-      const auto set_key_count = static_cast<std::size_t>(
-          std::ranges::count(path.scan.key_prefix, nullptr, &KeyValue::expression));
-      if (set_key_count < path.scan.key_set->arguments.size()) {
-        path.remaining_conditions.push_back(path.scan.key_set);
-      }
-    }
-    if (position < index.keys.size()) {
-      add_bounds(path, *index.keys[position]);
-    }
-    std::erase_if(path.remaining_conditions, [&](const ExpressionPtr& condition) {
-      return find_expression(index.predicate_conjuncts, *condition).has_value();
+    ExpressionList conditions = conditions_;
+    std::erase_if(conditions, [&](const ExpressionPtr& condition) {
+      const std::optional<HashKey> key = match_hash_key(*condition, row_slots_);
+      return key && find_expression(first_match.scan.index->keys, *key->inner);
     });
-    estimate_path(path);
-    match_ordering(path);
-    return path;
+    return estimate_selectivity(conditions);
   }
 
-  bool add_single_key(Path& path, const Expression& key) const {
-    for (const ExpressionPtr& condition : conditions_) {
-      const std::optional<Restriction> restriction = match_restriction(*condition, key, row_slots_);
-      if (restriction && restriction->comparison == Comparison::equal) {
-        path.scan.key_prefix.push_back({.expression = restriction->operand});
-      } else if (condition->kind == ExpressionKind::is_null &&
-                 are_expressions_equal(*condition->arguments[0], key)) {
-        path.scan.key_prefix.push_back(
-            {.expression = make_constant({}, key.type), .matches_null = true});
-      } else {
+  // Returns only a point read if there is one.
+  std::vector<IndexMatch> list_matches() {
+    bool allows_subquery = true;
+    const auto find_key_subquery = [&](const ExpressionPtr& condition) {
+      return allows_subquery ? match_key_subquery(condition) : nullptr;
+    };
+    const auto is_known_true = [&](const ExpressionPtr& condition) {
+      return estimator_.decide_condition(condition) == true;
+    };
+    const ScanRequirements requirements{scan_, conditions_, request_.ordering, row_slots_,
+                                        find_key_subquery};
+    std::vector<IndexMatch> matches;
+    for (const BoundIndex& index : scan_.table->indexes) {
+      if (!index.index->is_ready || depends_on_settings(index) ||
+          !is_implied(index.predicate_conjuncts, conditions_, is_known_true)) {
         continue;
       }
-      consume_condition(path, condition);
-      return true;
+      IndexMatch& match = matches.emplace_back(match_index(index, requirements));
+      if (is_point_read(match)) {
+        return {match};
+      }
+      if (match.scan.merges_ranges &&
+          (!request_.row_limit || estimate_seek_count(match.scan) > max_merged_range_count)) {
+        match.scan.merges_ranges = match.scan.is_backward = match.is_ordered = false;
+      }
     }
-    return false;
+    // With very many keys, reading the table once is cheaper than a seek for each.
+    if (find_set_subquery(matches[0].scan) != nullptr) {
+      allows_subquery = false;
+      matches.push_back(match_index(scan_.table->indexes[0], requirements));
+    }
+    return matches;
   }
 
-  // A scan has one key set, which may supply several keys.
-  bool add_set_key(Path& path, const Expression& key) {
-    if (path.scan.key_set != nullptr) {
-      const std::optional<std::size_t> column =
-          path.scan.key_set->subquery != nullptr
-              ? find_expression(path.scan.key_set->arguments, key)
-              : std::nullopt;
-      const bool is_new =
-          column && std::ranges::none_of(path.scan.key_prefix, [&](const auto& used) {
-            return used.expression == nullptr && used.set_column == *column;
+  ExpressionPtr match_key_subquery(const ExpressionPtr& condition) {
+    const ExpressionPtr converted = optimizer_.convert_exists_to_any(condition);
+    const ExpressionPtr& key_set = converted != nullptr ? converted : condition;
+    const Subquery* subquery = key_set->subquery.get();
+    if (subquery == nullptr || !subquery->is_hashable ||
+        subquery->free_slots.intersects(row_slots_)) {
+      return nullptr;
+    }
+    // Every restart of the scan would go through all of the subquery's rows again.
+    const bool is_repeated = request_.start_count > 1 && subquery->free_slots.empty();
+    return is_repeated && !optimizer_.plan_subquery(*subquery)->is_single_row ? nullptr : key_set;
+  }
+
+  double estimate_seek_count(const ScanNode& scan) {
+    if (const Subquery* subquery = find_set_subquery(scan)) {
+      return optimizer_.estimate_distinct_rows(*subquery);
+    }
+    return scan.key_set != nullptr ? estimator_.estimate_magnitude(scan.key_set, assumed_array_size)
+                                   : 1;
+  }
+
+  // The entries in the scan's ranges, and the cost of reading them.
+  Estimate estimate_entries(const ScanNode& scan) {
+    const double seek_count = estimate_seek_count(scan);
+    Estimate estimate{.row_count = seek_count};
+    if (!scan.has_unique_key()) {
+      ExpressionList conditions = scan.index_conditions;
+      // A condition on the predicate's column implies the predicate.
+      std::ranges::copy_if(
+          scan.index->predicate_conjuncts, std::back_inserter(conditions),
+          [&](const ExpressionPtr& conjunct) {
+            return !conjunct->slots.intersects(collect_slots(scan.index_conditions));
           });
-      if (is_new) {
-        path.scan.key_prefix.push_back({.set_column = static_cast<std::uint32_t>(*column)});
+      if (scan.excludes_nulls && conditions.empty()) {
+        conditions.push_back(
+            make_expression(ExpressionKind::is_not_null, types::boolean, {scan.index->keys[0]}));
       }
-      return is_new;
+      // The last term makes the narrower range win a tie.
+      const double selectivity = estimate_selectivity(conditions);
+      estimate.row_count =
+          std::max(table_row_count_ * selectivity, result_row_count_) + selectivity;
     }
-    for (const ExpressionPtr& condition : conditions_) {
-      std::optional<std::size_t> column = 0;
-      ExpressionPtr key_set = match_array(*condition, key);
-      if (key_set != nullptr) {
-        path.key_set_size = key_set->kind == ExpressionKind::array_constructor
-                                ? static_cast<double>(key_set->arguments.size())
-                            : key_set->is_constant() && !key_set->value.is_null()
-                                ? static_cast<double>(key_set->value.get_elements().size())
-                                : assumed_array_size;
-        // However long the list, it is cheaper than scanning a table of unknown size.
-        path.key_set_size = std::min(path.key_set_size, max_array_size_for_cost);
-      } else {
-        key_set = optimizer_.convert_exists_to_any(condition);
-        key_set = key_set != nullptr ? key_set : condition;
-        const Subquery* subquery = key_set->subquery.get();
-        column = find_expression(key_set->arguments, key);
-        if (subquery == nullptr || !subquery->is_hashable || !column ||
-            subquery->free_slots.intersects(row_slots_)) {
-          continue;
-        }
-        const Estimate& estimate = optimizer_.plan_subquery(*subquery)->estimate;
-        // Every restart of the scan would go through all of the subquery's rows again.
-        if (request_.start_count > 1 && subquery->free_slots.empty() && estimate.row_count > 1) {
-          continue;
-        }
-        path.key_set_size = estimate.row_count;
-        path.key_set_cost = estimate.get_total_cost();
-      }
-      path.scan.key_set = key_set;
-      path.scan.key_prefix.push_back({.set_column = static_cast<std::uint32_t>(*column)});
-      consume_condition(path, condition);
-      if (key_set->subquery != nullptr) {
-        path.scan.index_conditions.back() = key_set;
-      }
-      return true;
+    if (const Subquery* subquery = find_set_subquery(scan)) {
+      estimate.cost = optimizer_.plan_subquery(*subquery)->estimate.get_total_cost();
     }
-    return false;
+    estimate.startup_cost =
+        estimate.cost + seek_cost * (scan.merges_ranges ? seek_count : std::min(seek_count, 1.0));
+    estimate.cost += seek_count * seek_cost +
+                     estimate.row_count * (is_clustered(scan) ? 1 : secondary_entry_cost);
+    return estimate;
   }
 
-  [[nodiscard]] ExpressionPtr match_array(const Expression& condition,
-                                          const Expression& key) const {
-    if (condition.kind == ExpressionKind::logical_or) {
-      return match_equality_list(condition, key, row_slots_);
-    }
-    const bool is_match = condition.kind == ExpressionKind::any_element &&
-                          condition.function.definition->comparison == Comparison::equal &&
-                          are_expressions_equal(*condition.arguments[0], key) &&
-                          !condition.arguments[1]->slots.intersects(row_slots_);
-    return is_match ? condition.arguments[1] : nullptr;
+  // Whether the entries of `other` can spare `match` fetches. Reading them widens the read-set.
+  [[nodiscard]] bool can_filter_by(const IndexMatch& match, const IndexMatch& other) const {
+    return !match.is_covering && !optimizer_.is_writing() && request_.start_count <= 1 &&
+           is_keyed(match.scan) && !is_clustered(other.scan) &&
+           !other.scan.index_conditions.empty() && find_set_subquery(other.scan) == nullptr &&
+           std::ranges::count(match.remaining_conditions, other.scan.index_conditions[0]) != 0 &&
+           std::ranges::all_of(
+               scan_.table->indexes[0].keys,
+               [](const ExpressionPtr& key) { return is_key_decodable(key->type); }) &&
+           optimizer_.has_search_budget();
   }
 
-  void add_bounds(Path& path, const Expression& key) const {
-    ScanNode& scan = path.scan;
-    for (const ExpressionPtr& condition : conditions_) {
-      const std::optional<Restriction> restriction = match_restriction(*condition, key, row_slots_);
-      if (restriction && restriction->comparison != Comparison::not_equal) {
-        const Comparison comparison = restriction->comparison;
-        KeyBound& bound = test_comparison(comparison, 1) ? scan.lower_bound : scan.upper_bound;
-        if (bound.expression == nullptr) {
-          bound = {restriction->operand, test_comparison(comparison, 0)};
-          consume_condition(path, condition);
-        }
-      } else if (condition->kind == ExpressionKind::is_not_null &&
-                 are_expressions_equal(*condition->arguments[0], key)) {
-        scan.excludes_nulls = true;
-        std::erase(path.remaining_conditions, condition);
-      }
+  void consider_match(const IndexMatch& match, const IndexMatch* filtering_match) {
+    const Estimate entries = estimate_entries(match.scan);
+    Estimate estimate = entries;
+    estimate.row_count *= estimate_selectivity(match.scan.entry_conditions);
+    std::vector<PlanNodePtr> children;
+    if (filtering_match != nullptr) {
+      ++optimizer_.step_count_;
+      ScanNode other = filtering_match->scan;
+      other.merges_ranges = other.is_backward = false;
+      ExpressionList conditions = other.index_conditions;
+      std::erase_if(conditions, [&](const ExpressionPtr& condition) {
+        return std::ranges::count(match.remaining_conditions, condition) == 0;
+      });
+      estimate.row_count *= estimate_selectivity(conditions);
+      const Estimate other_entries = estimate_entries(other);
+      // The constant is for clearing the bitmap.
+      const double cost = other_entries.cost + other_entries.row_count / 4 + 100;
+      estimate.cost += cost;
+      estimate.startup_cost += cost;
+      children.push_back(make_node(std::move(other), {}, other_entries));
     }
-    for (const ExpressionPtr& condition : conditions_) {
-      if (const std::optional<Restriction> restriction =
-              match_widened_restriction(*condition, key, row_slots_)) {
-        for (const int side : {1, -1}) {
-          KeyBound& bound = side > 0 ? scan.lower_bound : scan.upper_bound;
-          if (bound.expression == nullptr && !test_comparison(restriction->comparison, -side)) {
-            bound.expression =
-                make_local_time_bound(restriction->operand, key.type, /*is_lower=*/side > 0);
-            std::erase(scan.index_conditions, condition);
-            scan.index_conditions.push_back(condition);
-          }
-        }
-      }
-      std::string prefix = find_like_prefix(*condition, key);
-      if (!prefix.empty() && scan.lower_bound.expression == nullptr &&
-          scan.upper_bound.expression == nullptr) {
-        scan.lower_bound = {make_constant(Value::from_string(prefix), types::text), true};
-        // UTF-8 has no byte 0xFF, so the last byte has a successor.
-        ++prefix.back();
-        scan.upper_bound = {make_constant(Value::from_string(prefix), types::text), false};
-        scan.index_conditions.push_back(condition);
-      }
+    estimate.row_count =
+        std::max(estimate.row_count, std::min(result_row_count_, entries.row_count));
+    estimate.cost += match.is_covering ? 0 : estimate.row_count * row_fetch_cost;
+    if (!is_keyed(match.scan)) {
+      const bool stops_early = match.is_ordered && request_.row_limit;
+      estimate.cost +=
+          unkeyed_scan_penalty * (stops_early ? 0.1 : 1) * (optimizer_.is_writing() ? 5 : 1);
     }
-  }
-
-  void estimate_path(Path& path) const {
-    const ScanNode& scan = path.scan;
-    const Index& index = *scan.index->index;
-    const bool is_point_read = index.is_unique && scan.key_prefix.size() == index.keys.size() &&
-                               std::ranges::none_of(scan.key_prefix, &KeyValue::matches_null);
-    double rows_per_seek = index.predicate.empty() ? table_row_count_ : table_row_count_ * 0.05;
-    if (!scan.key_prefix.empty()) {
-      rows_per_seek = assumed_rows_per_key / static_cast<double>(scan.key_prefix.size());
-    }
-    const int bound_count = static_cast<int>(scan.lower_bound.expression != nullptr) +
-                            static_cast<int>(scan.upper_bound.expression != nullptr);
-    if (bound_count > 0) {
-      rows_per_seek *= (scan.key_prefix.empty() ? range_selectivity : 0.5) / bound_count;
-    }
-    rows_per_seek = is_point_read ? 1 : std::max(rows_per_seek, 2.0);
-    const bool is_clustered = &index == &table_->relation->get_clustered_index();
-    const double row_cost = is_clustered ? 1 : 1 + seek_cost;
-    path.estimate = {
-        .row_count = std::min(rows_per_seek * std::max(path.key_set_size, 1.0), table_row_count_),
-        .cost = path.key_set_size * (seek_cost + rows_per_seek * row_cost)};
-    // A filter would read the subquery too, unless it can probe it instead.
-    if (scan.key_set != nullptr && scan.key_prefix[0].expression != nullptr) {
-      path.estimate.cost += path.key_set_cost;
-    }
-  }
-
-  [[nodiscard]] bool is_fixed_by_condition(const Expression& expression) const {
-    return !expression.slots.intersects(row_slots_) ||
-           std::ranges::any_of(conditions_, [&](const ExpressionPtr& condition) {
-             const auto restriction = match_restriction(*condition, expression, row_slots_);
-             return (restriction && restriction->comparison == Comparison::equal) ||
-                    (condition->kind == ExpressionKind::is_null &&
-                     are_expressions_equal(*condition->arguments[0], expression) &&
-                     !expression.type.is(types::record));
-           });
-  }
-
-  [[nodiscard]] bool can_be_null(const Expression& key) const {
-    if (key.is_slot() && (table_->relation->columns[key.index - table_->first_slot].is_not_null ||
-                          std::ranges::any_of(conditions_, [&](const ExpressionPtr& condition) {
-                            return is_null_rejecting(*condition, key.slots);
-                          }))) {
-      return false;
-    }
-    return std::ranges::none_of(conditions_, [&](const ExpressionPtr& condition) {
-      return condition->kind == ExpressionKind::is_not_null &&
-             are_expressions_equal(*condition->arguments[0], key);
-    });
-  }
-
-  void match_ordering(Path& path) const {
-    if (request_.ordering.empty()) {
+    const double rejection_cost =
+        optimizer_.is_writing()
+            ? std::max(entries.row_count - result_row_count_, 0.0) * rejected_row_penalty
+            : 0;
+    const auto get_weighted_cost = [&](Estimate total) {
+      total.row_count = result_row_count_;
+      total.cost += rejection_cost;
+      return request_.get_cost(total, match.is_ordered);
+    };
+    if (best_.node != nullptr && get_weighted_cost(estimate) >= best_cost_) {
       return;
     }
-    std::vector<SortKey> index_order;
-    const auto append_keys = [&](const BoundIndex& index) {
-      for (std::size_t position = 0; position < index.keys.size(); ++position) {
-        const IndexKey& key = index.index->keys[position];
-        if (!is_fixed_by_condition(*index.keys[position]) &&
-            !find_expression(get_key_expressions(index_order), *index.keys[position])) {
-          index_order.push_back({index.keys[position], key.order});
-        }
-      }
-    };
-    append_keys(*path.scan.index);
-    append_keys(table_->indexes[0]);
+    const PlanNodePtr node = optimizer_.add_filter(
+        make_node(match.scan, std::move(children), estimate), match.remaining_conditions,
+        request_.get_read_fraction(result_row_count_, match.is_ordered));
+    node->estimate.row_count = std::min(result_row_count_, estimate.row_count);
+    keep_if_cheaper({node, match.is_ordered}, get_weighted_cost(node->estimate));
+  }
 
-    std::size_t position = 0;
-    bool is_backward = false;
-    // Once the clustered key is used up, no two rows are equal.
-    for (const SortKey& key : request_.ordering) {
-      if (key.expression->is_volatile()) {
-        return;
-      }
-      if (position == index_order.size() || is_fixed_by_condition(*key.expression)) {
-        continue;
-      }
-      const SortKey& index_key = index_order[position];
-      const bool is_reversed = key.order.is_descending != index_key.order.is_descending;
-      if (!are_expressions_equal(*key.expression, *index_key.expression) ||
-          (position > 0 && is_reversed != is_backward) ||
-          ((key.order.nulls_first != index_key.order.nulls_first) != is_reversed &&
-           can_be_null(*index_key.expression))) {
-        return;
-      }
-      is_backward = is_reversed;
-      ++position;
+  void keep_if_cheaper(PlannedNode candidate, double cost) {
+    if (best_.node == nullptr || cost < best_cost_) {
+      best_ = std::move(candidate);
+      best_cost_ = cost;
     }
-    path.scan.is_backward = is_backward;
-    path.is_ordered = true;
   }
 
   // `a = 1 OR b = 2` reads one range per alternative, each without the rows of the earlier ones.
-  PlanNodePtr plan_index_union(const ExpressionPtr& condition) {
-    if (condition->kind != ExpressionKind::logical_or ||
-        condition->arguments.size() > max_index_union_size) {
-      return nullptr;
-    }
+  void consider_index_union(const ExpressionPtr& condition) {
     ExpressionList common_conditions = conditions_;
     std::erase(common_conditions, condition);
     std::vector<PlanNodePtr> branches;
-    Estimate estimate{.row_count = 0};
-    const Request branch_request;
+    Estimate estimate{.row_count = result_row_count_};
+    Estimate weighted_estimate{.row_count = result_row_count_, .cost = seek_cost};
+    const Request branch_request = request_.keep_starts_only();
     for (const ExpressionPtr& alternative : condition->arguments) {
+      ++optimizer_.step_count_;
       ExpressionList conditions;
       append_conjuncts(conditions, alternative);
       conditions.insert(conditions.end(), common_conditions.begin(), common_conditions.end());
-      branches.push_back(
-          AccessPathPlanner(optimizer_, table_, std::move(conditions), branch_request)
-              .plan(false)
-              .node);
-      estimate.row_count += branches.back()->estimate.row_count;
-      estimate.cost += branches.back()->estimate.cost;
+      AccessPathPlanner planner(optimizer_, scan_, std::move(conditions), branch_request);
+      estimate.cost += branches.emplace_back(planner.plan(false).node)->estimate.cost;
+      weighted_estimate.cost += planner.best_cost_ / request_.start_count;
+      if (request_.get_cost(weighted_estimate, false) >= best_cost_) {
+        return;
+      }
       common_conditions.push_back(make_expression(
           ExpressionKind::logical_not, types::boolean,
           {make_expression(
@@ -392,15 +295,21 @@ class AccessPathPlanner {
               {alternative, make_constant(Value::from_bool(false), types::boolean)})}));
     }
     SetOperationNode append{.inputs = std::vector<ExpressionList>(branches.size())};
-    return make_node(std::move(append), std::move(branches), estimate);
+    keep_if_cheaper({make_node(std::move(append), std::move(branches), estimate)},
+                    request_.get_cost(weighted_estimate, false));
   }
 
   Optimizer& optimizer_;
-  std::shared_ptr<const TableReference> table_;
+  Estimator& estimator_;
+  const ScanNode& scan_;
   ExpressionList conditions_;
   const Request& request_;
-  double table_row_count_;
   SlotSet row_slots_;
+  double table_row_count_ = 0;
+  // The same for every path.
+  double result_row_count_ = 0;
+  PlannedNode best_;
+  double best_cost_ = 0;
 };
 
 PlannedNode Optimizer::optimize_scan(const ScanNode& scan, ExpressionList conditions,
@@ -410,22 +319,7 @@ PlannedNode Optimizer::optimize_scan(const ScanNode& scan, ExpressionList condit
         make_node(scan, {}, {assumed_virtual_table_row_count, assumed_virtual_table_row_count}),
         std::move(conditions))};
   }
-  return AccessPathPlanner(*this, scan.table, std::move(conditions), request).plan(true);
-}
-
-double Optimizer::estimate_row_count(const Relation& table) {
-  double& row_count = table_row_counts_[&table];
-  if (row_count == 0) {
-    row_count = min_table_row_count;
-    if (context_.transaction != nullptr && (has_join_ || !body_.subqueries.empty())) {
-      const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
-      const auto byte_count =
-          context_.transaction->estimate_range_size({prefix, get_prefix_end(prefix)});
-      row_count += static_cast<double>(byte_count) /
-                   (assumed_column_size * static_cast<double>(table.columns.size() + 1));
-    }
-  }
-  return row_count;
+  return AccessPathPlanner(*this, scan, std::move(conditions), request).plan(true);
 }
 
 }  // namespace quorate::sql

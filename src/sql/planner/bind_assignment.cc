@@ -306,7 +306,10 @@ std::vector<const Index*> Binder::infer_arbiters(const PgQuery__InferClause& cla
   std::vector<const Index*> arbiters;
   for (const BoundIndex& index : target.table->indexes) {
     if (index.index->is_unique && index.index->is_ready && contains_all(index.keys, keys) &&
-        contains_all(keys, index.keys) && is_implied(index.predicate_conjuncts, conditions)) {
+        contains_all(keys, index.keys) &&
+        is_implied(index.predicate_conjuncts, conditions, [&](const ExpressionPtr& condition) {
+          return finish_expression(*condition)->value.is_true();
+        })) {
       arbiters.push_back(index.index);
     }
   }

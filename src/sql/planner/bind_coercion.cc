@@ -26,9 +26,7 @@ std::optional<Value> try_fold(const Expression& expression, EvaluationContext& c
     }
     return value;
   } catch (const SqlError& error) {
-    if (error.sqlstate == SqlState::query_canceled || error.sqlstate == SqlState::admin_shutdown) {
-      throw;
-    }
+    rethrow_if_interruption(error);
     return std::nullopt;
   }
 }

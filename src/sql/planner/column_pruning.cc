@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/planner/optimizer.h"
+#include "sql/planner/predicates.h"
 #include "sql/table/index_cursor.h"
 
 namespace quorate::sql {
@@ -11,7 +12,31 @@ std::vector<Slot> list_slots_of(const SlotSet& slots, const PlanNode& node) {
   return {common_slots.begin(), common_slots.end()};
 }
 
-void prune_scan(ScanNode& scan, const SlotSet& needed_slots) {
+// A left join to a unique key neither adds nor removes rows.
+bool is_removable_join(const PlanNode& node, const SlotSet& needed_slots) {
+  const auto* join = node.find_details<JoinNode>();
+  if (join == nullptr || join->kind != JoinKind::left || node.is_volatile) {
+    return false;
+  }
+  const PlanNode& right = *node.children[1];
+  const auto* scan = right.find_details<ScanNode>();
+  const auto is_joined_key = [&](const ExpressionPtr& key) {
+    return key->is_slot() &&
+           std::ranges::any_of(join->conditions, [&](const ExpressionPtr& condition) {
+             const auto restriction = match_restriction(*condition, *key, right.produced_slots);
+             return restriction && restriction->comparison == Comparison::equal;
+           });
+  };
+  return scan != nullptr && !needed_slots.intersects(right.produced_slots) &&
+         std::ranges::any_of(scan->table->indexes, [&](const BoundIndex& index) {
+           return index.index->is_unique && index.index->is_ready &&
+                  index.index->predicate.empty() && std::ranges::all_of(index.keys, is_joined_key);
+         });
+}
+
+void prune_scan(ScanNode& scan, SlotSet needed_slots, const SlotSet& row_slots) {
+  needed_slots.insert_all(collect_slots(scan.entry_conditions).get_intersection(row_slots));
+  scan.needed_columns.clear();
   for (const Slot slot : needed_slots) {
     scan.needed_columns.push_back(slot - scan.table->first_slot);
   }
@@ -42,10 +67,22 @@ void prune_append(SetOperationNode& append, const SlotSet& needed_slots) {
 PlanNodePtr prune_columns(const PlanNode& node, const SlotSet& requested_slots) {
   check_stack_space();
   const SlotSet needed_slots = requested_slots.get_intersection(node.produced_slots);
+  if (is_removable_join(node, needed_slots)) {
+    return prune_columns(*node.children[0], needed_slots);
+  }
+  if (const auto* scan = node.find_details<ScanNode>(); scan != nullptr && !node.children.empty()) {
+    const SlotSet key_slots = collect_slots(scan->table->indexes[0].keys);
+    SlotSet slots = needed_slots;
+    slots.insert_all(key_slots);
+    ScanNode pruned = *scan;
+    prune_scan(pruned, slots, node.produced_slots);
+    return make_node(std::move(pruned), {prune_columns(*node.children[0], key_slots)},
+                     node.estimate);
+  }
   const auto is_unneeded = [&](const auto& call) { return !needed_slots.contains(call.slot); };
   NodeDetails details = node.details;
   std::visit(Overloaded{
-                 [&](ScanNode& scan) { prune_scan(scan, needed_slots); },
+                 [&](ScanNode& scan) { prune_scan(scan, needed_slots, node.produced_slots); },
                  [&](ProjectNode& projection) {
                    std::erase_if(projection.assignments, [&](const Assignment& assignment) {
                      return is_unneeded(assignment) && !assignment.expression->is_volatile();

@@ -39,14 +39,16 @@ PlanNodePtr simplify_outer_join(const PlanNodePtr& node, const ExpressionList& c
 
 Estimate estimate_nested_loop(const Estimate& left, const Estimate& right) {
   const double row_count = scale_row_count(left.row_count, right.row_count);
-  return {row_count, left.cost + left.row_count * right.cost, left.setup_cost + right.setup_cost};
+  return {row_count, left.cost + left.row_count * right.cost, left.setup_cost + right.setup_cost,
+          left.startup_cost};
 }
 
 PlanNodePtr make_hash_join(JoinNode join, const PlanNodePtr& left, const PlanNodePtr& right) {
   const Estimate estimate{left->estimate.row_count + right->estimate.row_count,
                           left->estimate.cost + left->estimate.row_count + right->estimate.cost +
                               estimate_hash_cost(right->estimate.row_count),
-                          left->estimate.setup_cost + right->estimate.setup_cost};
+                          left->estimate.setup_cost + right->estimate.setup_cost,
+                          right->estimate.cost};
   return make_node(std::move(join), {left, right}, estimate);
 }
 
@@ -70,6 +72,8 @@ class JoinPlanner {
     region_slots_ = node->produced_slots;
     collect_inputs(node);
     ExpressionList volatile_conditions = extract_conditions(conditions_, &Expression::is_volatile);
+    conditions_ = optimizer_.simplify_conditions(conditions_);
+    propagate_constants();
     PlannedNode result = plan_inner_joins();
     result.node = optimizer_.add_filter(result.node, std::move(volatile_conditions));
     return result;
@@ -93,10 +97,10 @@ class JoinPlanner {
     return request;
   }
 
-  [[nodiscard]] Request make_next_request(const Estimate& left, const SlotSet& left_slots) const {
+  [[nodiscard]] Request make_next_request(const PlanNode& left, const SlotSet& left_slots) const {
     Request request = request_.keep_starts_only();
-    if (left.row_count > 1) {
-      request.start_count *= left.row_count;
+    if (!left.is_single_row) {
+      request.start_count *= std::max(left.estimate.row_count * read_fraction_, 2.0);
       request.varying_slots = left_slots;
       request.is_start_count_unknown = false;
     } else {
@@ -106,9 +110,11 @@ class JoinPlanner {
   }
 
   static PlannedNode join_nodes(JoinKind kind, const PlannedNode& left, const PlanNodePtr& right) {
-    return {make_node(JoinNode{.kind = kind}, {left.node, right},
-                      estimate_nested_loop(left.node->estimate, right->estimate)),
-            left.is_ordered};
+    Estimate estimate = estimate_nested_loop(left.node->estimate, right->estimate);
+    if (kind == JoinKind::left) {
+      estimate.row_count = std::max(estimate.row_count, left.node->estimate.row_count);
+    }
+    return {make_node(JoinNode{.kind = kind}, {left.node, right}, estimate), left.is_ordered};
   }
 
   PlannedNode plan_left_join(const PlanNode& node, ExpressionList conditions) {
@@ -120,9 +126,13 @@ class JoinPlanner {
         });
     const PlannedNode planned_left = optimizer_.optimize(
         left, std::move(left_conditions), make_first_request(*left, node.produced_slots));
+    read_fraction_ = conditions.empty()
+                         ? request_.get_read_fraction(planned_left.node->estimate.row_count,
+                                                      planned_left.is_ordered)
+                         : 1;
     const PlannedNode planned_right = optimizer_.optimize(
         make_node(FilterNode{std::get<JoinNode>(node.details).conditions}, {right}), {},
-        make_next_request(planned_left.node->estimate, left->produced_slots));
+        make_next_request(*planned_left.node, left->produced_slots));
     PlannedNode result = join_nodes(JoinKind::left, planned_left, planned_right.node);
     // If the right side would be hashed and is much larger, the left side is hashed instead.
     const PlanNode& lookup_node = *planned_right.node;
@@ -131,9 +141,11 @@ class JoinPlanner {
         request_.start_count <= 1 &&
         !lookup_node.children[0]->free_slots.intersects(left->produced_slots) &&
         2 * planned_left.node->estimate.row_count < lookup_node.children[0]->estimate.row_count) {
+      const double row_count = result.node->estimate.row_count;
       result = {make_hash_join(
           {JoinKind::right, lookup->probe_conditions, lookup->build_keys, lookup->probe_keys},
           lookup_node.children[0], planned_left.node)};
+      result.node->estimate.row_count = row_count;
     }
     result.node = optimizer_.add_filter(result.node, std::move(conditions));
     return result;
@@ -179,6 +191,27 @@ class JoinPlanner {
     }
   }
 
+  // `a = b AND a = 1` implies `b = 1`, which has statistics and lets the input of b come first.
+  void propagate_constants() {
+    for (const ExpressionPtr& condition : ExpressionList(conditions_)) {
+      if (condition->kind != ExpressionKind::comparison ||
+          condition->comparison != Comparison::equal ||
+          !std::ranges::all_of(condition->arguments, &Expression::is_slot)) {
+        continue;
+      }
+      for (const std::size_t side : {0, 1}) {
+        const ExpressionPtr operand =
+            find_invariant_operand(conditions_, *condition->arguments[side]);
+        if (operand != nullptr &&
+            find_invariant_operand(conditions_, *condition->arguments[1 - side]) == nullptr) {
+          Expression derived = *condition;
+          derived.arguments = {condition->arguments[1 - side], operand};
+          conditions_.push_back(make_expression(std::move(derived)));
+        }
+      }
+    }
+  }
+
   // A LATERAL input must follow the inputs that it reads.
   [[nodiscard]] bool can_follow(std::size_t input_index, const SlotSet& left_slots) const {
     return inputs_[input_index]
@@ -187,7 +220,8 @@ class JoinPlanner {
   }
 
   // Plans an input with the conditions that first become applicable at it.
-  const PlannedNode& plan_input(std::size_t input_index, const PartialJoin* left) {
+  const PlannedNode& plan_input(std::size_t input_index, const PartialJoin* left,
+                                const Request& request) {
     const PlanNodePtr& input = inputs_[input_index];
     ExpressionList conditions;
     for (const ExpressionPtr& condition : conditions_) {
@@ -199,25 +233,25 @@ class JoinPlanner {
         conditions.push_back(condition);
       }
     }
-    const int position_kind = left == nullptr ? -1
-                                              : static_cast<int>(std::ceil(std::log2(std::max(
-                                                    left->planned.node->estimate.row_count, 1.0))));
-    PlannedNode& planned = planned_inputs_[{input_index, position_kind, conditions}];
+    const auto get_bit_count = [](double count) {
+      return static_cast<int>(std::ceil(std::log2(std::min(count, 1e30))));
+    };
+    PlannedNode& planned = planned_inputs_[{
+        input_index, left != nullptr ? get_bit_count(request.start_count) : -1,
+        get_bit_count(request.row_limit.value_or(0) + 1), request.ordering.empty(), conditions}];
     if (planned.node == nullptr) {
-      planned = optimizer_.optimize(
-          input, std::move(conditions),
-          left == nullptr ? make_first_request(*input, region_slots_)
-                          : make_next_request(left->planned.node->estimate, left->slots));
+      planned = optimizer_.optimize(input, std::move(conditions), request);
     }
     return planned;
   }
 
-  PlannedNode complete_join(std::size_t first_index) {
-    PartialJoin join{plan_input(first_index, nullptr), inputs_[first_index]->produced_slots,
+  PlannedNode complete_join(std::size_t first_index, const PlannedNode& first_input) {
+    PartialJoin join{first_input, inputs_[first_index]->produced_slots,
                      std::vector<bool>(inputs_.size())};
     join.has_input[first_index] = true;
     for (std::size_t joined_count = 1; joined_count < inputs_.size(); ++joined_count) {
       optimizer_.context_.check_interrupts();
+      const Request request = make_next_request(*join.planned.node, join.slots);
       std::optional<std::size_t> best_index;
       PlanNodePtr best_node;
       std::pair<bool, double> best_cost;
@@ -225,14 +259,15 @@ class JoinPlanner {
         if (join.has_input[index] || !can_follow(index, join.slots)) {
           continue;
         }
-        const PlanNodePtr& node = plan_input(index, &join).node;
+        const PlanNodePtr& node = plan_input(index, &join, request).node;
         const Estimate estimate = estimate_nested_loop(join.planned.node->estimate, node->estimate);
         // Each row costs at least a seek in the joins that follow.
-        const double total_cost = estimate.get_total_cost(request_.start_count) +
-                                  estimate.row_count * seek_cost * request_.start_count;
+        const double total_cost =
+            estimate.setup_cost + (estimate.cost + estimate.row_count * seek_cost) *
+                                      request_.start_count * read_fraction_;
         // A cross product comes last whatever its estimate, because a wrong one costs the most.
-        const std::pair cost(
-            node->estimate.row_count > 1 && !node->free_slots.intersects(join.slots), total_cost);
+        const std::pair cost(!node->is_single_row && !node->free_slots.intersects(join.slots),
+                             total_cost);
         if (!best_index || cost < best_cost) {
           std::tie(best_index, best_node, best_cost) = std::tuple(index, node, cost);
         }
@@ -257,19 +292,37 @@ class JoinPlanner {
     }
     if (inputs_.size() > max_exhaustive_start_count) {
       first_indexes = {*std::ranges::min_element(first_indexes, {}, [&](std::size_t index) {
-        return plan_input(index, nullptr).node->estimate.row_count;
+        return plan_input(index, nullptr, request_.keep_starts_only()).node->estimate.row_count;
       })};
     }
     PlannedNode best;
-    for (const std::size_t index : first_indexes) {
-      if (best.node != nullptr && !optimizer_.has_search_budget()) {
-        break;
-      }
-      const PlannedNode candidate = complete_join(index);
+    const auto consider_join = [&](const PlannedNode& candidate) {
       if (best.node == nullptr ||
           request_.get_cost(candidate.node->estimate, candidate.is_ordered) <
               request_.get_cost(best.node->estimate, best.is_ordered)) {
         best = candidate;
+      }
+    };
+    for (const std::size_t index : first_indexes) {
+      if (best.node != nullptr && !optimizer_.has_search_budget()) {
+        break;
+      }
+      read_fraction_ = 1;
+      const PlannedNode& whole_input = plan_input(index, nullptr, request_.keep_starts_only());
+      const PlannedNode whole_join = complete_join(index, whole_input);
+      consider_join(whole_join);
+      // Now that the join's row count is known, so is the part of the input that a limit reads.
+      Request request = make_first_request(*inputs_[index], region_slots_);
+      read_fraction_ = request.get_read_fraction(whole_join.node->estimate.row_count, true);
+      if ((!request.ordering.empty() || read_fraction_ < 1) && optimizer_.has_search_budget()) {
+        if (request.row_limit) {
+          *request.row_limit *=
+              whole_input.node->estimate.row_count / whole_join.node->estimate.row_count;
+        }
+        if (const PlannedNode& input = plan_input(index, nullptr, request);
+            input.is_ordered || request.ordering.empty()) {
+          consider_join(complete_join(index, input));
+        }
       }
     }
     return best;
@@ -280,14 +333,15 @@ class JoinPlanner {
   std::vector<PlanNodePtr> inputs_;
   ExpressionList conditions_;
   SlotSet region_slots_;
-  // By input, by the magnitude of the row count before it (-1 if it is first), and by its
-  // conditions.
-  std::map<std::tuple<std::size_t, int, ExpressionList>, PlannedNode> planned_inputs_;
+  // The fraction of its rows that the parent reads from the join order under consideration.
+  double read_fraction_ = 1;
+  // By input, the magnitudes of its start count and row limit, whether an order is requested, and
+  // its conditions.
+  std::map<std::tuple<std::size_t, int, int, bool, ExpressionList>, PlannedNode> planned_inputs_;
 };
 
 PlannedNode Optimizer::optimize_join(const PlanNodePtr& node, ExpressionList conditions,
                                      const Request& request) {
-  has_join_ = true;
   return JoinPlanner(*this, request).plan(node, std::move(conditions));
 }
 

@@ -22,7 +22,9 @@ Request make_subquery_request(const SlotSet& free_slots) {
 }  // namespace
 
 void Optimizer::optimize_body() {
-  finish_query(&body_, *optimize(body_.root, {}, {}).node, body_.outputs);
+  finish_query(&body_,
+               *optimize(prune_columns(*body_.root, collect_slots(body_.outputs)), {}, {}).node,
+               body_.outputs);
   for (const auto& table : body_.common_tables) {
     if (table->is_writing && !finished_roots_.contains(table.get())) {
       finish_query(table.get(), *plan_common_table(*table), {});
@@ -46,7 +48,8 @@ PlanNodePtr Optimizer::plan_subquery(const Subquery& subquery) {
     if (subquery.kind == SubqueryKind::exists) {
       request.row_limit = 1;
     }
-    PlanNodePtr root = optimize(subquery.root, {}, request).node;
+    PlanNodePtr root =
+        optimize(prune_columns(*subquery.root, collect_slots(subquery.outputs)), {}, request).node;
     planned_roots_[&subquery] = std::move(root);
   }
   return planned_roots_[&subquery];
@@ -54,10 +57,34 @@ PlanNodePtr Optimizer::plan_subquery(const Subquery& subquery) {
 
 PlanNodePtr Optimizer::plan_common_table(const CommonTable& table) {
   if (!planned_roots_.contains(&table)) {
-    PlanNodePtr root = optimize(table.root, {}, make_subquery_request(table.free_slots)).node;
+    PlanNodePtr root = optimize(prune_columns(*table.root, collect_slots(table.outputs)), {},
+                                make_subquery_request(table.free_slots))
+                           .node;
     planned_roots_[&table] = std::move(root);
   }
   return planned_roots_[&table];
+}
+
+double Optimizer::estimate_distinct_rows(const Subquery& subquery) {
+  const double row_count = plan_subquery(subquery)->estimate.row_count;
+  return subquery.outputs.size() == 1
+             ? std::min(
+                   row_count,
+                   estimator_.estimate_distinct_count(*subquery.outputs[0]).value_or(row_count))
+             : row_count;
+}
+
+double Optimizer::estimate_subquery_selectivity(const ExpressionPtr& condition) {
+  constexpr double assumed_selectivity = 0.3;
+  const ExpressionPtr converted = convert_exists_to_any(condition);
+  const Expression& test = converted != nullptr ? *converted : *condition;
+  if (!test.subquery->is_hashable) {
+    return assumed_selectivity;
+  }
+  const std::optional<double> distinct_count =
+      estimator_.estimate_distinct_count(*test.arguments[0]);
+  return distinct_count ? std::min(estimate_distinct_rows(*test.subquery) / *distinct_count, 1.0)
+                        : assumed_selectivity;
 }
 
 ExpressionPtr Optimizer::convert_exists_to_any(const ExpressionPtr& condition) {
@@ -113,9 +140,10 @@ ExpressionPtr Optimizer::convert_any_to_exists(const ExpressionPtr& condition) {
                          .arguments = {condition->arguments[index], subquery->outputs[index]},
                          .function = subquery->operators[index]}));
   }
-  return converted_conditions_[condition] = add_subquery(
-             {.kind = SubqueryKind::exists, .root = make_node(std::move(filter), {subquery->root})},
-             {});
+  const ExpressionPtr converted = add_subquery(
+      {.kind = SubqueryKind::exists, .root = make_node(std::move(filter), {subquery->root})}, {});
+  converted_conditions_[converted] = condition;
+  return converted_conditions_[condition] = converted;
 }
 
 ExpressionPtr Optimizer::add_subquery(Subquery subquery, ExpressionList operands) {

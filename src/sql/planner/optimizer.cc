@@ -3,86 +3,16 @@
 #include <algorithm>
 
 #include "sql/planner/predicates.h"
+#include "sql/planner/substitution.h"
 
 namespace quorate::sql {
 namespace {
 
 // After this many nodes, the optimizer stops comparing alternatives, which bounds planning time.
 constexpr std::size_t max_search_step_count = 20'000;
-constexpr std::uint32_t max_substituted_size = 200;
-constexpr double assumed_row_limit = 100;
 constexpr double assumed_function_row_count = 20;
 // A plan that costs this many times less than reading its whole input uses an index.
 constexpr double selective_cost_ratio = 10;
-
-// Rewrites `expression` in terms of the inputs of `assignments`; null if that is not possible.
-ExpressionPtr substitute_slots(const ExpressionPtr& expression,
-                               const std::vector<Assignment>& assignments) {
-  SlotSet replaced_slots;
-  std::uint32_t value_size_sum = 0;
-  for (const Assignment& assignment : assignments) {
-    const Expression& value = *assignment.expression;
-    if (!expression->slots.contains(assignment.slot) ||
-        (value.is_slot() && value.index == assignment.slot)) {
-      continue;
-    }
-    if (value.is_volatile() || value.size > max_substituted_size || contains_subquery(value)) {
-      return nullptr;
-    }
-    replaced_slots.insert(assignment.slot);
-    value_size_sum += value.size;
-  }
-  if (replaced_slots.empty()) {
-    return expression;
-  }
-  ExpressionPtr result = rewrite_expression(expression, [&](const ExpressionPtr& part) {
-    return part->is_slot() && replaced_slots.contains(part->index)
-               ? std::ranges::find(assignments, part->index, &Assignment::slot)->expression
-               : nullptr;
-  });
-  // A subquery would still read the original slot, and repeated substitution must not double the
-  // size.
-  const bool has_grown =
-      result->size > std::max(expression->size + value_size_sum, max_substituted_size);
-  return result->slots.intersects(replaced_slots) || has_grown ? nullptr : result;
-}
-
-// Removes from `conditions`, and returns substituted, those that read only `input` afterwards.
-ExpressionList push_conditions(ExpressionList& conditions,
-                               const std::vector<Assignment>& assignments,
-                               const SlotSet& blocking_slots) {
-  ExpressionList pushed;
-  std::erase_if(conditions, [&](const ExpressionPtr& condition) {
-    const ExpressionPtr substituted = condition->slots.intersects(blocking_slots)
-                                          ? nullptr
-                                          : substitute_slots(condition, assignments);
-    if (substituted != nullptr) {
-      append_conjuncts(pushed, substituted);
-    }
-    return substituted != nullptr;
-  });
-  return pushed;
-}
-
-std::vector<SortKey> substitute_ordering(std::vector<SortKey> ordering,
-                                         const std::vector<Assignment>& assignments) {
-  for (SortKey& key : ordering) {
-    key.expression = substitute_slots(key.expression, assignments);
-    if (key.expression == nullptr) {
-      return {};
-    }
-  }
-  return ordering;
-}
-
-bool is_ordering_prefix(const std::vector<SortKey>& prefix, const std::vector<SortKey>& ordering) {
-  return !prefix.empty() && prefix.size() <= ordering.size() &&
-         std::equal(prefix.begin(), prefix.end(), ordering.begin(),
-                    [](const SortKey& left, const SortKey& right) {
-                      return left.order == right.order &&
-                             are_expressions_equal(*left.expression, *right.expression);
-                    });
-}
 
 SlotSet collect_plain_slots(const ExpressionList& expressions) {
   SlotSet slots;
@@ -112,21 +42,10 @@ bool is_sorted_by(const PlanNode& node, const ExpressionList& keys) {
   return are_expression_lists_equal(keys, {first_key, first_key + std::ssize(keys)});
 }
 
-std::optional<double> estimate_limit_value(const ExpressionPtr& expression) {
-  if (expression == nullptr || (expression->is_constant() && expression->value.is_null())) {
-    return std::nullopt;
-  }
-  return expression->is_constant()
-             ? std::max(0.0, static_cast<double>(expression->value.get_integer()))
-             : assumed_row_limit;
-}
-
 }  // namespace
 
 double scale_row_count(double row_count, double factor) {
-  constexpr double max_row_count = 1e18;
-  return row_count <= 1 && factor <= 1 ? row_count
-                                       : std::clamp(row_count * factor, 2.0, max_row_count);
+  return std::clamp(row_count * factor, 1e-9, 1e18);
 }
 
 double estimate_hash_cost(double row_count) {
@@ -135,15 +54,26 @@ double estimate_hash_cost(double row_count) {
   return row_count * hash_row_cost + std::max(row_count - max_cheap_row_count, 0.0) * seek_cost;
 }
 
-double Request::get_cost(const Estimate& estimate, bool is_ordered) const {
-  double cost = estimate.cost;
-  if (!ordering.empty() && !is_ordered) {
-    cost += estimate.row_count * sort_row_cost;
-  } else if (!ordering.empty() && row_limit && *row_limit < estimate.row_count) {
-    cost = seek_cost + cost * *row_limit / estimate.row_count;
-  }
-  return estimate.setup_cost + cost * start_count;
+double Request::get_read_fraction(double row_count, bool is_ordered) const {
+  // Matching rows are rarely spread evenly, so an early stop is assumed to come twice as late.
+  return row_limit && (is_ordered || ordering.empty()) && 2 * *row_limit < row_count
+             ? 2 * *row_limit / row_count
+             : 1;
 }
+
+double Request::get_cost(const Estimate& estimate, bool is_ordered) const {
+  const double sort_cost = ordering.empty() || is_ordered ? 0 : estimate.row_count * sort_row_cost;
+  return estimate.setup_cost +
+         start_count * (sort_cost + estimate.get_partial_cost(
+                                        get_read_fraction(estimate.row_count, is_ordered)));
+}
+
+Optimizer::Optimizer(PlanBody& body, StatementContext& context, std::span<const Value> parameters)
+    : body_(body),
+      context_(context),
+      estimator_(body, context, parameters, [this](const ExpressionPtr& condition) {
+        return estimate_subquery_selectivity(condition);
+      }) {}
 
 PlannedNode Optimizer::optimize(const PlanNodePtr& node, ExpressionList conditions,
                                 const Request& request) {
@@ -151,7 +81,8 @@ PlannedNode Optimizer::optimize(const PlanNodePtr& node, ExpressionList conditio
   context_.check_interrupts();
   ++step_count_;
   if (const auto* filter = node->find_details<FilterNode>()) {
-    conditions.insert(conditions.begin(), filter->conditions.begin(), filter->conditions.end());
+    const ExpressionList own_conditions = simplify_conditions(filter->conditions);
+    conditions.insert(conditions.begin(), own_conditions.begin(), own_conditions.end());
     ExpressionList volatile_conditions = extract_conditions(conditions, &Expression::is_volatile);
     Request child_request = request;
     child_request.bound_slot.reset();
@@ -195,7 +126,7 @@ PlannedNode Optimizer::optimize_node(const PlanNodePtr& node, ExpressionList con
           [&](const AggregateNode&) {
             return optimize_aggregate(*node, std::move(conditions), request);
           },
-          [&](const SortNode&) { return optimize_sort(*node, std::move(conditions), request); },
+          [&](const SortNode&) { return optimize_sort(*node, conditions, request); },
           [&](const LimitNode&) { return optimize_limit(*node, std::move(conditions), request); },
           [&](const SetOperationNode&) {
             return optimize_set_operation(*node, std::move(conditions), request);
@@ -219,6 +150,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
       extract_conditions(local_conditions, [&](const Expression& condition) {
         return !condition.slots.is_subset_of(node->produced_slots);
       });
+  const ExpressionList correlated_conditions = residual_conditions;
   const bool is_correlated = !residual_conditions.empty();
   LookupNode lookup;
   std::erase_if(residual_conditions, [&](const ExpressionPtr& condition) {
@@ -248,11 +180,12 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
     }
   }
 
-  // Each distinct key is assumed to match few rows, as a foreign key does.
-  constexpr double key_selectivity = 1e-4;
   const double row_count =
-      scale_row_count(build_estimate.row_count, lookup.build_keys.empty() ? 1 : key_selectivity);
-  Estimate estimate{row_count, row_count + 1,
+      scale_row_count(build_estimate.row_count,
+                      estimator_.estimate_selectivity(correlated_conditions, node->produced_slots,
+                                                      build_estimate.row_count));
+  Estimate estimate{row_count,
+                    (lookup.build_keys.empty() ? build_estimate.row_count : row_count) + 1,
                     build_estimate.get_total_cost() + estimate_hash_cost(build_estimate.row_count)};
   std::vector<PlanNodePtr> children = {build};
   if (is_table && (is_direct_selective || request.is_start_count_unknown)) {
@@ -269,17 +202,15 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
       // The operator ends up on whichever way is cheaper.
       const Estimate& direct_estimate = direct.node->estimate;
       estimate = {direct_estimate.row_count, direct_estimate.row_count + 1, estimate.setup_cost};
-      if (direct_estimate.get_total_cost(request.start_count) <
-          estimate.get_total_cost(request.start_count)) {
+      const double saving_ratio = direct_estimate.get_total_cost(request.start_count) /
+                                  estimate.get_total_cost(request.start_count);
+      if (saving_ratio < 1 || is_writing()) {
         estimate = direct_estimate;
       }
+      lookup.expects_build = saving_ratio > 2 && !request.is_start_count_unknown;
     }
   }
   lookup.probe_conditions = std::move(residual_conditions);
-  if (!is_direct_selective) {
-    estimate.row_count =
-        scale_row_count(estimate.row_count, estimate_selectivity(lookup.probe_conditions));
-  }
   return {make_node(std::move(lookup), std::move(children), estimate)};
 }
 
@@ -288,7 +219,9 @@ PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const 
   ExpressionList pushed = push_conditions(conditions, projection.assignments, {});
   if (!request.ordering.empty()) {
     request.ordering = substitute_ordering(std::move(request.ordering), projection.assignments);
-    request.row_limit = request.ordering.empty() ? std::nullopt : request.row_limit;
+    if (request.ordering.empty()) {
+      request = request.keep_starts_only();
+    }
   }
   PlannedNode result = optimize(child, std::move(pushed), request);
   result.node = add_filter(make_node(projection, {result.node}, result.node->estimate),
@@ -308,13 +241,13 @@ PlannedNode Optimizer::optimize_aggregate(const PlanNode& node, ExpressionList c
   }
   Request child_request = request.keep_starts_only();
   ExpressionList pushed;
+  ExpressionList keys;
+  std::ranges::transform(aggregate.keys, std::back_inserter(keys), &Assignment::expression);
   bool follows_requested_order = false;
   if (!aggregate.keys.empty() && aggregate.grouping_sets.empty()) {
     pushed = push_conditions(conditions, aggregate.keys, result_slots);
     // Any order of the keys groups the input, so the parent's order is tried first.
     std::vector<SortKey> ordering = substitute_ordering(request.ordering, aggregate.keys);
-    ExpressionList keys;
-    std::ranges::transform(aggregate.keys, std::back_inserter(keys), &Assignment::expression);
     follows_requested_order =
         !ordering.empty() && std::ranges::all_of(ordering, [&](const SortKey& key) {
           return find_expression(keys, *key.expression).has_value();
@@ -346,7 +279,10 @@ PlannedNode Optimizer::optimize_aggregate(const PlanNode& node, ExpressionList c
       !aggregate.grouping_sets.empty()
           ? scale_row_count(estimate.row_count, static_cast<double>(aggregate.grouping_sets.size()))
       : aggregate.keys.empty() ? 1
-                               : scale_row_count(estimate.row_count, 0.1);
+                               : estimator_.estimate_group_count(keys, estimate.row_count);
+  if (aggregate.keys.empty() || (!aggregate.is_input_grouped && !aggregate.calls.empty())) {
+    estimate.startup_cost = estimate.cost;
+  }
   return {
       add_filter(make_node(std::move(aggregate), {input.node}, estimate), std::move(conditions)),
       follows_requested_order && input.is_ordered};
@@ -389,90 +325,6 @@ PlanNodePtr Optimizer::plan_extreme_values(const AggregateNode& aggregate, const
   return make_node(std::move(append), std::move(branches), estimate);
 }
 
-PlannedNode Optimizer::optimize_sort(const PlanNode& node, ExpressionList conditions,
-                                     const Request& request) {
-  SortNode sort = std::get<SortNode>(node.details);
-  const bool is_ordered = is_ordering_prefix(request.ordering, sort.keys);
-  Request child_request = request.keep_starts_only();
-  child_request.ordering = sort.keys;
-  if (is_ordered || request.ordering.empty()) {
-    child_request.row_limit = request.row_limit;
-  }
-  const PlannedNode input = optimize(node.children[0], std::move(conditions), child_request);
-  Estimate estimate = input.node->estimate;
-  if (input.is_ordered || estimate.row_count <= 1) {
-    return {input.node, is_ordered};
-  }
-  estimate.cost += estimate.row_count * sort_row_cost;
-  sort.bound_slot = request.bound_slot;
-  return {make_node(std::move(sort), {input.node}, estimate), is_ordered};
-}
-
-PlannedNode Optimizer::optimize_limit(const PlanNode& node, ExpressionList conditions,
-                                      const Request& request) {
-  const auto& limit = std::get<LimitNode>(node.details);
-  const std::optional<double> count = estimate_limit_value(limit.count);
-  Request child_request = request.keep_starts_only();
-  if (count) {
-    child_request.row_limit = *count + estimate_limit_value(limit.offset).value_or(0);
-    if (limit.tie_keys.empty()) {
-      child_request.bound_slot = limit.bound_slot;
-    }
-  }
-  const PlanNodePtr input = optimize(node.children[0], {}, child_request).node;
-  Estimate estimate = input->estimate;
-  if (count && *child_request.row_limit < estimate.row_count) {
-    if (input->find_details<SortNode>() == nullptr &&
-        input->find_details<AggregateNode>() == nullptr) {
-      estimate.cost = seek_cost + estimate.cost * *child_request.row_limit / estimate.row_count;
-    }
-    estimate.row_count = std::max(*count, limit.tie_keys.empty() ? 1.0 : 2.0);
-  }
-  return {add_filter(make_node(limit, {input}, estimate), std::move(conditions))};
-}
-
-PlannedNode Optimizer::optimize_set_operation(const PlanNode& node, ExpressionList conditions,
-                                              const Request& request) {
-  const auto& operation = std::get<SetOperationNode>(node.details);
-  const bool is_recursive = operation.kind == SetOperationKind::recursive_union;
-  std::vector<ExpressionList> pushed(node.children.size());
-  std::vector<std::vector<Assignment>> assignments(node.children.size());
-  for (std::size_t child = 0; child < node.children.size() && !conditions.empty(); ++child) {
-    for (std::size_t column = 0; column < operation.slots.size(); ++column) {
-      assignments[child].push_back({operation.slots[column], operation.inputs[child][column]});
-    }
-  }
-  std::erase_if(conditions, [&](const ExpressionPtr& condition) {
-    ExpressionList versions;
-    for (std::size_t child = 0; child < node.children.size(); ++child) {
-      versions.push_back(is_recursive ? nullptr : substitute_slots(condition, assignments[child]));
-      if (versions.back() == nullptr) {
-        return false;
-      }
-    }
-    for (std::size_t child = 0; child < node.children.size(); ++child) {
-      append_conjuncts(pushed[child], versions[child]);
-    }
-    return true;
-  });
-
-  std::vector<PlanNodePtr> children;
-  Estimate estimate{.row_count = 0};
-  for (std::size_t child = 0; child < node.children.size(); ++child) {
-    Request child_request = request.keep_starts_only();
-    if (is_recursive && child == 1) {
-      child_request.start_count *= selective_cost_ratio;
-      child_request.varying_slots.insert(operation.iteration_slot);
-    }
-    children.push_back(
-        optimize(node.children[child], std::move(pushed[child]), child_request).node);
-    estimate.row_count += std::max(children.back()->estimate.row_count, 1.0);
-    estimate.cost += children.back()->estimate.cost;
-    estimate.setup_cost += children.back()->estimate.setup_cost;
-  }
-  return {add_filter(make_node(operation, std::move(children), estimate), std::move(conditions))};
-}
-
 PlannedNode Optimizer::optimize_common_table_scan(const PlanNodePtr& node,
                                                   ExpressionList conditions,
                                                   const Request& request) {
@@ -483,12 +335,14 @@ PlannedNode Optimizer::optimize_common_table_scan(const PlanNodePtr& node,
     for (std::size_t index = 0; index < scan.slots.size(); ++index) {
       projection.assignments.push_back({scan.slots[index], table.outputs[index]});
     }
-    return optimize_projection(projection, table.root, std::move(conditions), request);
+    return optimize_projection(projection, prune_columns(*table.root, collect_slots(table.outputs)),
+                               std::move(conditions), request);
   }
   const Estimate& source = plan_common_table(table)->estimate;
-  return {
-      add_filter(make_node(scan, {}, {source.row_count, source.row_count, source.get_total_cost()}),
-                 std::move(conditions))};
+  const PlanNodePtr result =
+      make_node(scan, {}, {source.row_count, source.row_count, source.get_total_cost()});
+  result->is_single_row = plan_common_table(table)->is_single_row;
+  return {add_filter(result, std::move(conditions))};
 }
 
 // Nodes with one child that keep its order.
@@ -538,25 +392,74 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
           input.is_ordered};
 }
 
-PlanNodePtr Optimizer::add_filter(PlanNodePtr input, ExpressionList conditions) {
+ExpressionList Optimizer::simplify_conditions(const ExpressionList& conditions) {
+  ExpressionList simplified;
+  for (const ExpressionPtr& condition : conditions) {
+    if (condition->kind != ExpressionKind::logical_or || condition->is_volatile()) {
+      simplified.push_back(condition);
+      continue;
+    }
+    ExpressionList alternatives = condition->arguments;
+    bool is_true = false;
+    std::erase_if(alternatives, [&](const ExpressionPtr& alternative) {
+      const std::optional<bool> outcome = estimator_.decide_condition(alternative);
+      is_true |= outcome == true;
+      return outcome.has_value();
+    });
+    if (is_true) {
+      continue;
+    }
+    if (alternatives.empty() || alternatives.size() == condition->arguments.size()) {
+      simplified.push_back(condition);
+    } else {
+      append_conjuncts(simplified, alternatives.size() == 1
+                                       ? alternatives[0]
+                                       : make_expression(ExpressionKind::logical_or, types::boolean,
+                                                         alternatives));
+    }
+  }
+  return simplified;
+}
+
+PlanNodePtr Optimizer::add_filter(PlanNodePtr input, ExpressionList conditions,
+                                  double read_fraction) {
   if (conditions.empty()) {
     return input;
   }
   Estimate estimate = input->estimate;
-  for (ExpressionPtr& condition : conditions) {
+  const auto apply_selectivity = [&](const ExpressionList& applied) {
+    estimate.row_count = scale_row_count(
+        estimate.row_count,
+        estimator_.estimate_selectivity(applied, input->produced_slots, estimate.row_count));
+  };
+  ExpressionList costly_conditions = extract_conditions(conditions, contains_subquery);
+  apply_selectivity(conditions);
+  for (ExpressionPtr& condition : costly_conditions) {
     // Probing an index per row beats reading a large IN subquery in full.
     if (const ExpressionPtr probe = convert_any_to_exists(condition)) {
       const double full_cost = plan_subquery(*condition->subquery)->estimate.get_total_cost();
-      const Estimate& probe_estimate = plan_subquery(*probe->subquery)->estimate;
-      if (probe_estimate.get_total_cost(selective_cost_ratio) < full_cost &&
-          probe_estimate.get_total_cost(estimate.row_count) < full_cost * hash_row_cost) {
+      const PlanNodePtr probe_plan = plan_subquery(*probe->subquery);
+      if (probe_plan->estimate.get_total_cost(selective_cost_ratio) < full_cost &&
+          probe_plan->estimate.get_total_cost(estimate.row_count * read_fraction) <
+              full_cost * hash_row_cost) {
         condition = probe;
       }
     }
+    visit_expression(*condition, [&](const Expression& part) {
+      if (part.subquery != nullptr) {
+        const Estimate subquery_estimate = plan_subquery(*part.subquery)->estimate;
+        const bool is_correlated = part.subquery->free_slots.intersects(input->produced_slots);
+        estimate.setup_cost += subquery_estimate.get_total_cost(is_correlated ? 0 : 1);
+        const double fraction = part.subquery->kind == SubqueryKind::exists
+                                    ? 1 / std::max(subquery_estimate.row_count, 1.0)
+                                    : 1;
+        estimate.cost +=
+            estimate.row_count * (is_correlated ? subquery_estimate.get_partial_cost(fraction) : 1);
+      }
+    });
+    apply_selectivity({condition});
+    conditions.push_back(condition);
   }
-  const ExpressionList costly_conditions = extract_conditions(conditions, contains_subquery);
-  conditions.insert(conditions.end(), costly_conditions.begin(), costly_conditions.end());
-  estimate.row_count = scale_row_count(estimate.row_count, estimate_selectivity(conditions));
   return make_node(FilterNode{std::move(conditions)}, {std::move(input)}, estimate);
 }
 

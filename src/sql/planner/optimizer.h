@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "sql/planner/estimator.h"
 #include "sql/planner/plan_body.h"
 
 namespace quorate::sql {
@@ -34,6 +35,8 @@ struct Request {
             .varying_slots = varying_slots,
             .is_start_count_unknown = is_start_count_unknown};
   }
+  // The fraction of `row_count` rows that the parent reads.
+  [[nodiscard]] double get_read_fraction(double row_count, bool is_ordered) const;
   // The cost for the parent, including its sort or its early stop.
   [[nodiscard]] double get_cost(const Estimate& estimate, bool is_ordered) const;
 };
@@ -45,11 +48,11 @@ struct PlannedNode {
 };
 
 // Turns the binder's trees into physical ones: pushes conditions down, and chooses indexes, join
-// orders and hash tables. Plans are cached for as long as the schema is unchanged, so the choices
-// rest on the schema and the form of conditions, and the executor adapts to the actual row counts.
+// orders and hash tables. The executor adapts joins to the actual row counts.
 class Optimizer {
  public:
-  Optimizer(PlanBody& body, StatementContext& context) : body_(body), context_(context) {}
+  // `parameters` is empty if the values are unknown.
+  Optimizer(PlanBody& body, StatementContext& context, std::span<const Value> parameters);
 
   // Replaces the roots of the body, its subqueries and its WITH queries.
   void optimize_body();
@@ -71,23 +74,34 @@ class Optimizer {
                                  const Request& request);
   PlanNodePtr plan_extreme_values(const AggregateNode& aggregate, const PlanNodePtr& child,
                                   const Request& request);
-  PlannedNode optimize_sort(const PlanNode& node, ExpressionList conditions,
-                            const Request& request);
-  PlannedNode optimize_limit(const PlanNode& node, ExpressionList conditions,
-                             const Request& request);
-  PlannedNode optimize_set_operation(const PlanNode& node, ExpressionList conditions,
-                                     const Request& request);
   PlannedNode optimize_common_table_scan(const PlanNodePtr& node, ExpressionList conditions,
                                          const Request& request);
   PlannedNode optimize_row_stream(const PlanNode& node, ExpressionList conditions,
                                   const Request& request);
-  PlanNodePtr add_filter(PlanNodePtr input, ExpressionList conditions);
+  // Removes the alternatives of ORs that the parameters decide.
+  ExpressionList simplify_conditions(const ExpressionList& conditions);
+  // The parent stops after `read_fraction` of the rows.
+  PlanNodePtr add_filter(PlanNodePtr input, ExpressionList conditions, double read_fraction = 1);
   PlanNodePtr make_limit_of_one(PlanNodePtr input);
   [[nodiscard]] bool has_search_budget() const;
+  [[nodiscard]] bool is_writing() const { return body_.assumptions.is_writing; }
+
+  // optimize_ordering.cc
+  PlannedNode optimize_sort(const PlanNode& node, const ExpressionList& conditions,
+                            const Request& request);
+  // The result is in request.ordering.
+  PlanNodePtr plan_sorted_input(const PlanNodePtr& input, const ExpressionList& conditions,
+                                const Request& request);
+  PlannedNode optimize_limit(const PlanNode& node, ExpressionList conditions,
+                             const Request& request);
+  PlannedNode optimize_set_operation(const PlanNode& node, ExpressionList conditions,
+                                     const Request& request);
 
   // optimize_subquery.cc
   PlanNodePtr plan_subquery(const Subquery& subquery);
   PlanNodePtr plan_common_table(const CommonTable& table);
+  double estimate_distinct_rows(const Subquery& subquery);
+  double estimate_subquery_selectivity(const ExpressionPtr& condition);
   // Both return null unless `condition`, as a whole WHERE term, has the other form.
   ExpressionPtr convert_exists_to_any(const ExpressionPtr& condition);
   ExpressionPtr convert_any_to_exists(const ExpressionPtr& condition);
@@ -99,7 +113,6 @@ class Optimizer {
   // access_path.cc
   PlannedNode optimize_scan(const ScanNode& scan, ExpressionList conditions,
                             const Request& request);
-  double estimate_row_count(const Relation& table);
 
   // join_order.cc
   PlannedNode optimize_join(const PlanNodePtr& node, ExpressionList conditions,
@@ -108,19 +121,17 @@ class Optimizer {
   PlanBody& body_;
   StatementContext& context_;
   std::size_t step_count_ = 0;
-  // Table sizes matter only when tables are compared with each other.
-  bool has_join_ = false;
+  Estimator estimator_;
   absl::flat_hash_map<const void*, PlanNodePtr> planned_roots_;
   absl::flat_hash_map<ExpressionPtr, ExpressionPtr> converted_conditions_;
   absl::flat_hash_map<const void*, PlanNodePtr> finished_roots_;
-  absl::flat_hash_map<const Relation*, double> table_row_counts_;
 };
 
 [[nodiscard]] double estimate_hash_cost(double row_count);
-// Scales a row count without suggesting that there is at most one row.
+// Keeps the product finite and above zero.
 [[nodiscard]] double scale_row_count(double row_count, double factor);
 
-// Returns a copy of a physical tree that computes, decodes and saves only what leads to
+// Returns a copy of a tree that computes, decodes and saves only what leads to
 // `requested_slots`.
 [[nodiscard]] PlanNodePtr prune_columns(const PlanNode& node, const SlotSet& requested_slots);
 

@@ -113,7 +113,12 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   plan->literal_input_types = binder.take_literal_input_types();
   body->root = query.root;
   body->outputs = query.get_expressions();
-  Optimizer(*body, context).optimize_body();
+  body->assumptions.is_writing = binder.is_writing();
+  Optimizer(*body, context, options.parameter_values).optimize_body();
+  if (!body->assumptions.empty() && !options.statement_text.empty() &&
+      options.statement_text.size() <= PlanVariants::max_text_size) {
+    body->variants = std::make_unique<PlanVariants>(options);
+  }
 
   plan->is_writing = binder.is_writing() && (!body->explain || body->explain->is_analyzing);
   if (body->explain) {
@@ -131,6 +136,16 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   plan->returns_rows = plan->command == CommandKind::select || !plan->columns.empty();
   plan->body = std::move(body);
   return plan;
+}
+
+std::shared_ptr<const Plan> select_plan_variant(std::shared_ptr<const Plan> plan,
+                                                std::span<const Value> parameters,
+                                                StatementContext& context) {
+  const PlanBody& body = *plan->body;
+  if (body.variants == nullptr || body.assumptions.are_satisfied(parameters, context)) {
+    return plan;
+  }
+  return body.variants->find_or_create_plan(parameters, context);
 }
 
 std::span<const RelationDependency> get_plan_dependencies(const Plan& plan) {

@@ -9,6 +9,7 @@
 
 #include "sql/executor/statement_context.h"
 #include "sql/types/type.h"
+#include "sql/types/value.h"
 
 struct PgQuery__Node;
 
@@ -60,12 +61,22 @@ struct PlanOptions {
   std::string_view source_text;
   // If set, literals are read once, in this context, and the plan is valid for one session only.
   const EvaluationContext* literal_context = nullptr;
+  // The text of `statement` alone, for a plan that will be cached. See select_plan_variant().
+  std::string_view statement_text;
+  // If not empty, the plan is made for these values, and may be valid for no others.
+  std::span<const Value> parameter_values;
 };
 
 // Binds and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.
 [[nodiscard]] std::shared_ptr<const Plan> create_plan(const PgQuery__Node& statement,
                                                       StatementContext& context,
                                                       const PlanOptions& options = {});
+
+// Returns `plan`, or another plan of the same statement that suits `parameters` and the current
+// statistics better. `plan` keeps its recent variants, so similar executions do not plan again.
+[[nodiscard]] std::shared_ptr<const Plan> select_plan_variant(std::shared_ptr<const Plan> plan,
+                                                              std::span<const Value> parameters,
+                                                              StatementContext& context);
 
 // The tables, views and sequences that the statement names directly, for a view's dependencies.
 struct RelationDependency {

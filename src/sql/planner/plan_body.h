@@ -7,7 +7,9 @@
 
 #include "sql/catalog/catalog_reads.h"
 #include "sql/executor/instance_pool.h"
+#include "sql/planner/plan_assumptions.h"
 #include "sql/planner/plan_node.h"
+#include "sql/planner/plan_variants.h"
 
 namespace quorate::sql {
 
@@ -51,6 +53,9 @@ struct PlanBody {
   std::vector<RequiredPrivilege> required_privileges;
   std::vector<RelationDependency> dependencies;
   std::optional<ExplainOptions> explain;
+  PlanAssumptions assumptions;
+  // Null if the plan is used for every execution.
+  std::unique_ptr<PlanVariants> variants;
 
   // Last, so that the instances are destroyed before the nodes that they refer to.
   mutable InstancePool instance_pool;

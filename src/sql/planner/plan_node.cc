@@ -11,7 +11,7 @@ class ExpressionWalker {
 
   void operator()(ScanNode& node) {
     walk_all(node.key_prefix, node.key_set, node.lower_bound.expression,
-             node.upper_bound.expression);
+             node.upper_bound.expression, node.entry_conditions);
   }
   void operator()(ValuesNode& node) { walk(node.rows); }
   void operator()(FilterNode& node) { walk(node.conditions); }
@@ -24,7 +24,7 @@ class ExpressionWalker {
   void operator()(SortNode& node) { walk(node.keys); }
   void operator()(UniqueNode& node) { walk(node.keys); }
   void operator()(LimitNode& node) { walk_all(node.count, node.offset, node.tie_keys); }
-  void operator()(SetOperationNode& node) { walk(node.inputs); }
+  void operator()(SetOperationNode& node) { walk_all(node.inputs, node.merge_keys); }
   void operator()(WindowNode& node) { walk_all(node.partition_keys, node.order_keys, node.calls); }
   void operator()(SetFunctionNode& node) { walk(node.calls); }
   void operator()(ModifyNode& node) {
@@ -82,10 +82,7 @@ SlotSet collect_written_slots(const NodeDetails& details) {
     }
   };
   std::visit(Overloaded{
-                 [&](const ScanNode& node) {
-                   insert_slot_range(slots, node.table->first_slot,
-                                     node.table->relation->columns.size());
-                 },
+                 [&](const ScanNode& node) { slots = node.table->get_slots(); },
                  [&](const ValuesNode& node) { insert_list(node.slots); },
                  [&](const ProjectNode& node) { insert_members(node.assignments); },
                  [&](const AggregateNode& node) {
@@ -120,7 +117,45 @@ SlotSet collect_written_slots(const NodeDetails& details) {
   return slots;
 }
 
+bool yields_single_row(const PlanNode& node) {
+  const bool has_single_inputs =
+      !node.children.empty() && std::ranges::all_of(node.children, &PlanNode::is_single_row);
+  return std::visit(
+      Overloaded{
+          [](const SingleRowNode&) { return true; },
+          [](const ScanNode& scan) { return scan.has_unique_key() && scan.key_set == nullptr; },
+          [](const ValuesNode& values) { return values.rows.size() == 1; },
+          [&](const JoinNode& join) { return has_single_inputs && join.kind != JoinKind::full; },
+          [&](const LookupNode&) { return node.children.back()->is_single_row; },
+          [&](const AggregateNode& aggregate) {
+            return aggregate.grouping_sets.empty() && (aggregate.keys.empty() || has_single_inputs);
+          },
+          [&](const LimitNode& limit) {
+            return has_single_inputs ||
+                   (limit.tie_keys.empty() && limit.count != nullptr &&
+                    limit.count->is_constant() && !limit.count->value.is_null() &&
+                    limit.count->value.get_integer() <= 1);
+          },
+          [](const CommonTableScanNode& scan) { return scan.table->root->is_single_row; },
+          [](const SetOperationNode&) { return false; },
+          [](const SetFunctionNode&) { return false; },
+          [&](const auto&) { return has_single_inputs; },
+      },
+      node.details);
+}
+
 }  // namespace
+
+SlotSet TableReference::get_slots() const {
+  SlotSet slots;
+  insert_slot_range(slots, first_slot, relation->columns.size());
+  return slots;
+}
+
+bool ScanNode::has_unique_key() const {
+  return index != nullptr && index->index->is_unique && key_prefix.size() == index->keys.size() &&
+         std::ranges::none_of(key_prefix, &KeyValue::matches_null);
+}
 
 void visit_node_expressions(NodeDetails& details, absl::FunctionRef<void(ExpressionPtr&)> visitor) {
   std::visit(ExpressionWalker(visitor), details);
@@ -189,6 +224,7 @@ PlanNodePtr make_node(NodeDetails details, std::vector<PlanNodePtr> children, Es
   if (node->depth > max_plan_depth) {
     throw_plan_too_complex(fmt::format("{} levels", max_plan_depth));
   }
+  node->is_single_row = yields_single_row(*node);
   node->free_slots = read_slots.get_difference(node->produced_slots);
   return node;
 }

@@ -44,6 +44,8 @@ struct TableReference {
   std::string alias;
   Slot first_slot = 0;
   std::vector<BoundIndex> indexes;
+
+  [[nodiscard]] SlotSet get_slots() const;
 };
 
 // Yields one row without columns.
@@ -64,21 +66,31 @@ struct KeyBound {
   bool is_inclusive = true;
 };
 
+// An optional child scans another index of the table. Rows that it does not yield are mostly
+// skipped before they are fetched; a filter above must test its conditions again.
 struct ScanNode {
   std::shared_ptr<const TableReference> table;
   // Physical; null for a virtual table.
   const BoundIndex* index = nullptr;
+  // The keys of a non-unique index continue with the clustered key.
   std::vector<KeyValue> key_prefix;
   // An array, or an ANY subquery. The scan seeks once per distinct element or row, in key order.
   ExpressionPtr key_set;
+  // The ranges of the key set are merged in the order of the keys after key_prefix.
+  bool merges_ranges = false;
   KeyBound lower_bound;
   KeyBound upper_bound;
   bool excludes_nulls = false;
   bool is_backward = false;
   // The conditions that the range enforces, for EXPLAIN.
   ExpressionList index_conditions;
+  // Tested on an entry of a secondary index, before its row is fetched.
+  ExpressionList entry_conditions;
   std::vector<ColumnIndex> needed_columns;
   std::shared_ptr<const ScanLayout> layout;
+
+  // Each seek finds at most one row.
+  [[nodiscard]] bool has_unique_key() const;
 };
 
 struct ValuesNode {
@@ -125,6 +137,8 @@ struct LookupNode {
   ExpressionList probe_conditions;
   // The second child reads only the matching rows, through an index.
   bool is_direct_selective = false;
+  // So many probes are expected that the table is built at once, after the first few.
+  bool expects_build = false;
   // The first child is sorted by build_keys, so ascending probes can be merged with it.
   bool is_input_sorted = false;
   std::vector<Slot> saved_slots;
@@ -160,6 +174,8 @@ struct AggregateNode {
 
 struct SortNode {
   std::vector<SortKey> keys;
+  // Physical: the input is sorted by this many leading keys, and is read one batch at a time.
+  std::size_t presorted_key_count = 0;
   // Physical: where the LimitNode above stores how many rows it reads.
   std::optional<Slot> bound_slot;
   std::vector<Slot> saved_slots;
@@ -188,6 +204,8 @@ struct SetOperationNode {
   std::vector<Slot> slots;
   // Per child, one expression per slot.
   std::vector<ExpressionList> inputs;
+  // Physical, for `append`: per child, the keys by which it is sorted and merged with the others.
+  std::vector<std::vector<SortKey>> merge_keys;
   // For a recursive union: changes with each iteration, which invalidates cached results.
   Slot iteration_slot = 0;
   std::uint32_t work_table_index = 0;
@@ -304,12 +322,18 @@ using NodeDetails =
 
 // Cost is measured in rows read sequentially.
 struct Estimate {
-  // Per start of the node. At most 1 only if that is certain.
+  // Per start of the node.
   double row_count = 1;
   double cost = 0;
   // Paid once, however often the node restarts.
   double setup_cost = 0;
+  // The part of `cost` that precedes the first row.
+  double startup_cost = 0;
 
+  // The cost of one start that reads `fraction` of the rows.
+  [[nodiscard]] double get_partial_cost(double fraction) const {
+    return startup_cost + (cost - startup_cost) * fraction;
+  }
   [[nodiscard]] double get_total_cost(double start_count = 1) const {
     return setup_cost + cost * start_count;
   }
@@ -325,6 +349,8 @@ struct PlanNode {
   // Read but not produced: columns of outer queries and of the left side of a join.
   SlotSet free_slots;
   bool is_volatile = false;
+  // It certainly yields at most one row per start.
+  bool is_single_row = false;
   std::uint32_t depth = 1;
 
   template <typename Details>

@@ -7,49 +7,93 @@
 namespace quorate::sql {
 namespace {
 
-// Whether `x <known> a` implies `x <consequence> b`, given the order of a and b.
-bool does_comparison_imply(Comparison known, Comparison consequence, int order) {
-  const bool is_upper = known == Comparison::less || known == Comparison::less_or_equal;
-  const bool is_strict = known == Comparison::less || known == Comparison::greater;
+// The comparison of a with b under which `x <known> a` implies `x <consequence> b`.
+std::optional<Comparison> find_implying_comparison(Comparison known, Comparison consequence) {
   if (known == Comparison::equal) {
-    return test_comparison(consequence, order);
+    return consequence;
   }
   if (known == Comparison::not_equal) {
-    return consequence == known && order == 0;
+    return consequence == known ? std::optional(Comparison::equal) : std::nullopt;
   }
-  // Every possible x lies on the same side of b as `direction`, or equals b where allowed.
-  const int direction = is_upper ? -1 : 1;
-  if (order * direction < 0) {
-    return false;
+  const bool is_upper = test_comparison(known, -1);
+  if (!test_comparison(consequence, is_upper ? -1 : 1)) {
+    return std::nullopt;
   }
-  return test_comparison(consequence, direction) &&
-         (order != 0 || is_strict || test_comparison(consequence, 0));
+  const bool allows_equality = !test_comparison(known, 0) || test_comparison(consequence, 0);
+  const Comparison comparison = allows_equality ? Comparison::less_or_equal : Comparison::less;
+  return is_upper ? comparison : commute_comparison(comparison);
 }
 
-bool does_condition_imply(const Expression& condition, const Expression& consequence) {
-  if (are_expressions_equal(condition, consequence)) {
+// The values to which `condition` confines `column`; empty if it does not.
+ExpressionList list_possible_values(const Expression& condition, const Expression& column) {
+  constexpr std::size_t max_value_count = 32;
+  if (const auto restriction = match_restriction(condition, column, column.slots)) {
+    return restriction->comparison == Comparison::equal ? ExpressionList{restriction->operand}
+                                                        : ExpressionList();
+  }
+  if (condition.kind != ExpressionKind::any_element ||
+      condition.function.definition->comparison != Comparison::equal ||
+      !are_expressions_equal(*condition.arguments[0], column)) {
+    return {};
+  }
+  const Expression& array = *condition.arguments[1];
+  ExpressionList values;
+  if (array.kind == ExpressionKind::array_constructor &&
+      array.arguments.size() <= max_value_count) {
+    values = array.arguments;
+  } else if (array.is_constant() && !array.value.is_null() &&
+             array.value.get_elements().size() <= max_value_count) {
+    for (const Value& element : array.value.get_elements()) {
+      values.push_back(make_constant(element, column.type));
+    }
+  }
+  return values;
+}
+
+bool does_condition_imply(const Expression& condition, const ExpressionPtr& consequence,
+                          ConditionTest is_known_true) {
+  if (are_expressions_equal(condition, *consequence)) {
     return true;
   }
-  if (consequence.kind == ExpressionKind::logical_or) {
-    return std::ranges::any_of(consequence.arguments, [&](const ExpressionPtr& alternative) {
-      return does_condition_imply(condition, *alternative);
+  if (consequence->kind == ExpressionKind::logical_or) {
+    return std::ranges::any_of(consequence->arguments, [&](const ExpressionPtr& alternative) {
+      return does_condition_imply(condition, alternative, is_known_true);
     });
   }
-  if (consequence.kind == ExpressionKind::is_not_null) {
-    const Expression& subject = *consequence.arguments[0];
+  if (consequence->kind == ExpressionKind::is_not_null) {
+    const Expression& subject = *consequence->arguments[0];
     return subject.is_slot() && is_null_rejecting(condition, subject.slots);
   }
-  if (consequence.kind != ExpressionKind::comparison || !consequence.arguments[1]->is_constant() ||
-      consequence.arguments[1]->value.is_null()) {
+  // A comparison, also with ANY or ALL of an array, gives one result for values that are equal.
+  const FunctionDefinition* definition = consequence->function.definition;
+  if (definition == nullptr || !definition->comparison ||
+      !consequence->arguments[1]->is_constant()) {
     return false;
   }
-  const Expression& subject = *consequence.arguments[0];
+  const Expression& subject = *consequence->arguments[0];
+  const auto holds_for = [&](const ExpressionPtr& value, Comparison comparison) {
+    Expression test = *consequence;
+    test.arguments[0] = value;
+    test.comparison = comparison;
+    return is_known_true(make_expression(std::move(test)));
+  };
+  if (const ExpressionList values = list_possible_values(condition, subject); !values.empty()) {
+    return std::ranges::all_of(values, [&](const ExpressionPtr& value) {
+      return holds_for(value, consequence->comparison);
+    });
+  }
   const std::optional<Restriction> known = match_restriction(condition, subject, subject.slots);
-  if (!known || !known->operand->is_constant() || known->operand->value.is_null()) {
+  if (!known || consequence->kind != ExpressionKind::comparison) {
     return false;
   }
-  const int order = compare_values(known->operand->value, consequence.arguments[1]->value);
-  return does_comparison_imply(known->comparison, consequence.comparison, std::clamp(order, -1, 1));
+  const std::optional<Comparison> comparison =
+      find_implying_comparison(known->comparison, consequence->comparison);
+  return comparison && holds_for(known->operand, *comparison);
+}
+
+template <bool is_upper>
+Value compute_like_bound(const FunctionCall& call) {
+  return get_like_bound(call[0], is_upper);
 }
 
 }  // namespace
@@ -75,10 +119,49 @@ std::optional<Restriction> match_restriction(const Expression& condition, const 
   return std::nullopt;
 }
 
-bool is_implied(const ExpressionList& consequences, const ExpressionList& conditions) {
+ExpressionPtr find_invariant_operand(const ExpressionList& conditions, const Expression& subject) {
+  for (const ExpressionPtr& condition : conditions) {
+    const auto restriction = match_restriction(*condition, subject, subject.slots);
+    if (restriction && restriction->comparison == Comparison::equal &&
+        restriction->operand->is_foldable) {
+      return restriction->operand;
+    }
+  }
+  return nullptr;
+}
+
+ExpressionPtr match_like_pattern(const Expression& condition, const Expression& subject) {
+  const bool is_match = condition.kind == ExpressionKind::function &&
+                        condition.function.definition->name == "~~" &&
+                        condition.function.argument_types[0].is(types::text) &&
+                        are_expressions_equal(*condition.arguments[0], subject);
+  return is_match ? condition.arguments[1] : nullptr;
+}
+
+Value get_like_bound(const Value& pattern, bool is_upper) {
+  const std::string_view text = pattern.get_string();
+  const std::string prefix(text.substr(0, text.find_first_of("%_\\")));
+  // UTF-8 has no byte 0xFF.
+  return Value::from_string(is_upper ? prefix + '\xFF' : prefix);
+}
+
+ExpressionPtr make_like_bound(const ExpressionPtr& pattern, bool is_upper) {
+  static const FunctionDefinition lower_definition{.name = "like_lower_bound",
+                                                   .scalar_function = compute_like_bound<false>};
+  static const FunctionDefinition upper_definition{.name = "like_upper_bound",
+                                                   .scalar_function = compute_like_bound<true>};
+  return make_expression(
+      {.kind = ExpressionKind::function,
+       .type = types::text,
+       .arguments = {pattern},
+       .function = {is_upper ? &upper_definition : &lower_definition, {types::text}, types::text}});
+}
+
+bool is_implied(const ExpressionList& consequences, const ExpressionList& conditions,
+                ConditionTest is_known_true) {
   return std::ranges::all_of(consequences, [&](const ExpressionPtr& consequence) {
     return std::ranges::any_of(conditions, [&](const ExpressionPtr& condition) {
-      return does_condition_imply(*condition, *consequence);
+      return does_condition_imply(*condition, consequence, is_known_true);
     });
   });
 }
@@ -104,23 +187,6 @@ bool contains_subquery(const Expression& expression) {
          std::ranges::any_of(expression.arguments, [](const ExpressionPtr& argument) {
            return contains_subquery(*argument);
          });
-}
-
-double estimate_selectivity(const ExpressionList& conditions) {
-  double selectivity = 1;
-  for (const ExpressionPtr& condition : conditions) {
-    const bool is_comparison = condition->kind == ExpressionKind::comparison;
-    if (is_comparison && condition->comparison == Comparison::equal) {
-      selectivity *= 0.01;
-    } else if (condition->kind == ExpressionKind::any_element ||
-               condition->kind == ExpressionKind::is_null) {
-      selectivity *= 0.05;
-    } else if (condition->kind != ExpressionKind::is_not_null &&
-               !(is_comparison && condition->comparison == Comparison::not_equal)) {
-      selectivity *= 0.3;
-    }
-  }
-  return selectivity;
 }
 
 ExpressionList extract_conditions(ExpressionList& conditions,

@@ -20,8 +20,22 @@ struct Restriction {
                                                            const Expression& subject,
                                                            const SlotSet& row_slots);
 
+// The invariant expression that one of `conditions` equates `subject` with, or null.
+[[nodiscard]] ExpressionPtr find_invariant_operand(const ExpressionList& conditions,
+                                                   const Expression& subject);
+
+// The pattern of `subject LIKE pattern` on text, or null.
+[[nodiscard]] ExpressionPtr match_like_pattern(const Expression& condition,
+                                               const Expression& subject);
+// The inclusive lower or the exclusive upper bound of the texts that `pattern` can match.
+[[nodiscard]] Value get_like_bound(const Value& pattern, bool is_upper);
+[[nodiscard]] ExpressionPtr make_like_bound(const ExpressionPtr& pattern, bool is_upper);
+
+// Says whether a condition without columns is known to be true.
+using ConditionTest = absl::FunctionRef<bool(const ExpressionPtr&)>;
 // True only if every row that satisfies all `conditions` satisfies all `consequences`.
-[[nodiscard]] bool is_implied(const ExpressionList& consequences, const ExpressionList& conditions);
+[[nodiscard]] bool is_implied(const ExpressionList& consequences, const ExpressionList& conditions,
+                              ConditionTest is_known_true);
 
 // An equality with one side over `inner_slots` only, and the other over none of them.
 struct HashKey {
@@ -32,9 +46,6 @@ struct HashKey {
                                                     const SlotSet& inner_slots);
 
 [[nodiscard]] bool contains_subquery(const Expression& expression);
-
-// The fraction of rows that pass all `conditions`, from their form alone.
-[[nodiscard]] double estimate_selectivity(const ExpressionList& conditions);
 
 // Moves the elements that satisfy `is_selected` to the result.
 [[nodiscard]] ExpressionList extract_conditions(

@@ -154,11 +154,13 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   const EvaluationScope scope(evaluation_);
   const std::int64_t initial_size = get_fiber_allocated_size();
   auto statement = std::make_shared<CompiledStatement>();
-  statement->plan = create_plan(get_query_node(*parsed.node), context_,
-                                {.parameter_type_hints = type_hints,
-                                 .allows_parameters = allows_parameters,
-                                 .source_text = parsed.source_text,
-                                 .literal_context = source.literal_context.get()});
+  statement->plan = create_plan(
+      get_query_node(*parsed.node), context_,
+      {.parameter_type_hints = type_hints,
+       .allows_parameters = allows_parameters,
+       .source_text = parsed.source_text,
+       .literal_context = source.literal_context.get(),
+       .statement_text = source.kind == StatementKind::query ? source.text : std::string_view()});
   statement->text = source.text;
   statement->query_id = source.query_id;
   statement->type_hints.assign(type_hints.begin(), type_hints.end());

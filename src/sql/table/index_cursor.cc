@@ -11,7 +11,22 @@ namespace {
 // Above the first byte of every encoded key.
 constexpr char prefix_end_byte = '\xFF';
 
+// The clustered key, which follows the index's own keys, is ascending.
+KeyOrder get_key_order(const Index& index, std::size_t key_index) {
+  return key_index < index.keys.size() ? index.keys[key_index].order : KeyOrder();
+}
+
 }  // namespace
+
+bool is_column_in_entries(const Relation& table, const Index& index, ColumnIndex column) {
+  const auto restores_column = [&](const IndexKey& key) {
+    return key.column == column && is_key_decodable(key.type);
+  };
+  const Index& clustered_index = table.get_clustered_index();
+  return index.storage_id == clustered_index.storage_id ||
+         std::ranges::any_of(index.keys, restores_column) ||
+         std::ranges::any_of(clustered_index.keys, restores_column);
+}
 
 ScanLayout::ScanLayout(const Relation& table, const Index& index,
                        std::span<const ColumnIndex> needed_columns)
@@ -27,8 +42,7 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index,
     const auto key = std::ranges::find(index.keys, std::optional(column), &IndexKey::column);
     if (key == index.keys.end() || !is_key_decodable(key->type)) {
       is_covering_ = false;
-      std::ranges::fill(key_destinations_, std::nullopt);
-      return;
+      continue;
     }
     key_destinations_[static_cast<std::size_t>(key - index.keys.begin())] = column;
   }
@@ -52,8 +66,9 @@ void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDi
   bool has_null = false;
   for (std::size_t key_index = 0; key_index < range.equal_prefix.size(); ++key_index) {
     has_null |= range.equal_prefix[key_index].is_null();
-    append_key(begin_key_, range.equal_prefix[key_index], index.keys[key_index].order);
+    append_key(begin_key_, range.equal_prefix[key_index], get_key_order(index, key_index));
   }
+  prefix_size_ = begin_key_.size();
   if (index.is_unique && range.equal_prefix.size() == index.keys.size() && !has_null) {
     state_ = State::point_read;
   } else {
@@ -64,7 +79,7 @@ void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDi
 void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
   end_key_ = begin_key_;
   if (range.lower.value != nullptr || range.upper.value != nullptr || range.excludes_nulls) {
-    const KeyOrder order = layout_->index_->keys[range.equal_prefix.size()].order;
+    const KeyOrder order = get_key_order(*layout_->index_, range.equal_prefix.size());
     const auto append_bound = [&](std::string& key, RangeBound bound, bool is_end) {
       if (bound.value == nullptr) {
         key.push_back(is_end ? end_non_null_key_byte : first_non_null_key_byte);
@@ -87,7 +102,7 @@ void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
   }
 }
 
-bool IndexCursor::next(std::span<Value> row) {
+bool IndexCursor::read_next_entry(std::span<Value> row) {
   if (state_ == State::point_read) {
     state_ = State::exhausted;
     ValueBuffer buffer;
@@ -130,13 +145,16 @@ void IndexCursor::decode_entry(std::string_view key, std::string_view value, std
   row_key_.clear();
   append_storage_prefix(row_key_, decoder.get_table().get_clustered_index().storage_id);
   row_key_.append(clustered_key);
+}
+
+void IndexCursor::fetch_row(std::span<Value> row) {
   ValueBuffer buffer;
   std::string& row_value = buffer.bytes;
   if (!transaction_->get(row_key_, row_value, mode_)) {
     throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
-                    index.name);
+                    layout_->index_->name);
   }
-  decoder.decode_value(row_value, row);
+  layout_->decoder_.decode_value(row_value, row);
 }
 
 void lock_row(Transaction& transaction, const Relation& table, std::span<const Value> row) {

@@ -11,6 +11,10 @@
 
 namespace quorate::sql {
 
+// Whether an entry of `index` restores the value of `column` without its row.
+[[nodiscard]] bool is_column_in_entries(const Relation& table, const Index& index,
+                                        ColumnIndex column);
+
 // What a cursor reads. Built at plan time; immutable and thread-safe. `table` must outlive it.
 class ScanLayout {
  public:
@@ -33,7 +37,7 @@ class ScanLayout {
   bool is_clustered_;
   bool is_covering_ = true;
   std::string descriptor_key_;
-  // Per index key, the needed column that a covering scan decodes from it.
+  // Per index key, the needed column that is decoded from it.
   std::vector<std::optional<ColumnIndex>> key_destinations_;
 };
 
@@ -45,7 +49,8 @@ struct RangeBound {
 
 // Values have the kind of the key's type; integers may be out of its range.
 struct IndexRange {
-  // Values of the leading keys. NULL matches NULL, as IS NULL does.
+  // Values of the leading keys, which continue with the clustered key unless the index is unique.
+  // NULL matches NULL, as IS NULL does.
   std::span<const Value> equal_prefix;
   // Bounds on the next key in SQL order, also for a descending key. Either one excludes NULL.
   RangeBound lower;
@@ -66,7 +71,24 @@ class IndexCursor {
   void seek(Transaction& transaction, const IndexRange& range = {},
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
   // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
-  [[nodiscard]] bool next(std::span<Value> row);
+  [[nodiscard]] bool next(std::span<Value> row) {
+    const bool has_row = read_next_entry(row);
+    if (has_row && !layout_->is_covering_) {
+      fetch_row(row);
+    }
+    return has_row;
+  }
+  // The two steps of next(): the first assigns the columns that the index entry holds.
+  [[nodiscard]] bool read_next_entry(std::span<Value> row);
+  void fetch_row(std::span<Value> row);
+  // For a range: repeats the assignments of read_next_entry().
+  void decode_current_entry(std::span<Value> row) {
+    decode_entry(cursor_.value().get_key(), cursor_.value().get_value(), row);
+  }
+  // For a range: the current entry's encoded keys after IndexRange::equal_prefix.
+  [[nodiscard]] std::string_view get_key_suffix() const {
+    return cursor_.value().get_key().substr(prefix_size_);
+  }
   // Assigns further columns of the row that next() found in a range of the clustered index.
   void decode_current_row(const RowDecoder& decoder, std::span<Value> row) const {
     decoder.decode_row(cursor_.value().get_key(), cursor_.value().get_value(), row);
@@ -91,6 +113,7 @@ class IndexCursor {
   std::string begin_key_;
   std::string end_key_;
   std::string row_key_;
+  std::size_t prefix_size_ = 0;
 };
 
 // FOR UPDATE and FOR SHARE: certifies the row at every isolation level. `row` needs the columns of

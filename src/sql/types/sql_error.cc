@@ -40,4 +40,10 @@ void throw_unsupported(std::string_view feature) {
   throw make_unsupported_error(feature);
 }
 
+void rethrow_if_interruption(const SqlError& error) {
+  if (error.sqlstate == SqlState::query_canceled || error.sqlstate == SqlState::admin_shutdown) {
+    throw error;
+  }
+}
+
 }  // namespace quorate::sql

@@ -59,4 +59,7 @@ template <typename... Arguments>
 [[nodiscard]] SqlError make_unsupported_error(std::string_view feature);
 [[noreturn]] void throw_unsupported(std::string_view feature);
 
+// For a handler that ignores errors: throws `error` if it is a cancellation or a shutdown.
+void rethrow_if_interruption(const SqlError& error);
+
 }  // namespace quorate::sql

@@ -46,7 +46,7 @@ EXPLAIN (COSTS OFF) SELECT * FROM parcels WHERE id = 1 OR depot_id = 2;
 -->         Index Cond: (parcels.id = 1)
 -->   ->  Index Scan using parcels_depot_id_idx on parcels
 -->         Index Cond: (parcels.depot_id = 2)
--->         Filter: (NOT COALESCE((parcels.id = 1), false))
+-->         Index Filter: (NOT COALESCE((parcels.id = 1), false))
 EXPLAIN (COSTS OFF) SELECT min(id), max(id) FROM parcels;
 --> Aggregate
 -->   ->  Append
@@ -125,6 +125,7 @@ EXPLAIN (COSTS OFF) SELECT * FROM events e, depots d, parcels p WHERE e.parcel_i
 -->               Index Cond: (p.depot_id = d.id)
 -->   ->  Index Scan using events_pkey on events e
 -->         Index Cond: (e.parcel_id = p.id)
+-->         Filter: (e.parcel_id = 1)
 EXPLAIN (COSTS OFF) SELECT * FROM parcels p JOIN depots d ON d.name = p.label;
 --> Nested Loop
 -->   ->  Seq Scan on parcels p
@@ -146,8 +147,9 @@ EXPLAIN (COSTS OFF) SELECT * FROM depots d JOIN (SELECT depot_id, count(*) FROM 
 -->         Index Cond: (d.id = 1)
 -->   ->  GroupAggregate
 -->         Group Key: parcels.depot_id
--->         ->  Index Scan using parcels_depot_id_idx on parcels
+-->         ->  Index Only Scan using parcels_depot_id_idx on parcels
 -->               Index Cond: (parcels.depot_id = d.id)
+-->               Filter: (parcels.depot_id = 1)
 EXPLAIN (COSTS OFF) SELECT * FROM parcels p, LATERAL (SELECT * FROM events WHERE parcel_id = p.id ORDER BY number DESC LIMIT 1) e;
 --> Nested Loop
 -->   ->  Seq Scan on parcels p

@@ -1,0 +1,113 @@
+#include "sql/executor/plan_instance.h"
+#include "sql/executor/sorter.h"
+
+namespace quorate::sql {
+namespace {
+
+// Sorts one batch at a time. Without presorted keys the whole input is one batch; with them, a
+// batch ends where they change.
+class SortOperator final : public Operator {
+ public:
+  SortOperator(const PlanNode& node, PlanInstance& plan_instance)
+      : Operator(plan_instance),
+        sort_(std::get<SortNode>(node.details)),
+        input_(plan_instance.create_operator(*node.children[0])) {
+    if (sort_.bound_slot) {
+      input_.defer_slots(collect_slots(get_key_expressions(sort_.keys)));
+    }
+  }
+
+  void open() override {
+    const bool has_bound = sort_.bound_slot && !frame.slots[*sort_.bound_slot].is_null();
+    bound_ = has_bound ? frame.slots[*sort_.bound_slot].get_integer() : no_bound;
+    has_pending_row_ = false;
+    input_.open();
+    sort_batch();
+  }
+
+  bool next() override {
+    while (!sorter_.next()) {
+      if (!has_pending_row_) {
+        return false;
+      }
+      sort_batch();
+    }
+    sorter_.read_row(output_row_);
+    for (std::size_t index = 0; index < output_row_.size(); ++index) {
+      frame.slots[sort_.saved_slots[index]] = std::move(output_row_[index]);
+    }
+    return true;
+  }
+
+  void reset() override {
+    sorter_.clear();
+    std::ranges::fill(input_row_, Value());
+  }
+
+ private:
+  static constexpr std::uint64_t no_bound = UINT64_MAX;
+  static constexpr std::uint64_t min_unbounded_batch_size = 16;
+
+  void sort_batch() {
+    sorter_.clear();
+    sorter_.set_bound(bound_);
+    std::uint64_t row_count = 0;
+    if (std::exchange(has_pending_row_, false)) {
+      // The input expects its slots as it left them.
+      restore_slots(sort_.saved_slots, input_row_.data());
+      sorter_.add_row(key_, input_row_);
+      ++row_count;
+    }
+    const std::uint64_t min_row_count = bound_ != no_bound ? bound_ : min_unbounded_batch_size;
+    for (; input_.next(); ++row_count) {
+      has_pending_row_ = encode_key() && row_count >= min_row_count;
+      if (!has_pending_row_ && !sorter_.accepts_key(key_)) {
+        continue;
+      }
+      if (sort_.bound_slot) {
+        input_.complete_row();
+      }
+      save_slots(sort_.saved_slots, input_row_.data());
+      if (has_pending_row_) {
+        break;
+      }
+      sorter_.add_row(key_, input_row_);
+    }
+    sorter_.sort();
+  }
+
+  // Returns true if the presorted keys differ from those of the previous row.
+  bool encode_key() {
+    bool starts_group = false;
+    key_.clear();
+    for (std::size_t index = 0; index < sort_.keys.size(); ++index) {
+      Value storage;
+      append_key(key_, evaluate_in_place(*sort_.keys[index].expression, frame, storage),
+                 sort_.keys[index].order);
+      if (index + 1 == sort_.presorted_key_count && key_ != group_key_) {
+        group_key_ = key_;
+        starts_group = true;
+      }
+    }
+    return starts_group;
+  }
+
+  const SortNode& sort_;
+  Operator& input_;
+  Sorter sorter_{instance};
+  std::uint64_t bound_ = no_bound;
+  std::string key_;
+  std::string group_key_;
+  std::vector<Value> input_row_ = std::vector<Value>(sort_.saved_slots.size());
+  std::vector<Value> output_row_ = input_row_;
+  // key_ and input_row_ hold the first row of the next batch.
+  bool has_pending_row_ = false;
+};
+
+}  // namespace
+
+OperatorPtr make_sort_operator(const PlanNode& node, PlanInstance& instance) {
+  return std::make_unique<SortOperator>(node, instance);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/planner/plan_node.h"
+
+namespace quorate::sql {
+
+struct CachedStatistics;
+
+// What the optimizer assumed about statistics and about the values of one execution. The plan is
+// used for another execution only if they hold for that too. A statement with only one reasonable
+// plan, such as a read by primary key, has none.
+struct PlanAssumptions {
+  // Conditions on one column that read a parameter or a stable function.
+  struct Selectivity {
+    ExpressionList conditions;
+    double fraction = 0;
+  };
+  struct Table {
+    std::shared_ptr<const TableReference> reference;
+    std::weak_ptr<const CachedStatistics> statistics;
+    double row_count = 0;
+    std::vector<Selectivity> selectivities;
+  };
+  // An integer, or the length of an array.
+  struct Magnitude {
+    ExpressionPtr expression;
+    double value = 0;
+  };
+  // Unlike the others, a guard is needed for the plan to be correct.
+  struct Guard {
+    ExpressionPtr condition;
+    // Nullopt if it could not be evaluated.
+    std::optional<bool> is_true;
+  };
+
+  std::vector<Table> tables;
+  std::vector<Magnitude> magnitudes;
+  std::vector<Guard> guards;
+  bool is_writing = false;
+
+  [[nodiscard]] bool empty() const {
+    return tables.empty() && magnitudes.empty() && guards.empty();
+  }
+  [[nodiscard]] bool are_satisfied(std::span<const Value> parameters,
+                                   StatementContext& context) const;
+};
+
+// Nullopt for an unknown value or NULL.
+[[nodiscard]] std::optional<double> get_magnitude(const std::optional<Value>& value);
+
+}  // namespace quorate::sql

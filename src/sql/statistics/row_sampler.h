@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/executor/statement_context.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+struct SamplingEffort {
+  std::size_t row_count;
+  // The table is divided into strata of equal size, and rows are counted at the start of each.
+  std::size_t stratum_count;
+  std::size_t counted_rows_per_stratum;
+  std::size_t rows_per_seek;
+};
+
+struct RowCountEstimate {
+  double row_count = 0;
+  // Of the first key column. Zero if too few of its values were seen.
+  double first_column_distinct_count = 0;
+};
+
+// Visits about effort.row_count rows, spread over the index with `storage_prefix`. The work does
+// not grow with the size of the index, and no read is certified.
+RowCountEstimate sample_rows(const std::string& storage_prefix, const SamplingEffort& effort,
+                             StatementContext& context,
+                             absl::FunctionRef<void(const Cursor&)> visitor);
+
+}  // namespace quorate::sql
