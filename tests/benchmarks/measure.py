@@ -469,9 +469,8 @@ SCENARIOS = {
 }
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=SCENARIOS)
+def make_argument_parser(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--output", type=Path, default=Path("build/measurements.jsonl"))
     parser.add_argument("--rate", type=int, default=60_000)
     parser.add_argument("--rates", type=int, nargs="+")
@@ -501,6 +500,12 @@ def main():
     parser.add_argument(
         "--targets", nargs="+", default=["east,central", "east", "central", "west", "sequencer"]
     )
+    return parser
+
+
+def main():
+    parser = make_argument_parser(__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
     # Further flags go to quorate-bench.
     options, flags = parser.parse_known_args()
     options.flags = flags
