@@ -65,6 +65,11 @@ bool Donor::is_verified_in(Epoch epoch) const {
   return context_.group.is_verified() && context_.group.get_promised_epoch() == epoch;
 }
 
+bool Donor::should_compress_for(NodeId joiner) const {
+  return context_.environment.network.get_message_version(joiner) >= compressed_message_version &&
+         !is_in_local_site(context_.group, joiner);
+}
+
 void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
   context_.counters.donated_byte_count += batches.size();
   const std::uint32_t message_version = context_.environment.network.get_message_version(joiner);
@@ -83,8 +88,8 @@ void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes
   // Compressing a whole chunk on the network's thread would delay commits.
   // The background thread also works on the disk, and a donor with a stalled disk must still be
   // able to supply the entries that it has in memory.
-  if (bytes.size() < min_compressed_message_size || message_version < compressed_message_version ||
-      is_in_local_site(context_.group, joiner) || context_.group.is_disk_stalled()) {
+  if (bytes.size() < min_compressed_message_size || !should_compress_for(joiner) ||
+      context_.group.is_disk_stalled()) {
     send_reply(std::move(bytes));
   } else {
     context_.run_async(
@@ -219,14 +224,21 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
       std::max<std::uint64_t>(request.size, context_.options.transfer_chunk_size);
   context_.run_async(
       context_.environment.background_executor,
-      [request, window_size, checkpoint = pin->checkpoint] {
-        absl::StatusOr<std::string> bytes = read_exact_chunk(*checkpoint, request);
-        if (bytes.ok() && request.offset > window_size) {
+      [request, window_size, checkpoint = pin->checkpoint,
+       boot = context_.group.get_identity().boot,
+       should_compress = should_compress_for(joiner)]() -> absl::StatusOr<SharedBytes> {
+        absl::StatusOr<std::string> chunk = read_exact_chunk(*checkpoint, request);
+        if (!chunk.ok()) {
+          return chunk.status();
+        }
+        if (request.offset > window_size) {
           checkpoint->release_prefix(request.offset - window_size);
         }
-        return bytes;
+        SharedBytes reply =
+            encode_message(boot, ChunkReply{request, SharedBytes(*std::move(chunk))});
+        return should_compress ? compress_message(std::move(reply)) : reply;
       },
-      [this, joiner, request](absl::StatusOr<std::string> bytes) {
+      [this, joiner, request](absl::StatusOr<SharedBytes> bytes) {
         if (!bytes.ok()) {
           if (Pin* pin = find_pin(joiner, request.checkpoint_id);
               pin != nullptr && !std::exchange(pin->has_failed_read, true)) {
@@ -236,8 +248,8 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
           context_.send(joiner, ChunkReply{.request = request});
           return;
         }
-        context_.counters.donated_byte_count += bytes->size();
-        context_.send(joiner, ChunkReply{request, SharedBytes(*std::move(bytes))});
+        context_.counters.donated_byte_count += request.size;
+        context_.environment.network.send({&joiner, 1}, Channel::transfer, *std::move(bytes));
       });
 }
 

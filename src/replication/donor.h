@@ -37,6 +37,8 @@ class Donor {
   };
 
   [[nodiscard]] bool is_verified_in(Epoch epoch) const;
+  // Within a site, bandwidth costs less than the processor time to save it.
+  [[nodiscard]] bool should_compress_for(NodeId joiner) const;
   void send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches);
   [[nodiscard]] Pin* find_pin(NodeId joiner, std::uint64_t checkpoint_id);
   void release_checkpoint(Pin& pin);

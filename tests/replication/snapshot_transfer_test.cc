@@ -11,6 +11,7 @@
 #include "replication/snapshot_receiver.h"
 #include "simulated_file_system.h"
 #include "support/memory_storage.h"
+#include "transport/compression.h"
 #include "transport/network.h"
 
 namespace quorate::simulation {
@@ -32,13 +33,18 @@ struct ManualExecutor final : Executor {
 
 struct RecordingNetwork final : Network {
   void send(std::span<const NodeId>, Channel, SharedBytes message) override {
-    messages.push_back(decode<Envelope>(message).message);
+    sent_byte_count += message.size();
+    messages.push_back(decode<Envelope>(decompress_message(message)).message);
   }
   void set_peers(std::vector<PeerAddress>) override {}
   void set_receiver(Receiver) override {}
   [[nodiscard]] bool is_peer_silent(NodeId) const override { return false; }
-  [[nodiscard]] std::uint32_t get_message_version(NodeId) const override { return 1; }
+  [[nodiscard]] std::uint32_t get_message_version(NodeId) const override {
+    return peer_message_version;
+  }
 
+  std::uint32_t peer_message_version = base_message_version;
+  std::size_t sent_byte_count = 0;
   std::vector<PeerMessage> messages;
 };
 
@@ -46,7 +52,7 @@ struct RecordingNetwork final : Network {
 struct TestNode {
   TestNode(const std::string& name, const std::string& peer_name)
       : id(make_node_id(name)),
-        context{.options = {.transfer_chunk_size = 1000},
+        context{.options = {.transfer_chunk_size = 2000},
                 .environment = {clock, network, *log, *storage, executor, executor, apply_executor,
                                 executor, executor},
                 .group = {{.node = id},
@@ -75,7 +81,7 @@ class SnapshotTransferTest : public testing::Test {
  protected:
   SnapshotTransferTest() {
     std::string mutations;
-    append_mutation(mutations, {MutationKind::put, "key", std::string(100'000, 'v')});
+    append_mutation(mutations, {MutationKind::put, "key", std::string(200'000, 'v')});
     EXPECT_EQ(donor_node.storage->apply({{{checkpoint_position.sequence_number, mutations}}},
                                         {.position = checkpoint_position}),
               absl::OkStatus());
@@ -136,6 +142,17 @@ TEST_F(SnapshotTransferTest, TheLogStaysPinnedDuringAnInstallationLongerThanTheP
   run_rounds(3 * donor_node.context.options.pin_timeout / round_duration);
   EXPECT_EQ(get_missing_size(), 0U);
   EXPECT_EQ(pinned_sequence_number, checkpoint_position.sequence_number + 1);
+}
+
+TEST_F(SnapshotTransferTest, ChunksAreCompressedForAJoinerThatCanDecompressThem) {
+  run_rounds(8);
+  EXPECT_GT(std::exchange(donor_node.network.sent_byte_count, 0),
+            donor_node.context.counters.donated_byte_count);
+  const std::uint64_t missing_size = get_missing_size();
+  donor_node.network.peer_message_version = compressed_message_version;
+  run_rounds(30);
+  EXPECT_EQ(get_missing_size(), 0U);
+  EXPECT_LT(donor_node.network.sent_byte_count, missing_size / 10);
 }
 
 TEST_F(SnapshotTransferTest, ARestartedJoinerResumesAfterTheReleasedBytes) {
