@@ -200,12 +200,25 @@ class CopyLoader {
     } else if (error.sqlstate == SqlState::character_not_in_repertoire ||
                record.starts_with("\xFF\xFE") || record.starts_with("\xFE\xFF")) {
       error.hint = "Save the input as UTF-8.";
-    } else if (record.empty() && error.message.starts_with("missing data")) {
+    } else if (record.empty() ? error.message.starts_with("missing data")
+                              : record.find_first_not_of(' ') == std::string_view::npos) {
       error.hint = "The line is blank. Remove blank lines from the input.";
-    } else if (columns_.size() > 1 && !record.empty() &&
-               record.find(options_.format.delimiter) == std::string_view::npos) {
-      error.hint = "The line has no delimiter. Check the FORMAT and DELIMITER options.";
+    } else if (has_other_delimiter(record)) {
+      error.hint =
+          "The line seems to use another delimiter. Check the FORMAT and DELIMITER options.";
+    } else if (error.sqlstate == SqlState::datetime_field_overflow) {
+      error.hint = "A date is read as year-month-day or month/day/year.";
+    } else if (reader_.get_line_number() == 1 && options_.header == CopyHeader::absent) {
+      error.hint = "If the first line names the columns, add the HEADER option.";
     }
+  }
+
+  [[nodiscard]] bool has_other_delimiter(std::string_view record) const {
+    const auto separates_all_columns = [&](char delimiter) {
+      return std::ranges::count(record, delimiter) + 1 >= std::ssize(columns_);
+    };
+    return !separates_all_columns(options_.format.delimiter) &&
+           std::ranges::any_of(std::string_view(",;\t|"), separates_all_columns);
   }
 
   const Relation& table_;

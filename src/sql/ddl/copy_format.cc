@@ -1,5 +1,8 @@
 #include "sql/ddl/copy_format.h"
 
+#include <bit>
+#include <cstring>
+
 #include <absl/strings/ascii.h>
 
 #include "sql/types/sql_error.h"
@@ -12,6 +15,22 @@ constexpr std::string_view control_letters = "bfnrtv";
 
 bool is_line_break(char byte) {
   return byte == '\n' || byte == '\r';
+}
+
+// The offset of the first of `bytes` in `text` from `offset` on, or the size of `text`. Unlike
+// find_first_of(), it tests many bytes per instruction.
+std::size_t find_any_byte(std::string_view text, std::size_t offset, auto... bytes) {
+  using Block = char __attribute__((vector_size(16)));
+  for (Block block; offset + sizeof(Block) <= text.size(); offset += sizeof(Block)) {
+    std::memcpy(&block, &text[offset], sizeof(Block));
+    if (std::bit_cast<__uint128_t>(((block == bytes) | ...)) != 0) {
+      break;
+    }
+  }
+  while (offset < text.size() && ((text[offset] != bytes) && ...)) {
+    ++offset;
+  }
+  return offset;
 }
 
 // Consumes up to `max_digit_count` digits of `base`, and returns their value if there was any.
@@ -117,6 +136,8 @@ bool CopyReader::read_record() {
   bool is_quoted = false;
   std::size_t size = 0;
   for (; !is_data_finished_; ++size) {
+    size = find_any_byte(input_.get_available_bytes(), size, '\n', '\r', '\\', format_.quote,
+                         format_.escape);
     if (!input_.require_byte(size)) {
       is_data_finished_ = true;
       break;
@@ -155,10 +176,7 @@ const std::vector<CopyField>& CopyReader::split_fields(std::size_t max_field_cou
        ++offset) {
     const std::size_t start = offset;
     const char special_byte = format_.is_csv ? format_.quote : '\\';
-    while (offset < record_.size() && record_[offset] != format_.delimiter &&
-           record_[offset] != special_byte) {
-      ++offset;
-    }
+    offset = find_any_byte(record_, offset, format_.delimiter, special_byte);
     if (offset < record_.size() && record_[offset] == special_byte) {
       offset = start;
       fields_.push_back(format_.is_csv ? read_csv_field(offset) : read_text_field(offset));

@@ -44,6 +44,9 @@ class CopyInput {
     return start_ + offset < buffer_.size() || read_more(offset);
   }
   [[nodiscard]] char get_byte(std::size_t offset) const { return buffer_[start_ + offset]; }
+  [[nodiscard]] std::string_view get_available_bytes() const {
+    return std::string_view(buffer_).substr(start_);
+  }
   // The bytes are available. The result is valid until the next call of require_byte().
   std::string_view consume_bytes(std::size_t byte_count) {
     return std::string_view(buffer_).substr(std::exchange(start_, start_ + byte_count), byte_count);
