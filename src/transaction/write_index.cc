@@ -10,13 +10,17 @@ constexpr std::size_t merge_size_ratio = 3;
 
 }  // namespace
 
+WriteIndex::TreeKey::TreeKey(std::string_view key) : bytes(key) {
+  key.copy(reinterpret_cast<char*>(head.data()), sizeof(head));
+  head = {__builtin_bswap64(head[0]), __builtin_bswap64(head[1])};
+}
+
 WriteIndex::Reader::Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
                            std::size_t first_run_index)
-    : index_(&index),
-      is_forward_(direction == ScanDirection::forward),
-      node_(bound.empty() ? index.tree_->begin() : index.tree_->lower_bound(bound)) {
+    : index_(&index), is_forward_(direction == ScanDirection::forward) {
+  move_to_node(bound.empty() ? index.tree_->begin() : index.tree_->lower_bound(TreeKey(bound)));
   if (!is_forward_) {
-    step_back_in_tree();
+    advance_in_tree();
   }
   for (std::size_t run_index = index.runs_.size(); run_index > first_run_index; --run_index) {
     const SortedRun& run = *index.runs_[run_index - 1];
@@ -24,14 +28,36 @@ WriteIndex::Reader::Reader(const WriteIndex& index, std::string_view bound, Scan
   }
 }
 
-void WriteIndex::Reader::step_back_in_tree() {
-  node_ = node_ == index_->tree_->begin() ? index_->tree_->end() : std::prev(node_);
+void WriteIndex::Reader::move_to_node(Tree::const_iterator node) {
+  node_ = node;
+  tree_size_ = index_->tree_->size();
+  node_key_ = node != index_->tree_->end() ? node->first.bytes : std::string_view();
+}
+
+void WriteIndex::Reader::advance_in_tree() {
+  const Tree& tree = *index_->tree_;
+  if (!is_forward_) {
+    move_to_node(node_ == tree.begin() ? tree.end() : std::prev(node_));
+    return;
+  }
+  move_to_node(std::next(node_));
+  // Keys and writes lie in the order in which they were made, so each may miss the cache.
+  if (--nodes_until_prefetch_ == 0) {
+    for (auto node = node_; node != tree.end() && nodes_until_prefetch_ < prefetch_group_size;
+         ++node, ++nodes_until_prefetch_) {
+      __builtin_prefetch(node->first.bytes.data());
+      __builtin_prefetch(node->second);
+    }
+  }
 }
 
 std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
   std::optional<WriteIndexEntry> next;
-  if (node_ != index_->tree_->end()) {
-    next = {node_->first, node_->second};
+  if (!node_key_.empty()) {
+    if (tree_size_ != index_->tree_->size()) {
+      move_to_node(index_->tree_->find(TreeKey(node_key_)));
+    }
+    next = {node_key_, node_->second};
   }
   // Of equal keys, the newest is found first.
   RunPosition* source = nullptr;
@@ -53,10 +79,8 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
   }
   if (source != nullptr) {
     source->index += is_forward_ ? 1 : -1;
-  } else if (is_forward_) {
-    ++node_;
   } else {
-    step_back_in_tree();
+    advance_in_tree();
   }
   return index_->skip_undone_writes(*next);
 }
@@ -72,11 +96,12 @@ void WriteIndex::create_tree() {
 }
 
 WriteIndex::Tree::iterator WriteIndex::seek_key(std::string_view key) const {
+  const TreeKey tree_key(key);
   const bool is_unchanged =
-      (last_node_ == tree_->end() || !is_key_less(last_node_->first, key)) &&
-      (last_node_ == tree_->begin() || is_key_less(std::prev(last_node_)->first, key));
+      (last_node_ == tree_->end() || !(last_node_->first < tree_key)) &&
+      (last_node_ == tree_->begin() || std::prev(last_node_)->first < tree_key);
   if (!is_unchanged) {
-    last_node_ = tree_->lower_bound(key);
+    last_node_ = tree_->lower_bound(tree_key);
   }
   return last_node_;
 }
@@ -84,12 +109,12 @@ WriteIndex::Tree::iterator WriteIndex::seek_key(std::string_view key) const {
 // The tree has its own copy of the key, so that a comparison never reads a spilled page.
 void WriteIndex::insert_node(Tree::iterator successor, std::string_view key,
                              const BufferedWrite* write) {
-  tree_->emplace_hint(successor, arena_->copy_bytes(key), write);
+  last_node_ = std::next(tree_->insert(successor, {TreeKey(arena_->copy_bytes(key)), write}));
 }
 
 void WriteIndex::undo_write(const BufferedWrite& write) {
   if (write.position >= spilled_write_count_) {
-    tree_->at(write.mutation.key) = write.previous_version;
+    tree_->at(TreeKey(write.mutation.key)) = write.previous_version;
     return;
   }
   while (!undone_ranges_.empty() && undone_ranges_.back().begin >= write.position) {
@@ -125,14 +150,14 @@ std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) co
 
 std::optional<WriteIndexEntry> WriteIndex::find_entry(std::string_view key) const {
   const auto node = seek_key(key);
-  return node != tree_->end() && node->first == key
-             ? skip_undone_writes({node->first, node->second})
+  return node != tree_->end() && node->first.bytes == key
+             ? skip_undone_writes({node->first.bytes, node->second})
              : find_in_runs(key);
 }
 
 bool WriteIndex::contains_key_in(KeyRange range) const {
-  const auto node = tree_->lower_bound(range.begin);
-  return (node != tree_->end() && node->first < range.end) ||
+  const auto node = tree_->lower_bound(TreeKey(range.begin));
+  return (node != tree_->end() && node->first.bytes < range.end) ||
          std::ranges::any_of(runs_, [&](const auto& run) {
            const std::size_t index = run->find_lower_bound(range.begin);
            return index < run->get_entry_count() && run->get_key(index) < range.end;

@@ -1,14 +1,16 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <memory_resource>
 #include <optional>
 #include <string_view>
 #include <vector>
+
+#include <absl/container/btree_map.h>
 
 #include "storage/snapshot.h"
 #include "transaction/buffered_write.h"
@@ -20,12 +22,23 @@ namespace quorate {
 // The latest write of each key of one transaction, in key order: a tree in memory, over the sorted
 // runs that spill_tree() has written. See journal/large-transactions.md. Not thread-safe.
 class WriteIndex {
-  struct KeyOrder {
-    bool operator()(std::string_view left, std::string_view right) const {
-      return is_key_less(left, right);
+  // Holds the first bytes itself, so that most comparisons stay within a node of the tree.
+  struct TreeKey {
+    explicit TreeKey(std::string_view key);
+    bool operator<(const TreeKey& other) const {
+      if (head[0] != other.head[0]) {
+        return head[0] < other.head[0];
+      }
+      return head[1] != other.head[1] ? head[1] < other.head[1] : is_key_less(bytes, other.bytes);
     }
+
+    // Big-endian, and padded with zeros.
+    std::array<std::uint64_t, 2> head{};
+    std::string_view bytes;
   };
-  using Tree = std::pmr::map<std::string_view, const BufferedWrite*, KeyOrder>;
+  using Tree = absl::btree_map<
+      TreeKey, const BufferedWrite*, std::less<>,
+      std::pmr::polymorphic_allocator<std::pair<const TreeKey, const BufferedWrite*>>>;
 
  public:
   // It and the keys that it returns are valid until the next spill_tree(). It may or may not see
@@ -38,6 +51,8 @@ class WriteIndex {
    private:
     friend class WriteIndex;
 
+    static constexpr std::size_t prefetch_group_size = 32;
+
     struct RunPosition {
       const SortedRun* run;
       // Not below the run's entry count once it is exhausted, in either direction.
@@ -46,12 +61,18 @@ class WriteIndex {
 
     Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
            std::size_t first_run_index);
-    void step_back_in_tree();
+    void move_to_node(Tree::const_iterator node);
+    void advance_in_tree();
 
     const WriteIndex* index_;
     bool is_forward_;
     // The next unread node, or the tree's end.
     Tree::const_iterator node_;
+    // An insertion invalidates node_. The tree's size reveals that, and the key, which is empty at
+    // the end, finds the node again.
+    std::size_t tree_size_ = 0;
+    std::string_view node_key_;
+    std::size_t nodes_until_prefetch_ = prefetch_group_size;
     // Newest first.
     std::vector<RunPosition> run_positions_;
   };
@@ -62,7 +83,7 @@ class WriteIndex {
   // receives the key's entry so far, or nullopt.
   void insert_write(std::string_view key, const auto& create_write) {
     const auto node = seek_key(key);
-    if (node != tree_->end() && node->first == key) {
+    if (node != tree_->end() && node->first.bytes == key) {
       node->second = create_write(skip_undone_writes({key, node->second}));
     } else {
       insert_node(node, key, create_write(find_in_runs(key)));
@@ -106,7 +127,7 @@ class WriteIndex {
   std::optional<WriteArena> arena_;
   // Lives in arena_ and is never destroyed, which would visit every node.
   Tree* tree_ = nullptr;
-  // The last result of seek_key().
+  // The last result of seek_key(), or the successor of a node that was inserted since.
   mutable Tree::iterator last_node_;
   // Oldest first.
   std::vector<std::unique_ptr<const SortedRun>> runs_;
