@@ -28,20 +28,30 @@ std::size_t get_row_size(const StoredRow& row) {
 class WriteThroughIterator final : public RowIterator {
  public:
   WriteThroughIterator(std::unique_ptr<RowIterator> rows, RowCache& cache,
-                       const DiscardedRanges& discarded_ranges, std::size_t group_size)
+                       const DiscardedRanges& discarded_ranges, bool has_stable_views)
       : rows_(std::move(rows)),
         cache_(cache),
         discarded_ranges_(discarded_ranges),
-        group_size_(group_size) {}
+        has_stable_views_(has_stable_views) {}
 
   const StoredRow* read_next() override {
+    constexpr std::size_t max_copied_size = 4096;
     const StoredRow* row = rows_->read_next();
-    if (row != nullptr && !discarded_ranges_.hides_row(*row)) {
+    if (row != nullptr) {
+      if (discarded_ranges_.hides_row(*row)) {
+        return row;
+      }
       pending_rows_.push_back(*row);
     }
-    if (row == nullptr || pending_rows_.size() == group_size_) {
+    if (row == nullptr || pending_rows_.size() == write_group_size ||
+        row->value.size() > max_copied_size) {
       cache_.write_rows(pending_rows_);
       pending_rows_.clear();
+    } else if (!has_stable_views_) {
+      const std::string_view copy =
+          copies_[pending_rows_.size()].assign(row->key).append(row->value);
+      pending_rows_.back().key = copy.substr(0, row->key.size());
+      pending_rows_.back().value = copy.substr(row->key.size());
     }
     return row;
   }
@@ -51,8 +61,10 @@ class WriteThroughIterator final : public RowIterator {
   std::unique_ptr<RowIterator> rows_;
   RowCache& cache_;
   const DiscardedRanges& discarded_ranges_;
-  std::size_t group_size_;
+  bool has_stable_views_;
   std::vector<StoredRow> pending_rows_;
+  // The bytes of pending_rows_, unless has_stable_views_.
+  std::array<std::string, write_group_size> copies_;
 };
 
 }  // namespace
@@ -326,7 +338,7 @@ std::unique_ptr<RowIterator> write_through_cache(std::unique_ptr<RowIterator> ro
                                                  const DiscardedRanges& discarded_ranges,
                                                  bool has_stable_views) {
   return std::make_unique<WriteThroughIterator>(std::move(rows), cache, discarded_ranges,
-                                                has_stable_views ? write_group_size : 1);
+                                                has_stable_views);
 }
 
 }  // namespace quorate
