@@ -27,6 +27,7 @@ Json describe_admission(const AdmissionStatistics& admission) {
   return {{"pressure", admission.load.pressure},
           {"limiting_node", admission.load.limiting_node},
           {"limiting_resource", admission.load.limiting_resource},
+          {"window_byte_count", admission.window_size},
           {"waiter_count", admission.waiter_count}};
 }
 

@@ -65,15 +65,18 @@ AdmissionPermit AdmissionQueue::wait_for_permit(std::size_t byte_count, Transact
       client->throw_interruption();
     }
   }
-  statistics_.wait_duration += SystemClock().get_monotonic_time() - start_time;
+  const MonotonicTime admission_time = SystemClock().get_monotonic_time();
+  statistics_.wait_duration += admission_time - start_time;
   lock.unlock();
-  return {this,
-          [queue = shared_from_this(), byte_count](void*) { queue->release_permit(byte_count); }};
+  return {this, [queue = shared_from_this(), byte_count, admission_time](void*) {
+            queue->release_permit(byte_count, admission_time);
+          }};
 }
 
-void AdmissionQueue::release_permit(std::size_t byte_count) {
+void AdmissionQueue::release_permit(std::size_t byte_count, MonotonicTime admission_time) {
   const std::scoped_lock lock(mutex_);
-  pacer_.record_outcome(byte_count);
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  pacer_.record_outcome(byte_count, current_time - admission_time, current_time);
   admit_waiters();
 }
 
@@ -95,6 +98,7 @@ AdmissionStatistics AdmissionQueue::get_statistics() const {
   const std::scoped_lock lock(mutex_);
   AdmissionStatistics statistics = statistics_;
   statistics.waiter_count = waiters_.size();
+  statistics.window_size = pacer_.get_window_size();
   return statistics;
 }
 

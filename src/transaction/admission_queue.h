@@ -20,6 +20,7 @@ using AdmissionPermit = std::shared_ptr<void>;
 struct AdmissionStatistics {
   ClusterLoad load;
   std::uint64_t waiter_count = 0;
+  std::uint64_t window_size = 0;
   std::uint64_t admitted_byte_count = 0;
   Duration wait_duration{0};
   std::uint64_t disk_refusal_count = 0;
@@ -53,7 +54,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   static constexpr std::uint64_t disk_bytes_per_written_byte = 2;
 
   [[nodiscard]] AdmissionPermit wait_for_permit(std::size_t byte_count, TransactionClient* client);
-  void release_permit(std::size_t byte_count);
+  void release_permit(std::size_t byte_count, MonotonicTime admission_time);
   void require_reserved_disk_space(std::size_t byte_count, bool adds_rows);
   // Requires mutex_.
   void admit_waiters();

@@ -32,14 +32,16 @@ std::size_t BulkPacer::get_bulk_threshold() const {
 
 void BulkPacer::refill_credit(MonotonicTime current_time) {
   const double seconds = to_seconds(current_time - std::exchange(refill_time_, current_time));
-  credit_byte_count_ = std::min(credit_byte_count_ + seconds * bytes_per_second_,
-                                max_burst_seconds * bytes_per_second_);
+  const double rate = undecided_byte_count_ == 0
+                          ? bytes_per_second_
+                          : std::min(bytes_per_second_, window_.get_bytes_per_second());
+  credit_byte_count_ = std::min(credit_byte_count_ + seconds * rate, max_burst_seconds * rate);
 }
 
 bool BulkPacer::try_admit(std::size_t byte_count, MonotonicTime current_time) {
   refill_credit(current_time);
   const bool is_window_full = undecided_byte_count_ > 0 &&
-                              undecided_byte_count_ + byte_count > window_size &&
+                              undecided_byte_count_ + byte_count > window_.get_size() &&
                               current_time - admission_time_ < window_timeout;
   if (is_window_full || bytes_per_second_ == 0 || credit_byte_count_ < 0) {
     return false;
@@ -48,6 +50,12 @@ bool BulkPacer::try_admit(std::size_t byte_count, MonotonicTime current_time) {
   undecided_byte_count_ += byte_count;
   admission_time_ = current_time;
   return true;
+}
+
+void BulkPacer::record_outcome(std::size_t byte_count, Duration latency,
+                               MonotonicTime current_time) {
+  window_.record_outcome(byte_count, undecided_byte_count_, latency, current_time);
+  undecided_byte_count_ -= byte_count;
 }
 
 }  // namespace quorate

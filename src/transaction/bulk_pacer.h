@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "common/time.h"
+#include "transaction/bulk_window.h"
 
 namespace quorate {
 
@@ -13,7 +13,6 @@ class BulkPacer {
  public:
   // A smaller write-set is never delayed.
   static constexpr std::size_t min_bulk_size = std::size_t{2} << 10U;
-  static constexpr std::size_t window_size = std::size_t{2} << 20U;
 
   void set_pressure(double pressure, MonotonicTime current_time);
   // Smaller write-sets count as bulk work as the pressure rises.
@@ -21,13 +20,16 @@ class BulkPacer {
 
   // If it returns true, call record_outcome() later.
   [[nodiscard]] bool try_admit(std::size_t byte_count, MonotonicTime current_time);
-  void record_outcome(std::size_t byte_count) { undecided_byte_count_ -= byte_count; }
+  void record_outcome(std::size_t byte_count, Duration latency, MonotonicTime current_time);
+  [[nodiscard]] std::size_t get_window_size() const { return window_.get_size(); }
 
  private:
   static constexpr double max_bytes_per_second = 512 << 20U;
 
   void refill_credit(MonotonicTime current_time);
 
+  BulkWindow window_;
+  // What the pressure allows.
   double bytes_per_second_ = max_bytes_per_second;
   // Negative until the rate has paid for the last admission.
   double credit_byte_count_ = 0;

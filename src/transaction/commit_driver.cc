@@ -5,6 +5,7 @@
 
 #include "common/random.h"
 #include "transaction/commit_protocol.h"
+#include "transaction/fragment_pipeline.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
 #include "transaction/reservations.h"
@@ -20,9 +21,10 @@ std::optional<StagingOptions> choose_staging(const CommitRequest& request) {
       (workspace.allows_revalidation ? staging_threshold : max_direct_mutations_size)) {
     return std::nullopt;
   }
-  return StagingOptions{
-      .stage_id = generate_random_id(),
-      .expiry = request.services.storage.get_snapshot()->get_timestamp() + fragment_lifetime};
+  const std::shared_ptr<const Snapshot> latest = request.services.storage.get_snapshot();
+  return StagingOptions{.stage_id = generate_random_id(),
+                        .expiry = latest->get_timestamp() + fragment_lifetime,
+                        .recent_sequence_number = latest->get_sequence_number()};
 }
 
 class CommitDriver {
@@ -44,10 +46,9 @@ class CommitDriver {
   }
 
   CommitResult run_protocol() {
-    const AdmissionPermit permit =
-        staging_
-            ? nullptr
-            : services_.admission->acquire_permit(workspace_.writes.get_encoded_size(), client_);
+    const AdmissionPermit permit = staging_ ? nullptr
+                                            : services_.admission->acquire_permit(
+                                                  workspace_.writes.get_encoded_size(), client_);
     reservation_.wait_for_reserved_keys();
     while (!result_) {
       CommitProtocol::Action action;
@@ -62,16 +63,19 @@ class CommitDriver {
  private:
   void perform_action(CommitProtocol::SubmitFragments& action) {
     throw_if_interrupted(client_);
-    // Committed fragments have taken half of their space.
+    if (!fragments_) {
+      fragments_ =
+          std::make_unique<FragmentPipeline>(*services_.channel, *services_.admission, client_);
+    }
     const std::size_t total_size = workspace_.writes.get_encoded_size();
-    services_.admission->require_disk_space(total_size - std::min(staged_size_, total_size) / 2,
-                                            workspace_.adds_rows);
-    staged_size_ += action.write_set.mutations.size();
-    const AdmissionPermit permit =
-        services_.admission->acquire_permit(action.write_set.mutations.size(), client_);
-    protocol_.handle_outcome(wait_for_auxiliary_outcome(client_, [&](OutcomeCallback callback) {
-      services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
-    }));
+    for (WriteSet& write_set : action.write_sets) {
+      // Submitted fragments have taken half of their space.
+      services_.admission->require_disk_space(total_size - std::min(staged_size_, total_size) / 2,
+                                              workspace_.adds_rows);
+      staged_size_ += write_set.mutations.size();
+      fragments_->submit_fragments(std::move(write_set));
+    }
+    protocol_.handle_outcome(fragments_->await_oldest_outcome());
   }
 
   void perform_action(CommitProtocol::SubmitCommit& action) {
@@ -147,6 +151,7 @@ class CommitDriver {
   CommitProtocol protocol_;
   CommitReservation reservation_;
   std::unique_ptr<Revalidator> revalidator_;
+  std::unique_ptr<FragmentPipeline> fragments_;
   std::size_t staged_size_ = 0;
   bool has_submitted_ = false;
   std::optional<CommitResult> result_;

@@ -38,14 +38,13 @@ CommitProtocol::Action CommitProtocol::take_action() {
   if (phase_ == Phase::starting) {
     phase_ = choose_first_phase();
   }
-  if (phase_ == Phase::staging && fragments_.empty()) {
-    fragments_ = staged_->take_fragments();
-    phase_ = fragments_.empty() ? Phase::submitting : Phase::staging;
+  if (phase_ == Phase::staging) {
+    if (SubmitFragments action = take_unsubmitted_fragments(); !fragments_.empty()) {
+      return action;
+    }
+    phase_ = Phase::submitting;
   }
   switch (phase_) {
-    case Phase::staging:
-      return SubmitFragments{
-          {begin_read_set({std::max(valid_sequence_number_, last_entry_)}), fragments_}};
     case Phase::submitting: {
       SubmitCommit action{staged_ ? staged_->make_write_set(valid_sequence_number_)
                                   : workspace_.make_write_set(valid_sequence_number_)};
@@ -162,10 +161,33 @@ std::string CommitProtocol::encode_replay_request() const {
   return encode(request);
 }
 
+WriteSet CommitProtocol::make_fragment_write_set(std::string mutations) const {
+  return {begin_read_set({std::max({staged_->get_options().recent_sequence_number,
+                                    valid_sequence_number_, last_entry_})}),
+          std::move(mutations)};
+}
+
+CommitProtocol::SubmitFragments CommitProtocol::take_unsubmitted_fragments() {
+  while (fragments_.size() < staged_->get_options().max_undecided_write_set_count) {
+    std::string mutations = staged_->take_fragments();
+    if (mutations.empty()) {
+      break;
+    }
+    fragments_.push_back(std::move(mutations));
+  }
+  SubmitFragments action;
+  while (undecided_fragment_count_ < fragments_.size()) {
+    action.write_sets.push_back(make_fragment_write_set(fragments_[undecided_fragment_count_++]));
+  }
+  return action;
+}
+
 // Whether a fragment committed does not matter without the entry that names it.
 void CommitProtocol::handle_fragment_outcome(OutcomeKind kind) {
+  --undecided_fragment_count_;
+  std::ranges::rotate(fragments_, fragments_.begin() + 1);
   if (kind == OutcomeKind::committed) {
-    fragments_.clear();
+    fragments_.pop_back();
   } else if (kind != OutcomeKind::snapshot_too_old) {
     finish_commit({.kind = kind == OutcomeKind::unknown ? OutcomeKind::not_primary : kind});
   }
@@ -238,8 +260,7 @@ std::optional<WriteSet> CommitProtocol::make_fragment_cleanup() const {
   if (!staged_ || may_have_committed_) {
     return std::nullopt;
   }
-  return WriteSet{begin_read_set({std::max(valid_sequence_number_, last_entry_)}),
-                  staged_->encode_fragment_discard()};
+  return make_fragment_write_set(staged_->encode_fragment_discard());
 }
 
 }  // namespace quorate

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "certification/key_interval_set.h"
 #include "replication/submission.h"
@@ -28,7 +29,8 @@ class CommitProtocol {
  public:
   // Each of the first five is answered by one Outcome.
   struct SubmitFragments {
-    WriteSet write_set;
+    // May be empty. The outcome is that of the oldest undecided write-set, of any such action.
+    std::vector<WriteSet> write_sets;
   };
   struct SubmitCommit {
     WriteSet write_set;
@@ -82,11 +84,13 @@ class CommitProtocol {
   };
 
   [[nodiscard]] Phase choose_first_phase();
+  [[nodiscard]] WriteSet make_fragment_write_set(std::string mutations) const;
   [[nodiscard]] bool is_contended(const CommandTrace::Access& access) const;
   // Returns whether any commands can be replayed that the previous selection lacked.
   [[nodiscard]] bool select_commands(bool includes_uncontended);
   [[nodiscard]] std::string encode_replay_request() const;
 
+  [[nodiscard]] SubmitFragments take_unsubmitted_fragments();
   void handle_fragment_outcome(OutcomeKind kind);
   void handle_commit_outcome(Outcome outcome);
   void handle_replay_outcome(Outcome outcome);
@@ -108,8 +112,10 @@ class CommitProtocol {
   bool was_conflicting_key_hot_ = false;
 
   std::unique_ptr<StagedCommit> staged_;
-  // The mutations of the fragments in flight.
-  std::string fragments_;
+  // The mutations of the write-sets of fragments that have not committed, oldest first.
+  std::vector<std::string> fragments_;
+  // The first ones, which have been submitted.
+  std::size_t undecided_fragment_count_ = 0;
   int staged_rejection_count_ = 0;
   bool is_lock_due_ = false;
   // A SubmitCommit has not been refused.

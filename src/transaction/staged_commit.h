@@ -15,9 +15,12 @@ struct StagingOptions {
   std::uint64_t stage_id = 0;
   // When the fragments expire. The commit is ordered before that, or not at all.
   WallTime expiry;
+  // Any entry that the origin has applied. The sequencer rejects fragments that name an old one.
+  SequenceNumber recent_sequence_number;
   StagedMutationsBuilder::Sizes sizes;
   // Other commits queue behind one write-set of fragments.
-  std::size_t write_set_size = std::size_t{1} << 20U;
+  std::size_t write_set_size = std::size_t{256} << 10U;
+  std::size_t max_undecided_write_set_count = 16;
   // The limit on the ranges that cover the written keys.
   std::size_t cover_size = max_read_set_size / 2;
 };
@@ -29,6 +32,7 @@ class StagedCommit {
   // `workspace` must not change while this exists.
   StagedCommit(const Workspace& workspace, const StagingOptions& options);
 
+  [[nodiscard]] const StagingOptions& get_options() const { return options_; }
   // Returns the mutations that store the next fragments, or nothing after the last.
   [[nodiscard]] std::string take_fragments();
   // Returns a mutation that removes every fragment.

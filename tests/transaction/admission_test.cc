@@ -23,7 +23,7 @@ int count_admissions(double pressure) {
   int admission_count = 0;
   for (MonotonicTime time = start_time; time < start_time + 10s; time += 100us) {
     if (pacer.try_admit(mebibyte, time)) {
-      pacer.record_outcome(mebibyte);
+      pacer.record_outcome(mebibyte, 1us, time);
       ++admission_count;
     }
   }
@@ -46,10 +46,27 @@ TEST(BulkPacerTest, UndecidedWriteSetsFillTheWindowForALimitedTime) {
   BulkPacer pacer;
   ASSERT_TRUE(pacer.try_admit(16 * mebibyte, start_time));
   EXPECT_FALSE(pacer.try_admit(mebibyte, start_time + 100ms));
-  pacer.record_outcome(16 * mebibyte);
+  pacer.record_outcome(16 * mebibyte, 1ms, start_time + 100ms);
   ASSERT_TRUE(pacer.try_admit(16 * mebibyte, start_time + 100ms));
   EXPECT_FALSE(pacer.try_admit(mebibyte, start_time + 200ms));
   EXPECT_TRUE(pacer.try_admit(mebibyte, start_time + 1s));
+}
+
+TEST(BulkWindowTest, FillsALinkAndKeepsItsQueueShort) {
+  constexpr Duration round_trip_time = 20ms;
+  constexpr std::size_t write_set_size = mebibyte / 4;
+  BulkWindow window;
+  for (const double bytes_per_second : {200e6, 50e6, 125e6}) {
+    Duration latency{0};
+    for (int index = 0; index < 1000; ++index) {
+      const std::chrono::duration<double> transmission_time(static_cast<double>(window.get_size()) /
+                                                            bytes_per_second);
+      latency = std::max(round_trip_time, std::chrono::ceil<Duration>(transmission_time));
+      window.record_outcome(write_set_size, window.get_size(), latency, start_time);
+    }
+    EXPECT_GT(latency, round_trip_time);
+    EXPECT_LE(latency, round_trip_time + BulkWindow::target_queue_delay + 1ms);
+  }
 }
 
 class AdmissionTest : public testing::Test {

@@ -50,6 +50,8 @@ class ContendedChannel final : public CommitChannel {
     if (write_set.is_staged ||
         !(*MutationReader(write_set.mutations).begin()).key.starts_with('\xFE')) {
       overtake(++submission_count);
+    } else if (overtake_fragments) {
+      overtake_fragments(++fragment_submission_count);
     }
     Verdict verdict =
         index_.certify(write_set.read_set, write_set.is_staged ? "" : write_set.mutations, {});
@@ -57,9 +59,11 @@ class ContendedChannel final : public CommitChannel {
       callback({verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
                                                       : OutcomeKind::snapshot_too_old,
                 append_commit({}), verdict});
+    } else if (write_set.is_staged) {
+      append_staged_commit(decode<StagedMutations>(std::string_view(write_set.mutations)));
+      callback({OutcomeKind::committed, get_last_sequence_number()});
     } else {
-      callback(
-          {OutcomeKind::committed, append_commit(write_set.is_staged ? "" : write_set.mutations)});
+      callback({OutcomeKind::committed, append_commit(write_set.mutations)});
     }
   }
   void submit_marker(std::string, OutcomeCallback callback) override {
@@ -77,7 +81,9 @@ class ContendedChannel final : public CommitChannel {
   void set_forwarded_request_handler(ForwardedRequestHandler) override {}
 
   std::function<void(int submission_number)> overtake;
+  std::function<void(int submission_number)> overtake_fragments;
   int submission_count = 0;
+  int fragment_submission_count = 0;
   int marker_count = 0;
   mutable int log_read_count = 0;
 
@@ -129,6 +135,23 @@ TEST_F(LargeTransactionTest, OutlastsAnyNumberOfExpiredSnapshots) {
   begin_load(1100, 1).commit();
   EXPECT_EQ(channel->submission_count, 61);
   EXPECT_GT(channel->log_read_count, 0);
+}
+
+TEST_F(LargeTransactionTest, SubmitsRejectedFragmentsAgainBeforeTheCommit) {
+  channel->overtake = [](int) {};
+  channel->overtake_fragments = [&](int submission_number) {
+    if (submission_number == 3 || submission_number == 30) {
+      channel->forget_commits();
+    }
+  };
+  begin_load(2000, 4000).commit();
+  EXPECT_GT(channel->fragment_submission_count, 50);
+  Transaction reader = manager.begin();
+  int row_count = 0;
+  for (Cursor cursor = reader.scan_prefix("row"); cursor.next(); ++row_count) {
+    ASSERT_EQ(cursor.get_key(), fmt::format("row{:06}", 2 * row_count));
+  }
+  EXPECT_EQ(row_count, 2000);
 }
 
 TEST_F(LargeTransactionTest, LogRevealsEachKindOfConflict) {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "common/time.h"
+
+namespace quorate {
+
+// The bulk bytes that a node may have undecided. As in LEDBAT (RFC 6817), the window grows while
+// outcomes take little longer than they ever did, and shrinks once a queue forms in front of any
+// link, disk or thread that small commits share. Reads no clock. Not thread-safe.
+class BulkWindow {
+ public:
+  static constexpr std::size_t min_size = std::size_t{640} << 10U;
+  static constexpr std::size_t max_size = std::size_t{8} << 20U;
+  static constexpr Duration target_queue_delay = std::chrono::milliseconds(8);
+
+  // `undecided_byte_count` includes the `byte_count` bytes whose outcome took `latency`.
+  void record_outcome(std::size_t byte_count, std::size_t undecided_byte_count, Duration latency,
+                      MonotonicTime current_time);
+
+  [[nodiscard]] std::size_t get_size() const { return static_cast<std::size_t>(size_); }
+  // Spreads a window over a round trip.
+  [[nodiscard]] double get_bytes_per_second() const;
+
+ private:
+  [[nodiscard]] Duration get_base_latency() const;
+
+  double size_ = min_size;
+  // Their minimum is the current latency, so that one lost packet shrinks nothing.
+  std::array<Duration, 4> recent_latencies_{};
+  // Of the current and the previous period.
+  std::array<Duration, 2> min_latencies_{Duration::max(), Duration::max()};
+  MonotonicTime period_start_time_;
+};
+
+}  // namespace quorate
