@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include <absl/hash/hash.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 namespace quorate {
 namespace {
@@ -16,7 +17,7 @@ void HotKeyTable::record_conflict(std::string_view key, WallTime time) {
   if (key.empty()) {
     return;
   }
-  const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
+  const std::uint64_t hash = XXH3_64bits(key.data(), key.size());
   HotKey& slot = hot_keys_[hash % slot_count];
   slot.hash.store(hash, relaxed);
   slot.extend_lifetime(time);
@@ -32,7 +33,7 @@ void HotKeyTable::HotKey::extend_lifetime(WallTime time) {
 }
 
 HotKeyTable::HotKey* HotKeyTable::find_slot(std::string_view key, WallTime time) {
-  const std::uint64_t hash = absl::Hash<std::string_view>{}(key);
+  const std::uint64_t hash = XXH3_64bits(key.data(), key.size());
   HotKey& slot = hot_keys_[hash % slot_count];
   std::atomic<std::uint64_t>& used_bits = used_slot_bits_[hash % slot_count / 64];
   const std::uint64_t bit = std::uint64_t{1} << (hash % 64);

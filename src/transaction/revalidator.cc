@@ -72,8 +72,11 @@ void Revalidator::compare_snapshots() {
                                    *base_snapshot_) >= min_large_row_count;
   sequence_number_ = base_snapshot_->get_sequence_number();
   independent_fragment_sizes_.clear();
+  remaining_log_size_ = 0;
   // Another comparison would end as far behind as this one.
-  remaining_log_size_ = is_large ? std::numeric_limits<std::uint64_t>::max() : 0;
+  if (is_large) {
+    prefer_log();
+  }
 }
 
 // Each pass covers the commits that were applied during the previous one, while those get fewer.

@@ -29,6 +29,8 @@ class Revalidator {
   SequenceNumber advance_snapshot();
   // The same for the encoded `reads` alone, which are few.
   [[nodiscard]] SequenceNumber validate_reads(std::string_view reads) const;
+  // From now on, reads any amount of log rather than compare snapshots.
+  void prefer_log() { remaining_log_size_ = UINT64_MAX; }
   // Answers CommitProtocol::Revalidate.
   [[nodiscard]] Outcome decide_outcome(const std::optional<std::string>& reads);
 

@@ -130,7 +130,8 @@ void Model::decide_commit(const CommittedMutations& commit, WallTime min_timesta
                           WallTime max_timestamp) {
   entries_.emplace_back(commit.mutations);
   // Fragments are checked when a staged commit is read from them.
-  if (commit.mutations.empty() || !is_row_key((*MutationReader(commit.mutations).begin()).key)) {
+  if (commit.mutations.empty() ||
+      !is_workload_key((*MutationReader(commit.mutations).begin()).key)) {
     return;
   }
   const std::string_view encoded_value = (*MutationReader(commit.mutations).begin()).value;
@@ -142,25 +143,38 @@ void Model::decide_commit(const CommittedMutations& commit, WallTime min_timesta
   QUORATE_EXPECT(!transaction.is_reported_unwritten, "exactly-once",
                  "transaction {} commits at entry {} after its client was told otherwise",
                  value.transaction_id, commit.sequence_number);
+  std::size_t written_key_count = 0;
+  for (const Mutation& mutation : MutationReader(entries_.back())) {
+    if (is_workload_key(mutation.key)) {
+      check_observed_rows(decode<RowValue>(mutation.value), commit.sequence_number, min_timestamp,
+                          max_timestamp);
+      writes_.at(mutation.key[1] - 'a')
+          .push_back(
+              {commit.sequence_number, value.transaction_id, mutation.expiry, mutation.value});
+      ++written_key_count;
+    }
+  }
+  QUORATE_EXPECT(written_key_count == transaction.written_key_count, "P2",
+                 "transaction {} commits {} of its {} keys", value.transaction_id,
+                 written_key_count, transaction.written_key_count);
+  transaction.commit_sequence_number = commit.sequence_number;
+  ++commit_count_;
+}
+
+void Model::check_observed_rows(const RowValue& value, SequenceNumber commit_number,
+                                WallTime min_timestamp, WallTime max_timestamp) const {
+  QUORATE_EXPECT(!value.has_missed_own_write, "P2",
+                 "a command of transaction {} missed an earlier one's write", value.transaction_id);
   for (const auto& [key_index, writer] : value.observed_writers) {
-    const Write latest = find_write(key_index, commit.sequence_number);
+    const Write latest = find_write(key_index, commit_number - 1);
     const bool is_observed_as_expired = writer == 0 && latest.expiry <= max_timestamp;
     QUORATE_EXPECT(latest.transaction_id == writer || is_observed_as_expired, "P2",
                    "transaction {} commits at entry {}, but conflicts on key {} with entry {}",
-                   value.transaction_id, commit.sequence_number, key_index, latest.sequence_number);
+                   value.transaction_id, commit_number, key_index, latest.sequence_number);
     QUORATE_EXPECT(writer == 0 || latest.expiry > min_timestamp, "expiry",
                    "transaction {} commits at entry {}, after the expiry of key {} that it read",
-                   value.transaction_id, commit.sequence_number, key_index);
+                   value.transaction_id, commit_number, key_index);
   }
-  for (const Mutation& mutation : MutationReader(commit.mutations)) {
-    if (is_row_key(mutation.key)) {
-      writes_.at(mutation.key[1] - 'a')
-          .push_back({commit.sequence_number, value.transaction_id, mutation.expiry});
-    }
-  }
-  transaction.commit_sequence_number = commit.sequence_number;
-  transaction.committed_value = encoded_value;
-  ++commit_count_;
 }
 
 Model::Write Model::find_write(std::size_t key_index, SequenceNumber sequence_number) const {
@@ -207,8 +221,7 @@ void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,
     const Write expected = latest.expiry > snapshot.get_timestamp() ? latest : Write{};
     const RowVersion version = snapshot.get(format_key(key_index), &value).value();
     QUORATE_EXPECT(version.sequence_number == expected.sequence_number &&
-                       (!version.is_present() ||
-                        value == transactions_[expected.transaction_id - 1].committed_value),
+                       (!version.is_present() || value == expected.value),
                    property, "n{} at entry {} holds version {} of key {}, expected {}", node_index,
                    number, version.sequence_number, key_index, expected.sequence_number);
   }
@@ -257,9 +270,11 @@ void Model::record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
                    transaction_id, outcome.sequence_number, commit_number);
     QUORATE_EXPECT(origin_sequence_number >= commit_number, "P4",
                    "entry {} is acknowledged before it is visible on its origin", commit_number);
-    QUORATE_EXPECT(
-        transaction.snapshot_sequence_number || outcome.result == transaction.committed_value,
-        "exactly-once", "request {} returns the result of an unordered run", transaction_id);
+    for (const Mutation& replayed : MutationReader(outcome.result)) {
+      QUORATE_EXPECT(find_write(replayed.key[1] - 'a', commit_number).value == replayed.value,
+                     "exactly-once", "request {} returns the result of an unordered run",
+                     transaction_id);
+    }
     acknowledged_ = std::max(acknowledged_, commit_number);
   } else if (outcome.kind != OutcomeKind::unknown) {
     QUORATE_EXPECT(!commit_number, "exactly-once",

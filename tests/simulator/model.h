@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -28,19 +29,23 @@ inline bool is_in_staged_span(const OrderedTail& tail, std::string_view key) {
   });
 }
 
-inline bool is_row_key(std::string_view key) {
+inline bool is_workload_key(std::string_view key) {
   return key.starts_with('k');
 }
 
-// The value of every row that a transaction writes. It says what that execution of the transaction
+// The value of every row that a command writes. It says what that execution of the command
 // read, so the model can check a commit against the commits before it.
 struct RowValue {
   std::uint64_t transaction_id = 0;
   // By key index, the transaction that wrote the value read; zero for an absent row.
   std::map<std::size_t, std::uint64_t> observed_writers;
+  // A command did not see the write of an earlier command.
+  bool has_missed_own_write = false;
   std::string padding;
 
-  void serialize(auto& archive) { archive(transaction_id, observed_writers, padding); }
+  void serialize(auto& archive) {
+    archive(transaction_id, observed_writers, has_missed_own_write, padding);
+  }
 };
 
 // A sequential reference for the cluster. It observes only disks, storages and clients, never the
@@ -48,11 +53,10 @@ struct RowValue {
 class Model {
  public:
   struct Transaction {
-    // Zero for a forwarded request.
     SequenceNumber snapshot_sequence_number;
     std::vector<std::size_t> certified_keys;
+    std::size_t written_key_count = 0;
     SequenceNumber commit_sequence_number;
-    std::string committed_value;
     bool is_reported_unwritten = false;
     // Of the rows read and of the fragments.
     WallTime earliest_expiry = no_expiry;
@@ -124,11 +128,15 @@ class Model {
     SequenceNumber sequence_number;
     std::uint64_t transaction_id = 0;
     WallTime expiry = no_expiry;
+    // Points into entries_.
+    std::string_view value;
   };
 
   // The commit's timestamp lies between the two, inclusive.
   void decide_commit(const CommittedMutations& commit, WallTime min_timestamp,
                      WallTime max_timestamp);
+  void check_observed_rows(const RowValue& value, SequenceNumber commit_number,
+                           WallTime min_timestamp, WallTime max_timestamp) const;
   void check_durable_quorum(std::size_t node_index, LogPosition position) const;
   void advance_decided_view(LogPosition position);
   [[nodiscard]] Write find_write(std::size_t key_index, SequenceNumber sequence_number) const;
@@ -144,7 +152,7 @@ class Model {
   std::uint64_t configuration_request_count_ = 0;
   std::array<LogPosition, max_node_count> installed_positions_{};
   // The mutations of each decided entry; empty unless it is a commit.
-  std::vector<std::string> entries_;
+  std::deque<std::string> entries_;
   std::map<SequenceNumber, std::pair<Epoch, WallTime>> applied_positions_;
   LogPosition decided_position_;
   WallTime decided_timestamp_;

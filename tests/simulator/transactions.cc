@@ -1,6 +1,7 @@
 #include "transactions.h"
 
 #include "model.h"
+#include "transaction/replay_request.h"
 
 namespace quorate::simulation {
 namespace {
@@ -51,13 +52,20 @@ void execute_request(RequestRun run) {
     schedule_run(std::move(run));
     return;
   }
-  ExecutedTransaction executed =
-      execute_transaction(decode<TransactionPlan>(run.request.payload), *snapshot, &*tail);
+  auto request = decode<ReplayRequest>(run.request.payload);
+  const auto plan = decode<ReplayPlan>(request.commands);
+  // A request that depends on no snapshot would commit again if it were accepted twice.
+  if (plan.commands.size() == plan.transaction.commands.size()) {
+    request.retained.read_set = begin_read_set({tail->last_sequence_number});
+  }
+  Workspace workspace(snapshot);
+  for (const CommandId command : plan.commands) {
+    execute_command(plan.transaction, command, workspace, &*tail);
+  }
   Executor& executor = run.executor;
-  executor.post([run = std::move(run), executed = std::move(executed)]() mutable {
-    const auto verdict =
-        run.service->try_order(run.request.id, executed.write_set, executed.value, {});
-    if (verdict && verdict->kind != VerdictKind::commit) {
+  executor.post([run = std::move(run), request,
+                 write_set = workspace.make_write_set(tail->last_sequence_number)]() mutable {
+    if (!try_finish_replay(*run.service, run.request.id, request, write_set, write_set.mutations)) {
       schedule_run(std::move(run));
     }
   });
@@ -70,32 +78,40 @@ void schedule_run(RequestRun run) {
 
 }  // namespace
 
-ExecutedTransaction execute_transaction(const TransactionPlan& plan, const Snapshot& snapshot,
-                                        const OrderedTail* tail) {
-  ExecutedTransaction executed;
-  WriteSet& write_set = executed.write_set;
+void execute_command(const TransactionPlan& plan, CommandId command, Workspace& workspace,
+                     const OrderedTail* tail) {
   const WallTime timestamp =
-      std::max(snapshot.get_timestamp(), tail != nullptr ? tail->timestamp : WallTime{});
-  RowValue value{plan.transaction_id, {}, std::string(plan.padding_size, 'p')};
-  std::string reads;
-  for (const std::size_t key_index : plan.read_keys) {
+      std::max(workspace.snapshot->get_timestamp(), tail != nullptr ? tail->timestamp : WallTime{});
+  RowValue value{.transaction_id = plan.transaction_id,
+                 .padding = std::string(plan.padding_size, 'p')};
+  const auto read_key = [&](std::size_t key_index) {
     const std::string key = format_key(key_index);
-    const ObservedRow row = read_row(key, snapshot, tail, timestamp);
+    workspace.reads.add({.key = key});
+    if (const BufferedWrite* write = workspace.writes.find(key, workspace.writes.get_position())) {
+      auto own_value = decode<RowValue>(write->mutation.value);
+      value.observed_writers.merge(own_value.observed_writers);
+      value.has_missed_own_write |= own_value.has_missed_own_write;
+      return;
+    }
+    const ObservedRow row = read_row(key, *workspace.snapshot, tail, timestamp);
     value.observed_writers[key_index] = row.writer;
-    executed.earliest_expiry = std::min(executed.earliest_expiry, row.expiry);
-    append_read(reads, {ReadKind::key, key});
+    workspace.reads.add_expiry(row.expiry);
+    for (const CommandPlan& earlier : std::span(plan.commands).first(command - 1)) {
+      value.has_missed_own_write |= std::ranges::count(earlier.written_keys, key_index) > 0;
+    }
+  };
+  const CommandPlan& keys = plan.commands.at(command - 1);
+  std::ranges::for_each(keys.read_keys, read_key);
+  if (keys.conditional_key && value.observed_writers.begin()->second % 2 == 1) {
+    read_key(*keys.conditional_key);
   }
-  write_set.read_set =
-      begin_read_set({tail != nullptr ? tail->last_sequence_number : snapshot.get_sequence_number(),
-                      executed.earliest_expiry}) +
-      reads;
-  executed.value = encode(value);
-  for (const std::size_t key_index : plan.written_keys) {
-    append_mutation(write_set.mutations,
-                    {MutationKind::put, format_key(key_index), executed.value,
-                     plan.lifetime == Duration::zero() ? no_expiry : timestamp + plan.lifetime});
+  for (const std::size_t key_index : keys.written_keys) {
+    const std::string key = format_key(key_index);
+    workspace.writes.add(
+        {MutationKind::put, key, encode(value),
+         plan.lifetime == Duration::zero() ? no_expiry : timestamp + plan.lifetime});
+    workspace.trace.record_access(CommandTrace::AccessKind::write, {.key = key});
   }
-  return executed;
 }
 
 ForwardedRequestHandler make_forwarded_request_handler(const Storage& storage, Executor& executor) {

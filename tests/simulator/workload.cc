@@ -1,8 +1,9 @@
 #include "workload.h"
 
 #include <algorithm>
+#include <set>
 
-#include "staged_writer.h"
+#include "commit_client.h"
 #include "violation.h"
 
 namespace quorate::simulation {
@@ -30,11 +31,13 @@ void Workload::submit_requests() {
       continue;
     }
     const std::uint64_t choice = random.draw_below(100);
-    if (choice < 55) {
-      submit_write_set(node, random.draw_percent(10) ? draw_duration(random, 0s, 2s) : 0s,
-                       random.draw_percent(environment_.parameters.staged_percent));
-    } else if (choice < 75) {
-      submit_forwarded_request(node);
+    if (choice < 75) {
+      const ReplayPolicy replay_policy = choice < 45   ? ReplayPolicy::never
+                                         : choice < 55 ? ReplayPolicy::if_hot_or_conflicting
+                                                       : ReplayPolicy::always;
+      const Duration think_time = random.draw_percent(10) ? draw_duration(random, 0s, 2s) : 0s;
+      start_transaction(node, think_time, replay_policy,
+                        choice < 55 && random.draw_percent(environment_.parameters.staged_percent));
     } else if (choice < 93) {
       submit_barrier(node);
     } else if (choice < 95) {
@@ -51,75 +54,65 @@ void Workload::submit_requests() {
       [this] { submit_requests(); });
 }
 
-TransactionPlan Workload::draw_plan() {
+CommandPlan Workload::draw_command() {
+  Random& random = environment_.scheduler.get_random();
+  const std::size_t key_count = environment_.parameters.key_count;
+  CommandPlan command;
+  for (std::uint64_t count = random.draw_between(1, 3); count > 0; --count) {
+    command.read_keys.push_back(random.draw_below(key_count));
+    if (command.written_keys.empty() || random.draw_percent(50)) {
+      command.written_keys.push_back(command.read_keys.back());
+    }
+  }
+  if (random.draw_percent(30)) {
+    command.conditional_key = random.draw_below(key_count);
+  }
+  return command;
+}
+
+TransactionPlan Workload::draw_transaction(SequenceNumber snapshot_sequence_number) {
   Random& random = environment_.scheduler.get_random();
   const Parameters& parameters = environment_.parameters;
   TransactionPlan plan{.padding_size = random.draw_between(0, parameters.max_padding_size)};
-  for (std::uint64_t count = random.draw_between(1, 3); count > 0; --count) {
-    plan.read_keys.push_back(random.draw_below(parameters.key_count));
-  }
-  const std::size_t first_key = plan.read_keys.front();
-  std::ranges::sort(plan.read_keys);
-  plan.read_keys.erase(std::unique(plan.read_keys.begin(), plan.read_keys.end()),
-                       plan.read_keys.end());
-  for (const std::size_t key_index : plan.read_keys) {
-    if (key_index == first_key || random.draw_percent(50)) {
-      plan.written_keys.push_back(key_index);
-    }
-  }
+  std::set<std::size_t> read_keys;
+  std::set<std::size_t> written_keys;
+  do {
+    const CommandPlan& command = plan.commands.emplace_back(draw_command());
+    read_keys.insert(command.read_keys.begin(), command.read_keys.end());
+    read_keys.insert(command.conditional_key.value_or(command.read_keys.front()));
+    written_keys.insert(command.written_keys.begin(), command.written_keys.end());
+  } while (random.draw_percent(30));
   if (random.draw_percent(parameters.expiring_percent)) {
     plan.lifetime = draw_duration(random, 1us, random.draw_percent(50) ? 300ms : 3s);
   }
+  plan.transaction_id = environment_.model.add_transaction(
+      {snapshot_sequence_number, {read_keys.begin(), read_keys.end()}, written_keys.size()});
   return plan;
 }
 
 void Workload::submit_probe(SimulatedNode& node) {
-  submit_write_set(node, 0s, /*is_staged=*/false);
+  start_transaction(node, 0s, ReplayPolicy::never, /*is_staged=*/false);
 }
 
-void Workload::submit_write_set(SimulatedNode& node, Duration think_time, bool is_staged) {
-  const auto snapshot = node.get_disk().storage->get_snapshot();
-  if (!snapshot->get_sequence_number()) {
+void Workload::start_transaction(SimulatedNode& node, Duration think_time,
+                                 ReplayPolicy replay_policy, bool is_staged) {
+  const SequenceNumber applied = node.get_disk().storage->get_snapshot()->get_sequence_number();
+  if (!applied) {
     return;
   }
-  TransactionPlan plan = draw_plan();
-  plan.transaction_id =
-      environment_.model.add_transaction({snapshot->get_sequence_number(), plan.read_keys});
-  ExecutedTransaction executed = execute_transaction(plan, *snapshot, nullptr);
-  environment_.model.add_expiry(plan.transaction_id, executed.earliest_expiry);
+  const TransactionPlan plan = draw_transaction(applied);
+  const auto track_submission = [this, &node, is_staged](OutcomeCallback callback) {
+    return is_stopped_ || (is_staged && !has_load_) ? nullptr
+                                                    : track_request(node, std::move(callback));
+  };
   environment_.scheduler.schedule(
-      think_time, [this, &node, generation = node.get_generation(), id = plan.transaction_id,
-                   is_staged, write_set = std::move(executed.write_set)]() mutable {
-        if (generation != node.get_generation() || is_stopped_) {
-          return;
-        }
-        if (is_staged) {
-          submit_in_stages(node, id, write_set);
-        } else {
-          node.get_replica().submit_write_set(std::move(write_set),
-                                              track_request(node, make_outcome_recorder(node, id)));
+      think_time, [=, this, &node, generation = node.get_generation(), id = plan.transaction_id,
+                   client = std::make_shared<CommitClient>(environment_, node, plan)] {
+        if (generation == node.get_generation() && !is_stopped_) {
+          client->start_commit(*hot_keys_, replay_policy, is_staged,
+                               {track_submission, make_outcome_recorder(node, id)});
         }
       });
-}
-
-void Workload::submit_in_stages(SimulatedNode& node, std::uint64_t transaction_id,
-                                const WriteSet& write_set) {
-  auto submit = [this, &node](WriteSet stage, OutcomeCallback callback) {
-    if (has_load_ && !is_stopped_) {
-      node.get_replica().submit_write_set(std::move(stage),
-                                          track_request(node, std::move(callback)));
-    }
-  };
-  std::make_shared<StagedWriter>(environment_, node, transaction_id, write_set, std::move(submit),
-                                 make_outcome_recorder(node, transaction_id))
-      ->submit_next_fragments();
-}
-
-void Workload::submit_forwarded_request(SimulatedNode& node) {
-  TransactionPlan plan = draw_plan();
-  plan.transaction_id = environment_.model.add_transaction({});
-  node.get_replica().submit_forwarded_request(
-      encode(plan), track_request(node, make_outcome_recorder(node, plan.transaction_id)));
 }
 
 void Workload::submit_barrier(SimulatedNode& node) {

@@ -4,11 +4,12 @@
 #include <map>
 
 #include "simulated_node.h"
+#include "transaction/hot_key_table.h"
 #include "transactions.h"
 
 namespace quorate::simulation {
 
-// Clients on every node: direct and staged writes, forwarded requests, markers, linearizable reads
+// Clients on every node: direct, staged and replayed commits, markers, linearizable reads
 // and prefix reads. Checks each reply, and that nodes without a quorum refuse in time.
 class Workload {
  public:
@@ -40,11 +41,11 @@ class Workload {
   };
 
   void submit_requests();
-  TransactionPlan draw_plan();
-  void submit_write_set(SimulatedNode& node, Duration think_time, bool is_staged);
-  void submit_in_stages(SimulatedNode& node, std::uint64_t transaction_id,
-                        const WriteSet& write_set);
-  void submit_forwarded_request(SimulatedNode& node);
+  CommandPlan draw_command();
+  // Adds the transaction to the model.
+  TransactionPlan draw_transaction(SequenceNumber snapshot_sequence_number);
+  void start_transaction(SimulatedNode& node, Duration think_time, ReplayPolicy replay_policy,
+                         bool is_staged);
   void submit_barrier(SimulatedNode& node);
   OutcomeCallback track_request(SimulatedNode& node, OutcomeCallback callback);
   OutcomeCallback make_outcome_recorder(SimulatedNode& node, std::uint64_t transaction_id);
@@ -54,6 +55,8 @@ class Workload {
 
   Environment environment_;
   const NodeList& nodes_;
+  // One serves all nodes, because its answers may be wrong.
+  std::unique_ptr<HotKeyTable> hot_keys_ = std::make_unique<HotKeyTable>();
   bool has_load_ = true;
   bool is_stopped_ = false;
   std::uint64_t next_request_id_ = 0;
