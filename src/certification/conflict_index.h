@@ -18,6 +18,9 @@ enum class VerdictKind : std::uint8_t {
   conflict,
   // The index cannot decide. The origin validates its reads at a newer snapshot and resubmits.
   snapshot_too_old,
+  // From the lock table: another owner holds conflicting_key or, if that is empty, the write-set's
+  // own request is still waiting.
+  locked,
 };
 
 struct Verdict {

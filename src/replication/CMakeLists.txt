@@ -1,1 +1,2 @@
-quorate_add_module(quorate_group quorate_certification quorate_log quorate_storage quorate_transport)
+quorate_add_module(quorate_group quorate_certification quorate_locking quorate_log quorate_storage
+                   quorate_transport)

@@ -7,7 +7,6 @@
 #include "common/assert.h"
 
 namespace quorate {
-namespace {
 
 // Returns the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
 KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
@@ -20,21 +19,20 @@ KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
   return KeyIntervalSet(std::move(spans));
 }
 
-}  // namespace
-
 EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                            SequenceNumber opening_sequence_number, WallTime timestamp,
-                           Task request_flush)
+                           const StoredLocks& stored_locks, Task request_flush)
     : epoch_(group.get_promised_epoch()),
       target_batch_size_(options.target_batch_size),
       request_flush_(std::move(request_flush)),
       conflict_index_(opening_sequence_number, options.conflict_index_byte_count),
+      locks_(stored_locks),
       last_sequence_number_(group.get_log().get_last_position().sequence_number),
       timestamp_(timestamp),
       discarded_sequence_number_(opening_sequence_number) {}
 
-std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
-                                GroupMember& group) {
+std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
+                                MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
   const auto advance_timestamp = [&] {
     timestamp_ = std::max(timestamp_, group.estimate_cluster_time());
@@ -42,6 +40,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
   if (open_batches_.empty()) {
     advance_timestamp();
   }
+  update_locks(group.get_log().get_latest_view(), current_time);
   for (const AcceptedSubmission& accepted : submissions) {
     order_submission(accepted);
   }
@@ -69,7 +68,12 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
     return;
   }
   if (submission.kind == SubmissionKind::marker) {
-    append({.kind = EntryKind::marker, .id = id, .detail = submission.body.get_view()});
+    if (const std::string_view payload = submission.body.get_view();
+        payload.starts_with(lock_command_prefix)) {
+      order_lock_command(id, payload);
+    } else {
+      append({.kind = EntryKind::marker, .id = id, .detail = payload});
+    }
     return;
   }
   const bool is_staged = submission.kind == SubmissionKind::staged_write_set;
@@ -79,9 +83,9 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
     if (is_staged) {
       staged_spans = decode_staged_spans(submission.body.get_view());
     }
-    verdict = conflict_index_.certify(submission.read_set.get_view(),
-                                      is_staged ? std::string_view() : submission.body.get_view(),
-                                      timestamp_);
+    verdict = locks_.decide_commit(conflict_index_, submission.read_set.get_view(),
+                                   is_staged ? std::string_view() : submission.body.get_view(),
+                                   staged_spans, timestamp_);
   } catch (const DecodeError& error) {
     spdlog::error("declining a malformed write-set: boot={} error=\"{}\"", id.boot, error.what());
     append({.kind = EntryKind::declined, .id = id});
@@ -94,6 +98,42 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   } else {
     append_commit(id, submission.body, {});
   }
+  append_lock_effects();
+}
+
+void EntryOrderer::update_locks(const View& view, MonotonicTime current_time) {
+  if (view.view_id != lock_view_id_ && view.cluster_version >= ClusterVersion::v2) {
+    lock_view_id_ = view.view_id;
+    MemberNames members;
+    for (const ViewNode& node : view.nodes) {
+      members[node.member_boot] = node.descriptor.name;
+    }
+    locks_.set_members(std::move(members));
+  }
+  locks_.advance_clock(current_time);
+  append_lock_effects();
+}
+
+void EntryOrderer::order_lock_command(SubmissionId id, std::string_view payload) {
+  try {
+    locks_.execute_command(payload, id.boot, conflict_index_);
+    append_lock_effects(id);
+  } catch (const DecodeError& error) {
+    spdlog::error("declining a malformed lock command: boot={} error=\"{}\"", id.boot,
+                  error.what());
+    append({.kind = EntryKind::declined, .id = id});
+  }
+}
+
+void EntryOrderer::append_lock_effects(SubmissionId id) {
+  if (!id.boot && (!locks_.has_effects() || lock_view_id_ == 0)) {
+    return;
+  }
+  LockEffects effects = locks_.take_effects();
+  if (!effects.mutations.empty()) {
+    append_commit({}, SharedBytes(std::move(effects.mutations)), {});
+  }
+  append({.kind = EntryKind::marker, .id = id, .detail = effects.report});
 }
 
 // Its mutations are unknown here, so forwarded requests can run again only once it is applied.
@@ -184,7 +224,11 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   }
   Verdict verdict = conflict_index_.certify_replay(write_set, retained_read_set, timestamp_);
   if (verdict.kind == VerdictKind::commit) {
+    verdict = locks_.check_commit({}, write_set.mutations, {});
+  }
+  if (verdict.kind == VerdictKind::commit) {
     append_commit(id, mutations, result);
+    append_lock_effects();
     request_flush_once();
   }
   return verdict;

@@ -8,6 +8,7 @@
 #include "certification/conflict_index.h"
 #include "common/executor.h"
 #include "group/group_member.h"
+#include "locking/lock_service.h"
 #include "replication/entry.h"
 #include "replication/messages.h"
 #include "replication/options.h"
@@ -19,6 +20,9 @@ struct AcceptedSubmission {
   Submission submission;
 };
 
+// Returns the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
+[[nodiscard]] KeyIntervalSet decode_staged_spans(std::string_view staged_mutations);
+
 // Certifies and numbers one epoch's entries. The protocol thread and the thread that runs forwarded
 // requests both order through it, so a replay's verdict is immediate and the next replay builds on
 // it.
@@ -27,12 +31,14 @@ class EntryOrderer final : public OrderingService {
   // Only view entries lie between opening_sequence_number, which the storage has applied, and the
   // end of the group's log. `request_flush` is thread-safe.
   EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
-               SequenceNumber opening_sequence_number, WallTime timestamp, Task request_flush);
+               SequenceNumber opening_sequence_number, WallTime timestamp,
+               const StoredLocks& stored_locks, Task request_flush);
 
   // The protocol thread's calls.
   // Orders `submissions`, none of them a forwarded request, and hands everything ordered to the
   // group, followed by any view change. Returns the number of bytes. Precondition: can_order().
-  std::size_t flush(std::span<const AcceptedSubmission> submissions, GroupMember& group);
+  std::size_t flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
+                    MonotonicTime current_time);
   [[nodiscard]] bool has_unflushed_entries() const;
   void discard_applied_commits(SequenceNumber applied_sequence_number);
   void deactivate();
@@ -60,6 +66,10 @@ class EntryOrderer final : public OrderingService {
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
                             KeyIntervalSet spans);
+  void update_locks(const View& view, MonotonicTime current_time);
+  void order_lock_command(SubmissionId id, std::string_view payload);
+  // Without an `id`, appends nothing unless there are effects.
+  void append_lock_effects(SubmissionId id = {});
   void append(const Entry& entry);
   void request_flush_once();
 
@@ -70,6 +80,9 @@ class EntryOrderer final : public OrderingService {
   bool is_active_ = true;
   bool is_flush_requested_ = false;
   ConflictIndex conflict_index_;
+  LockService locks_;
+  // The view that locks_ knows. Zero while the cluster version has no locks.
+  std::uint64_t lock_view_id_ = 0;
   SequenceNumber last_sequence_number_;
   // Of the open batches. Certification and the log must agree on it, so it changes only in flush().
   WallTime timestamp_;

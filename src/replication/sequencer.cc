@@ -13,6 +13,22 @@ LogPosition find_opening_position(const GroupMember& group) {
   return {epoch, group.get_log().find_epoch_end(epoch - 1).value().sequence_number + 1};
 }
 
+absl::StatusOr<StoredLocks> read_stored_locks(const Snapshot& snapshot) {
+  StoredLocks locks;
+  const auto rows = snapshot.scan(stored_lock_range, ScanDirection::forward);
+  try {
+    while (const StoredRow* row = rows->read_next()) {
+      locks.emplace(row->key, decode_stored_lock(row->value));
+    }
+  } catch (const DecodeError& error) {
+    return absl::DataLossError(fmt::format("a stored lock is malformed: {}", error.what()));
+  }
+  if (!rows->get_status().ok()) {
+    return rows->get_status();
+  }
+  return locks;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(ReplicaContext& context, ForwardedRequestHandler& handle_forwarded_requests)
@@ -50,12 +66,12 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     return std::nullopt;
   }
   if (!orderer_) {
-    if (applied_state.position < opening_position_) {
+    if (applied_state.position < opening_position_ || !has_read_stored_locks()) {
       group.order_view_change();
       return std::nullopt;
     }
     orderer_ = std::make_shared<EntryOrderer>(options, group, opening_position_.sequence_number,
-                                              applied_state.timestamp,
+                                              applied_state.timestamp, stored_locks_->value(),
                                               [&context = context_] { context.post_event([] {}); });
   }
   const MonotonicTime current_time = context_.current_time;
@@ -73,6 +89,25 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     flush(may_admit);
   }
   return may_admit && !accepted_.empty() ? std::optional(current_time) : std::nullopt;
+}
+
+bool Sequencer::has_read_stored_locks() {
+  if (!stored_locks_) {
+    stored_locks_ = std::make_shared<std::optional<StoredLocks>>();
+    context_.run_async(
+        context_.environment.apply_executor,
+        [&storage = context_.environment.storage] {
+          return read_stored_locks(*storage.get_snapshot());
+        },
+        [&context = context_, stored_locks = stored_locks_](absl::StatusOr<StoredLocks> locks) {
+          if (locks.ok()) {
+            *stored_locks = *std::move(locks);
+          } else {
+            context.fail(locks.status());
+          }
+        });
+  }
+  return stored_locks_->has_value();
 }
 
 bool Sequencer::has_capacity() {
@@ -107,7 +142,9 @@ void Sequencer::flush(bool may_admit) {
     }
   }
   last_flush_time_ = context_.current_time;
-  if (const std::size_t byte_count = orderer_->flush(submissions, context_.group); byte_count > 0) {
+  if (const std::size_t byte_count =
+          orderer_->flush(submissions, context_.group, context_.current_time);
+      byte_count > 0) {
     last_batch_time_ = context_.current_time;
     unstable_flushes_.push_back(
         {context_.group.get_log().get_last_position().sequence_number, byte_count});

@@ -30,6 +30,8 @@ enum class OutcomeKind : std::uint8_t {
   // Nothing was written. Validate the reads at the origin's latest snapshot and submit again.
   // Also the outcome of a write-set that its epoch ended without ordering.
   snapshot_too_old,
+  // Nothing was written. See VerdictKind::locked: wait, then proceed as for snapshot_too_old.
+  locked,
   // Nothing was written: the sequencer did not run the forwarded request.
   declined,
   // Nothing was written: the node is outside the primary component.
@@ -43,6 +45,7 @@ enum class OutcomeKind : std::uint8_t {
 [[nodiscard]] constexpr OutcomeKind to_outcome_kind(VerdictKind kind) {
   return kind == VerdictKind::commit     ? OutcomeKind::committed
          : kind == VerdictKind::conflict ? OutcomeKind::conflict
+         : kind == VerdictKind::locked   ? OutcomeKind::locked
                                          : OutcomeKind::snapshot_too_old;
 }
 
@@ -50,7 +53,7 @@ struct Outcome {
   OutcomeKind kind = OutcomeKind::unknown;
   // The entry that decided the outcome, if any.
   SequenceNumber sequence_number;
-  // For `conflict`.
+  // For `conflict` and `locked`.
   Verdict verdict;
   // For a committed forwarded request: what its handler passed to try_order().
   std::string result;

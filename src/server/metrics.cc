@@ -146,6 +146,11 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.commit_count);
   metrics.add_value("quorate_conflicts_total", "Certifications lost by this node's clients",
                     report.transactions.conflict_count);
+  metrics.add_value("quorate_implicit_locks_total",
+                    "Locks requested for transactions that kept losing",
+                    report.transactions.implicit_lock_count);
+  metrics.add_value("quorate_deadlocks_total", "Statements that failed with 40P01",
+                    report.transactions.deadlock_count);
   metrics.add_value("quorate_forwarded_transactions_total", "Transactions sent to the sequencer",
                     report.transactions.forwarded_count);
   metrics.add_value("quorate_replays_total", "Replays that this node ran as the sequencer",

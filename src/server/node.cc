@@ -127,6 +127,9 @@ void Node::open_replica() {
       verifier_->handle_marker(payload, std::move(snapshot));
     }
   };
+  hooks.handle_state_change = [this](NodeState state) {
+    transaction_manager_->handle_state_change(state);
+  };
   hooks.request_data_discard = [this] {
     if (!must_discard_data_.exchange(true)) {
       spdlog::warn("discarding the outdated data to make room for a snapshot");

@@ -8,20 +8,18 @@
 #include "transaction/fragment_pipeline.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
-#include "transaction/reservations.h"
 #include "transaction/revalidator.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
 namespace {
 
-std::optional<StagingOptions> choose_staging(const CommitRequest& request) {
-  const Workspace& workspace = request.workspace;
-  if (workspace.writes.get_encoded_size() <=
-      (workspace.allows_revalidation ? staging_threshold : max_direct_mutations_size)) {
+std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction) {
+  if (transaction.writes.get_encoded_size() <=
+      (transaction.allows_revalidation ? staging_threshold : max_direct_mutations_size)) {
     return std::nullopt;
   }
-  const std::shared_ptr<const Snapshot> latest = request.services.storage.get_snapshot();
+  const std::shared_ptr<const Snapshot> latest = transaction.services.storage.get_snapshot();
   return StagingOptions{.stage_id = generate_random_id(),
                         .expiry = latest->get_timestamp() + fragment_lifetime,
                         .recent_sequence_number = latest->get_sequence_number()};
@@ -29,13 +27,14 @@ std::optional<StagingOptions> choose_staging(const CommitRequest& request) {
 
 class CommitDriver {
  public:
-  CommitDriver(const CommitRequest& request, const CommitOptions& options)
-      : services_(request.services),
-        workspace_(request.workspace),
-        client_(request.client),
-        staging_(choose_staging(request)),
-        protocol_(workspace_, services_.hot_keys, options, staging_),
-        reservation_(services_, workspace_, client_, request.start_time, submission_time_) {}
+  CommitDriver(RunningTransaction& transaction, TransactionLocks& locks,
+               const CommitOptions& options)
+      : services_(transaction.services),
+        workspace_(transaction),
+        client_(transaction.client),
+        locks_(locks),
+        staging_(choose_staging(transaction)),
+        protocol_(workspace_, services_.hot_keys, options, staging_) {}
   CommitDriver(const CommitDriver&) = delete;
   CommitDriver& operator=(const CommitDriver&) = delete;
   // If the cleanup fails too, the fragments expire.
@@ -46,10 +45,9 @@ class CommitDriver {
   }
 
   CommitResult run_protocol() {
-    const AdmissionPermit permit = staging_ ? nullptr
-                                            : services_.admission->acquire_permit(
-                                                  workspace_.writes.get_encoded_size(), client_);
-    reservation_.wait_for_reserved_keys();
+    if (!staging_) {
+      permit_ = services_.admission->acquire_permit(workspace_.writes.get_encoded_size(), client_);
+    }
     while (!result_) {
       CommitProtocol::Action action;
       const auto take_action = [&] { action = protocol_.take_action(); };
@@ -79,6 +77,7 @@ class CommitDriver {
   }
 
   void perform_action(CommitProtocol::SubmitCommit& action) {
+    locks_.attach_claim(action.write_set.read_set);
     await_commit([&](OutcomeCallback callback) {
       services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
     });
@@ -103,9 +102,21 @@ class CommitDriver {
 
   void perform_action(CommitProtocol::LockKeys& action) {
     // A few round trips usually suffice. This much is lost if the origin dies.
-    constexpr Duration timeout = std::chrono::milliseconds(500);
-    if (!reservation_.is_held()) {
-      reservation_.reserve_keys({.keys = std::move(action.keys), .timeout = timeout});
+    constexpr Duration lifetime = std::chrono::milliseconds(500);
+    if (ImplicitLocks& implicit_locks = locks_.get_implicit_locks();
+        !implicit_locks.holds_intervals()) {
+      implicit_locks.lock_intervals(cover_rows(action.keys.get_intervals()), lifetime);
+    }
+    protocol_.handle_outcome({});
+  }
+
+  void perform_action(const CommitProtocol::AwaitLock& action) {
+    // The holder may need these bytes of the window for its own commit.
+    permit_ = nullptr;
+    if (action.key.empty()) {
+      locks_.wait_for_grants();
+    } else {
+      locks_.get_implicit_locks().wait_for_writers_turn(action.key, staging_.has_value());
     }
     protocol_.handle_outcome({});
   }
@@ -119,6 +130,7 @@ class CommitDriver {
     if (outcome.kind != OutcomeKind::committed) {
       throw std::logic_error("the sequencer declined the write-set as malformed");
     }
+    locks_.finish_commit(/*has_claim=*/!action.is_replayed);
     services_.counters.count_commit(SystemClock().get_monotonic_time() - submission_time_);
     result_ = {outcome.sequence_number,
                action.is_replayed ? std::optional(std::move(outcome.result)) : std::nullopt};
@@ -132,6 +144,10 @@ class CommitDriver {
   }
 
   [[noreturn]] void throw_conflict(Outcome outcome) {
+    if (outcome.verdict.conflicting_key == lost_lock_key) {
+      // A deadlock has its own error.
+      locks_.wait_for_grants();
+    }
     ConflictError conflict(std::move(outcome.verdict.conflicting_key),
                            outcome.verdict.winning_sequence_number,
                            workspace_.snapshot->get_sequence_number());
@@ -139,17 +155,18 @@ class CommitDriver {
     conflict.is_key_hot = protocol_.was_conflicting_key_hot();
     conflict.was_staged = staging_.has_value();
     ++services_.counters.conflict_count;
-    reservation_.record_loss(conflict.key);
+    locks_.get_implicit_locks().record_conflict(conflict);
     throw ConflictError(std::move(conflict));
   }
 
   TransactionServices& services_;
   Workspace& workspace_;
   TransactionClient* client_;
+  TransactionLocks& locks_;
   const MonotonicTime submission_time_ = SystemClock().get_monotonic_time();
   const std::optional<StagingOptions> staging_;
   CommitProtocol protocol_;
-  CommitReservation reservation_;
+  AdmissionPermit permit_;
   std::unique_ptr<Revalidator> revalidator_;
   std::unique_ptr<FragmentPipeline> fragments_;
   std::size_t staged_size_ = 0;
@@ -159,8 +176,11 @@ class CommitDriver {
 
 }  // namespace
 
-CommitResult drive_commit(const CommitRequest& request, const CommitOptions& options) {
-  return CommitDriver(request, options).run_protocol();
+CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& locks,
+                          const CommitOptions& options) {
+  // A replay carries no claim.
+  return CommitDriver(transaction, locks, locks.needs_claim() ? CommitOptions{} : options)
+      .run_protocol();
 }
 
 }  // namespace quorate

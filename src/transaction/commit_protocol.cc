@@ -35,6 +35,9 @@ CommitProtocol::CommitProtocol(const Workspace& workspace, HotKeyTable& hot_keys
 }
 
 CommitProtocol::Action CommitProtocol::take_action() {
+  if (awaited_lock_) {
+    return *awaited_lock_;
+  }
   if (phase_ == Phase::starting) {
     phase_ = choose_first_phase();
   }
@@ -67,6 +70,13 @@ CommitProtocol::Action CommitProtocol::take_action() {
 }
 
 void CommitProtocol::handle_outcome(Outcome outcome) {
+  if (std::exchange(awaited_lock_, std::nullopt)) {
+    return;
+  }
+  if (outcome.kind == OutcomeKind::locked) {
+    awaited_lock_ = {std::move(outcome.verdict.conflicting_key)};
+    outcome.kind = OutcomeKind::snapshot_too_old;
+  }
   if (phase_ == Phase::staging || phase_ == Phase::submitting || phase_ == Phase::replaying) {
     last_entry_ = std::max(last_entry_, outcome.sequence_number);
   }

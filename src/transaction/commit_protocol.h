@@ -25,9 +25,11 @@ namespace quorate {
 //               replaying -----------+
 //                   ^
 //                   +--> revalidating_retained
+//
+// A submission or replay that meets a lock is followed by an AwaitLock action.
 class CommitProtocol {
  public:
-  // Each of the first five is answered by one Outcome.
+  // Each of the first six is answered by one Outcome.
   struct SubmitFragments {
     // May be empty. The outcome is that of the oldest undecided write-set, of any such action.
     std::vector<WriteSet> write_sets;
@@ -48,6 +50,11 @@ class CommitProtocol {
   struct LockKeys {
     KeyIntervalSet keys;
   };
+  // Waits for the lock that has prevented a commit; see VerdictKind::locked. The outcome is
+  // ignored.
+  struct AwaitLock {
+    std::string key;
+  };
   struct Finish {
     // Never snapshot_too_old. The sequence number of a conflict is that of the commit's latest
     // entry, or zero.
@@ -55,8 +62,8 @@ class CommitProtocol {
     // The outcome's result is that of the commands that were encoded last.
     bool is_replayed = false;
   };
-  using Action =
-      std::variant<SubmitFragments, SubmitCommit, SubmitReplay, Revalidate, LockKeys, Finish>;
+  using Action = std::variant<SubmitFragments, SubmitCommit, SubmitReplay, Revalidate, LockKeys,
+                              AwaitLock, Finish>;
 
   // Both references must outlive the protocol. With `staging`, the mutations are staged.
   CommitProtocol(const Workspace& workspace, HotKeyTable& hot_keys, const CommitOptions& options,
@@ -109,6 +116,8 @@ class CommitProtocol {
   SequenceNumber retained_sequence_number_;
   SequenceNumber last_entry_;
   Verdict last_conflict_;
+  // Precedes the action of phase_.
+  std::optional<AwaitLock> awaited_lock_;
   bool was_conflicting_key_hot_ = false;
 
   std::unique_ptr<StagedCommit> staged_;

@@ -45,6 +45,12 @@ class ConflictError : public TransactionError {
   bool was_staged = false;
 };
 
+// A lock was not granted. Unlike the others, this error ends only the statement.
+class LockError : public TransactionError {
+ public:
+  using TransactionError::TransactionError;
+};
+
 class NotPrimaryError : public TransactionError {
  public:
   NotPrimaryError()

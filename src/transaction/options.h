@@ -14,6 +14,8 @@
 
 namespace quorate {
 
+class SessionLocks;
+
 enum class IsolationLevel : std::uint8_t { serializable, snapshot };
 
 // Decides which concurrent commits make this transaction abort.
@@ -55,6 +57,15 @@ enum class ConfirmationScope : std::uint8_t {
   last_command,
 };
 
+// Who runs a transaction again after a ConflictError, which decides when it takes implicit locks.
+enum class AttemptKind : std::uint8_t {
+  first,
+  // The server runs the session's last transaction again.
+  server_rerun,
+  // The client would retry it, and may be doing so now.
+  client_retriable,
+};
+
 struct TransactionOptions {
   IsolationLevel isolation_level = IsolationLevel::serializable;
   // The snapshot includes every commit acknowledged, on any node, before begin() was called.
@@ -73,9 +84,10 @@ struct TransactionOptions {
   // Ends the waits of begin() and of the transaction if it is interrupted. May be null; otherwise
   // it must outlive them.
   TransactionClient* client = nullptr;
-  // After a ConflictError, the transaction is run again on this node. If it keeps losing, commit()
-  // reserves the contended keys before it throws, and other commits of those keys wait briefly.
-  bool is_retried_by_client = false;
+  // May be null; otherwise it must outlive the transaction.
+  SessionLocks* session_locks = nullptr;
+  // Has no effect without session_locks.
+  AttemptKind attempt_kind = AttemptKind::first;
   // Records which command uses which row, for CommitOptions::replay_policy.
   bool is_replayable = false;
   ConfirmationScope confirmation_scope = ConfirmationScope::transaction;

@@ -76,7 +76,7 @@ void ReadSet::add(const CertifiedRead& read) {
   last_read_offset_ = reads_.size();
   append_read(reads_, shorten_bounds(read));
   if (reads_.size() > max_read_set_size) {
-    last_read_offset_ = std::string::npos;
+    last_read_offset_ = statement_offset_ = std::string::npos;
     recent_read_offsets_.clear();
     reads_ = compact_reads(
         reads_, [this](const CertifiedRead& earlier) { return is_covered_by_write(earlier); });
@@ -96,18 +96,6 @@ void ReadSet::append_untraced_reads(std::string& read_set) const {
   }
 }
 
-bool ReadSet::has_early_read_at(std::string_view key) const {
-  constexpr std::size_t max_searched_size = 4096;
-  for (Decoder decoder{std::string_view(reads_)};
-       !decoder.is_at_end() &&
-       reads_.size() - decoder.get_remaining().size() < max_searched_size;) {
-    if (decode_read(decoder).key == key) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void ReadSet::drop_last_read(std::string_view key) {
   if (last_read_offset_ == std::string::npos) {
     return;
@@ -119,17 +107,36 @@ void ReadSet::drop_last_read(std::string_view key) {
       locate_recent_read(key) = 0;
     }
     reads_.resize(std::exchange(last_read_offset_, std::string::npos));
+    if (statement_offset_ != std::string::npos) {
+      statement_offset_ = std::min(statement_offset_, reads_.size());
+    }
   }
 }
 
 void ReadSet::remove_key(std::string_view key) {
-  last_read_offset_ = std::string::npos;
+  last_read_offset_ = statement_offset_ = std::string::npos;
   recent_read_offsets_.clear();
   const std::string reads = std::exchange(reads_, {});
   for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
     if (const CertifiedRead read = decode_read(decoder);
         read.kind == ReadKind::range || read.key != key) {
       append_read(reads_, read);
+    }
+  }
+}
+
+void ReadSet::remove_statement_reads() {
+  if (statement_offset_ == std::string::npos) {
+    return;
+  }
+  const std::string removed = reads_.substr(statement_offset_);
+  reads_.resize(statement_offset_);
+  last_read_offset_ = std::string::npos;
+  recent_read_offsets_.clear();
+  for (Decoder decoder{std::string_view(removed)}; !decoder.is_at_end();) {
+    // The readers of the catalog and of sequences remember what they have read.
+    if (const CertifiedRead read = decode_read(decoder); !is_row_key(read.key)) {
+      add(read);
     }
   }
 }

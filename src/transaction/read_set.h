@@ -30,6 +30,9 @@ class ReadSet {
   void drop_last_read(std::string_view key);
   // Has no effect on a read that has been merged into a range.
   void remove_key(std::string_view key);
+  void begin_statement() { statement_offset_ = reads_.size(); }
+  // Forgets the rows read since begin_statement(), unless reads have been merged or removed since.
+  void remove_statement_reads();
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
   [[nodiscard]] WallTime get_earliest_expiry() const { return earliest_expiry_; }
 
@@ -52,8 +55,6 @@ class ReadSet {
   }
   // Appends the reads that a CommandTrace leaves out.
   void append_untraced_reads(std::string& read_set) const;
-  // Whether one of the first 4 KiB of reads starts at `key`. The bound keeps it cheap to repeat.
-  [[nodiscard]] bool has_early_read_at(std::string_view key) const;
   // The read-set part of a WriteSet.
   [[nodiscard]] std::string encode(SequenceNumber snapshot_sequence_number) const;
 
@@ -69,6 +70,8 @@ class ReadSet {
   CommandTrace* trace_;
   CommandTrace::AccessKind access_kind_;
   std::string reads_;
+  // The offset in reads_ of the statement's first read, or npos if it is not known.
+  std::size_t statement_offset_ = 0;
   // The offset of the last read in reads_, or npos if it is not known.
   std::size_t last_read_offset_ = std::string::npos;
   // By a hash of the key: the offset in reads_ of a read, or zero. Empty while reads_ is short.

@@ -38,7 +38,8 @@ std::optional<std::vector<RowVersion>> scan_versions(const Snapshot& snapshot,
 
 class Validator {
  public:
-  Validator(const Snapshot& original, const Snapshot& later) : original_(original), later_(later) {}
+  Validator(const Snapshot& original, const Snapshot& later, SequenceNumber ignored_entry = {})
+      : original_(original), later_(later), ignored_entry_(ignored_entry) {}
 
   void validate_read(const CertifiedRead& read) {
     ++compared_count_;
@@ -51,6 +52,7 @@ class Validator {
     // A present row is unchanged if it is old enough, which saves the second read.
     const bool is_changed = version.is_present()
                                 ? read.kind == ReadKind::key &&
+                                      version.sequence_number != ignored_entry_ &&
                                       version.sequence_number > original_.get_sequence_number()
                                 : read_row(original_, read.key, nullptr).is_present();
     if (is_changed) {
@@ -116,14 +118,15 @@ class Validator {
 
   const Snapshot& original_;
   const Snapshot& later_;
+  SequenceNumber ignored_entry_;
   std::uint64_t compared_count_ = 0;
 };
 
 }  // namespace
 
 std::uint64_t revalidate(const ReadSet& reads, const WriteBuffer& writes, const Snapshot& original,
-                         const Snapshot& later) {
-  Validator validator(original, later);
+                         const Snapshot& later, SequenceNumber ignored_entry) {
+  Validator validator(original, later, ignored_entry);
   reads.visit_recorded_reads([&](const CertifiedRead& read) { validator.validate_read(read); });
   validator.validate_writes(writes);
   return validator.get_compared_count();

@@ -17,7 +17,8 @@ TransactionStatistics TransactionCounters::get_statistics() const {
                                    .forwarded_count = forwarded_count,
                                    .replay_count = replay_count,
                                    .declined_replay_count = declined_replay_count,
-                                   .reservation_count = reservation_count,
+                                   .implicit_lock_count = implicit_lock_count,
+                                   .deadlock_count = deadlock_count,
                                    .commit_wait_sum = Duration(commit_wait_microseconds)};
   for (std::size_t index = 0; index < commit_wait_bucket_count; ++index) {
     statistics.commit_wait_counts[index] = commit_wait_counts[index];

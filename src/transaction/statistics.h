@@ -23,7 +23,8 @@ struct TransactionStatistics {
   // As the sequencer: executions of replays that ran to their end, and requests that it declined.
   std::uint64_t replay_count = 0;
   std::uint64_t declined_replay_count = 0;
-  std::uint64_t reservation_count = 0;
+  std::uint64_t implicit_lock_count = 0;
+  std::uint64_t deadlock_count = 0;
   // From submission to outcome, for committed transactions. Not cumulative.
   std::array<std::uint64_t, commit_wait_bucket_count> commit_wait_counts{};
   Duration commit_wait_sum{0};
@@ -46,7 +47,8 @@ struct alignas(64) TransactionCounters {
   std::atomic<std::uint64_t> forwarded_count = 0;
   std::atomic<std::uint64_t> replay_count = 0;
   std::atomic<std::uint64_t> declined_replay_count = 0;
-  std::atomic<std::uint64_t> reservation_count = 0;
+  std::atomic<std::uint64_t> implicit_lock_count = 0;
+  std::atomic<std::uint64_t> deadlock_count = 0;
 };
 
 }  // namespace quorate

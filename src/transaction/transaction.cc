@@ -6,7 +6,7 @@
 #include "runtime/fiber.h"
 #include "storage/overlay_iterator.h"
 #include "transaction/commit_driver.h"
-#include "transaction/interruptible_wait.h"
+#include "transaction/errors.h"
 #include "transaction/limits.h"
 #include "transaction/revalidator.h"
 #include "transaction/snapshot_reads.h"
@@ -41,6 +41,9 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
       value->assign(row.value);
     }
     return row.version.is_live_at(state.snapshot->get_expiry_time()) ? row.version : RowVersion{};
+  }
+  if (mode.intent != ReadIntent::uncertified) {
+    state.locks.get_implicit_locks().observe_read({key, {}});
   }
   const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
     return KeyRange{range.begin, range.end}.contains(key);
@@ -94,18 +97,11 @@ std::string get_prefix_end(std::string_view prefix) {
 Transaction::State::State(TransactionServices& node_services,
                           std::shared_ptr<const Snapshot> initial_snapshot,
                           const TransactionOptions& options)
-    : Workspace(std::move(initial_snapshot)),
-      services(node_services),
-      isolation_level(options.isolation_level),
-      confirmation_scope(options.confirmation_scope),
-      client(options.client),
-      is_forwarded(options.is_forwarded) {
-  allows_revalidation = options.allows_revalidation;
+    : RunningTransaction(node_services, std::move(initial_snapshot), options),
+      locks(*this, options.session_locks),
+      confirmation_scope(options.confirmation_scope) {
   if (options.is_replayable) {
     trace.enable_recording();
-  }
-  if (options.is_retried_by_client) {
-    start_time = SystemClock().get_monotonic_time();
   }
 }
 
@@ -122,9 +118,24 @@ void Transaction::State::record_cursor_ranges() {
   }
 }
 
+bool Transaction::State::try_detach_snapshot() {
+  if (std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
+        return !cursor->is_started || cursor->current_row != nullptr;
+      })) {
+    return false;
+  }
+  for (Cursor::State* cursor : cursors) {
+    cursor->rows.reset();
+  }
+  empty_ranges.clear();
+  return true;
+}
+
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
                          const TransactionOptions& options)
-    : state_(std::make_unique<State>(services, std::move(snapshot), options)) {}
+    : state_(std::make_unique<State>(services, std::move(snapshot), options)) {
+  state_->locks.get_implicit_locks().begin_attempt(options.attempt_kind);
+}
 Transaction::Transaction(Transaction&&) noexcept = default;
 Transaction& Transaction::operator=(Transaction&&) noexcept = default;
 Transaction::~Transaction() = default;
@@ -147,6 +158,9 @@ SequenceNumber Transaction::read_committed_version(std::string_view key) {
 }
 
 Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
+  if (mode.intent != ReadIntent::uncertified) {
+    state_->locks.get_implicit_locks().observe_read(range);
+  }
   auto cursor = std::make_unique<Cursor::State>();
   cursor->direction = direction;
   cursor->read_set = state_->select_read_set(mode.intent);
@@ -224,6 +238,9 @@ void Transaction::discard_range(KeyRange range) {
 }
 
 WritePosition Transaction::begin_statement() {
+  state_->reads.begin_statement();
+  state_->query_reads.begin_statement();
+  state_->locks.begin_statement();
   return state_->statement_start = state_->writes.get_position();
 }
 
@@ -250,6 +267,27 @@ void Transaction::roll_back_to(WritePosition savepoint) {
 
 void Transaction::begin_command() {
   state_->is_command_writing = state_->has_command_queried = false;
+  state_->locks.begin_command();
+}
+
+void Transaction::advance_past_own_commit(SequenceNumber entry) {
+  if (!state_->try_advance_snapshot(AdvancePoint::between_commands, entry)) {
+    throw ConflictError({}, entry, get_snapshot_sequence_number());
+  }
+}
+
+bool Transaction::has_used_range(KeyRange range) const {
+  const KeyIntervalSet keys({{std::string(range.begin), std::string(range.end)}});
+  bool is_used = !state_->cursors.empty() || state_->writes.get_index().contains_key_in(range);
+  for (const ReadSet* reads : {&state_->reads, &state_->query_reads}) {
+    reads->visit_recorded_reads(
+        [&](const CertifiedRead& read) { is_used |= keys.intersects(read); });
+  }
+  return is_used;
+}
+
+TransactionLocks& Transaction::get_locks() {
+  return state_->locks;
 }
 
 CommandId Transaction::begin_traced_command() {
@@ -275,8 +313,8 @@ void Transaction::require_certification() {
   }
 }
 
-void Transaction::certify_later_queries() {
-  state_->certifies_queries = true;
+void Transaction::wait_for_barrier() {
+  std::ignore = state_->wait_for_barrier();
 }
 
 void Transaction::waive_certification() {
@@ -288,11 +326,7 @@ void Transaction::confirm_reads() {
   if (state_->is_forwarded) {
     return;
   }
-  const Outcome outcome =
-      wait_for_auxiliary_outcome(state_->client, [this](OutcomeCallback callback) {
-        state_->services.channel->submit_barrier(std::move(callback));
-      });
-  throw_if_unavailable(outcome.kind);
+  const SequenceNumber barrier_sequence_number = state_->wait_for_barrier();
   state_->record_cursor_ranges();
   try {
     ++state_->services.counters.revalidation_count;
@@ -305,7 +339,8 @@ void Transaction::confirm_reads() {
       revalidator.advance_snapshot();
     }
   } catch (ConflictError& conflict) {
-    conflict.barrier_sequence_number = outcome.sequence_number;
+    conflict.barrier_sequence_number = barrier_sequence_number;
+    state_->locks.get_implicit_locks().record_conflict(conflict);
     throw;
   }
 }
@@ -317,13 +352,14 @@ CommitResult Transaction::commit(const CommitOptions& options) {
                  state.is_forwarded);
   state.is_finished = true;
   if (state.writes.is_empty() && !state.requires_certification) {
+    state.locks.wait_for_grants();
     return {};
   }
   // The destructor reads these after the wait.
   add_fiber_working_set(&state.trace, sizeof(state.trace));
   add_fiber_working_set(&state.reads, sizeof(state.reads));
   state.record_cursor_ranges();
-  return drive_commit({state.services, state, state.client, state.start_time}, options);
+  return drive_commit(state, state.locks, options);
 }
 
 WriteSet Transaction::make_write_set() {

@@ -19,6 +19,7 @@ namespace quorate {
 
 struct TransactionServices;
 struct TtlChange;
+class TransactionLocks;
 struct WriteSet;
 
 // The least key that is greater than every key that starts with `prefix`.
@@ -115,7 +116,7 @@ class Transaction {
   void roll_back_to(WritePosition savepoint);
 
   // Call before each command of the client, which may consist of several statements. It counts as
-  // one that only reads until require_certification().
+  // one that only reads until require_certification(). After a lock, the snapshot may advance here.
   void begin_command();
   // Enclose an execution that the sequencer could repeat. The first returns no_command, and the
   // second is then not called, if the transaction cannot be replayed.
@@ -125,11 +126,11 @@ class Transaction {
   // that it has read and will read, even if nothing is written. Throws NotPrimaryError outside the
   // primary component.
   void require_certification();
-  // Certifies the reads of all later commands, which rely on a lock.
-  void certify_later_queries();
   // Reverses require_certification(), for a linearizable transaction whose client has seen nothing
   // of it yet: without writes, it is then as good as a read-only one.
   void waive_certification();
+  // Waits until this node has applied every commit acknowledged so far. The snapshot stays.
+  void wait_for_barrier();
   // Waits. Call before reporting an error or a missing row to a write. Throws ConflictError if a
   // certified read is stale, which makes that answer doubtful.
   void confirm_reads();
@@ -139,6 +140,14 @@ class Transaction {
   CommitResult commit(const CommitOptions& options);
   // Takes the place of commit() in a replay.
   [[nodiscard]] WriteSet make_write_set();
+
+  // Advances the snapshot past `entry`, which the caller has committed separately, and whose writes
+  // this transaction overwrites or does not depend on. Throws ConflictError if another commit has
+  // changed what it has read or written, or if a cursor is open.
+  void advance_past_own_commit(SequenceNumber entry);
+  // Whether it has read or written within `range`. True while any cursor exists.
+  [[nodiscard]] bool has_used_range(KeyRange range) const;
+  [[nodiscard]] TransactionLocks& get_locks();
 
   // Equal values mean equal rows under catalog_key_prefix. Nullopt, as after this transaction wrote
   // such a key, means that the rows must be read and must not enter a shared cache. Costs no read.

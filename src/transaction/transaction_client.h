@@ -1,5 +1,9 @@
 #pragma once
 
+#include <cstdint>
+
+#include "common/time.h"
+
 namespace quorate {
 
 // The connection that runs a transaction. Called only on the transaction's thread.
@@ -12,6 +16,14 @@ class TransactionClient {
   // Throws the client's own error. Called after is_interrupted() returned true, and only while the
   // transaction is known to have written nothing.
   [[noreturn]] virtual void throw_interruption() = 0;
+
+  // Whether the connection is ending. That interrupts only waits for locks.
+  [[nodiscard]] virtual bool is_abandoned() const { return false; }
+  // Zero means none.
+  [[nodiscard]] virtual Duration get_lock_timeout() const { return {}; }
+  [[nodiscard]] virtual std::int32_t get_process_id() const { return 0; }
+  // Another session may now be granted the lock. Called on any thread; must not block.
+  virtual void handle_advisory_lock_loss() {}
 };
 
 // `client` may be null. Precondition: no submission that could commit the transaction is undecided.

@@ -5,7 +5,6 @@
 
 #include "transaction/interruptible_wait.h"
 #include "transaction/replay_worker.h"
-#include "transaction/reservations.h"
 #include "transaction/transaction_services.h"
 
 namespace quorate {
@@ -76,7 +75,24 @@ void TransactionManager::set_write_memory_limit(std::size_t byte_count,
 }
 
 bool TransactionManager::handle_marker(std::string_view payload) {
-  return apply_reservation_marker(*services_, payload);
+  // Until the cluster version rises, a node of the previous release may order a reservation.
+  return services_->lock_client.handle_marker(payload) || payload.starts_with("reservation/");
+}
+
+void TransactionManager::handle_state_change(NodeState node_state) {
+  report_state_change(services_->lock_client, node_state,
+                      services_->channel->get_cluster_version());
+}
+
+void TransactionManager::wait_for_submissions() {
+  wait_for_auxiliary_outcome(nullptr, [this](OutcomeCallback callback) {
+    services_->channel->submit_barrier(std::move(callback));
+  });
+}
+
+std::vector<QueuedLock> TransactionManager::list_locks() {
+  wait_for_submissions();
+  return services_->lock_client.list_locks();
 }
 
 AdmissionQueue& TransactionManager::get_admission_queue() const {

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "locking/lock_queues.h"
 #include "transaction/statistics.h"
 #include "transaction/transaction.h"
 
@@ -20,6 +21,7 @@ class ReplayExecutor;
 class ReplayWorker;
 class Replica;
 class Storage;
+enum class NodeState : std::uint8_t;
 
 // One per node. Thread-safe. Must outlive its transactions.
 class TransactionManager {
@@ -40,7 +42,13 @@ class TransactionManager {
   void set_write_memory_limit(std::size_t byte_count, std::filesystem::path spill_directory = {});
   // Call from ReplicaHooks::handle_marker. Returns false if the marker is another module's.
   bool handle_marker(std::string_view payload);
+  // Call from ReplicaHooks::handle_state_change.
+  void handle_state_change(NodeState node_state);
 
+  // Waits until this node has applied its earlier submissions, or has given them up.
+  void wait_for_submissions();
+  // Waits for a barrier, and returns the cluster's granted and waiting lock requests.
+  [[nodiscard]] std::vector<QueuedLock> list_locks();
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.

@@ -2,12 +2,13 @@
 
 #include <memory>
 
+#include "common/random.h"
+#include "replication/lock_wiring.h"
 #include "storage/storage.h"
 #include "transaction/admission_queue.h"
 #include "transaction/commit_channel.h"
+#include "transaction/conflict_history.h"
 #include "transaction/hot_key_table.h"
-#include "transaction/loss_table.h"
-#include "transaction/reservation_table.h"
 #include "transaction/statistics.h"
 #include "transaction/write_memory.h"
 
@@ -18,8 +19,8 @@ struct TransactionServices {
   std::unique_ptr<CommitChannel> channel;
   Storage& storage;
   HotKeyTable hot_keys;
-  ReservationTable reservations;
-  LossTable losses;
+  LockClient lock_client{generate_random_id(), make_lock_submit_function(*channel)};
+  SharedConflictHistories conflict_histories;
   WriteMemoryPool write_memory;
   std::shared_ptr<AdmissionQueue> admission = std::make_shared<AdmissionQueue>();
   TransactionCounters counters;

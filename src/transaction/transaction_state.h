@@ -11,15 +11,14 @@
 
 #include "storage/expiry_history.h"
 #include "transaction/transaction.h"
-#include "transaction/transaction_services.h"
-#include "transaction/workspace.h"
+#include "transaction/transaction_locks.h"
 
 namespace quorate {
 
-struct Transaction::State : Workspace {
+struct Transaction::State final : RunningTransaction {
   State(TransactionServices& node_services, std::shared_ptr<const Snapshot> initial_snapshot,
         const TransactionOptions& options);
-  ~State();
+  ~State() override;
 
   // Returns the set that records a read with `intent` now, or null.
   [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
@@ -42,15 +41,11 @@ struct Transaction::State : Workspace {
   // ttl. Adds the row's deadline to `read_set`, unless that is null.
   [[nodiscard]] RowVersion observe_deadline(std::string_view key, RowVersion version,
                                             ReadSet* read_set) const;
-  // Adds the ranges that open cursors have passed to `reads`.
-  void record_cursor_ranges();
+  void record_cursor_ranges() override;
+  [[nodiscard]] bool try_detach_snapshot() override;
 
-  TransactionServices& services;
-  IsolationLevel isolation_level;
+  TransactionLocks locks;
   ConfirmationScope confirmation_scope;
-  TransactionClient* client;
-  // See CommitRequest.
-  std::optional<MonotonicTime> start_time;
   WriteMemoryCharge write_memory{services.write_memory};
   // Ranges in which `snapshot` has no row.
   std::vector<KeyInterval> empty_ranges;
@@ -61,15 +56,11 @@ struct Transaction::State : Workspace {
     WritePosition position;
   };
   std::vector<UncommittedTtlChange> ttl_changes;
-  WritePosition statement_start;
   absl::InlinedVector<Cursor::State*, 4> cursors;
-  bool requires_certification = false;
   bool is_command_writing = false;
   // The current command has added to query_reads.
   bool has_command_queried = false;
-  bool certifies_queries = false;
   bool is_finished = false;
-  bool is_forwarded;
 };
 
 struct Cursor::State {

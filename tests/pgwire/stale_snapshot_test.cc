@@ -39,6 +39,7 @@ constexpr StaleCase stale_cases[] = {
     {change_row, "UPDATE t SET s = 100 / v WHERE id = 1 RETURNING s", "D(20)"},
     {"DELETE FROM t", "INSERT INTO t VALUES (1, 1, 1) ON CONFLICT DO NOTHING", "C(INSERT 0 1)"},
     {"ALTER TABLE t ALTER v TYPE bigint", "UPDATE t SET v = v + 5000000000", "C(UPDATE 1)"},
+    {"ALTER TABLE t ALTER v TYPE bigint", "UPDATE t SET v = 5000000000", "C(UPDATE 1)"},
     {insert_row, "DELETE FROM t", "C(DELETE 2)", false},
     {insert_row,
      "MERGE INTO t USING (SELECT 2 a) x ON s = a WHEN MATCHED THEN DO NOTHING "
@@ -115,6 +116,20 @@ TEST_F(ReadCommittedTest, MissingRowIsConfirmedIfNoCommitFollows) {
     client.exchange(sync_message + make_query("ROLLBACK"));
     commit_change("DELETE FROM t WHERE id = 2");
   }
+}
+
+TEST_F(ReadCommittedTest, ErrorOfParseIsConfirmed) {
+  client.run_query("BEGIN; SELECT 1");
+  commit_change("ALTER TABLE t ADD note int");
+  EXPECT_EQ(client.exchange(make_parse("s", "UPDATE t SET note = 1") + sync_message),
+            "E(40001) Z(E)");
+}
+
+TEST_F(ReadCommittedTest, TypesThatTheClientHasNotSeenFollowTheCatalog) {
+  client.exchange(make_parse("s", "UPDATE t SET v = $1 RETURNING v") + sync_message);
+  commit_change("ALTER TABLE t ALTER v TYPE bigint");
+  EXPECT_EQ(client.exchange(make_bind("s", {"5000000000"}) + make_execute() + sync_message),
+            "2 D(5000000000) C(UPDATE 1) Z(I)");
 }
 
 TEST_F(ReadCommittedTest, QueryAfterAWriteIsNotCertified) {

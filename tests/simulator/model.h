@@ -117,19 +117,22 @@ class Model {
   // The decided configuration, and each one that may yet be decided.
   [[nodiscard]] std::vector<Configuration> list_possible_configurations() const;
 
- private:
-  struct LoggedBatch {
-    std::uint64_t checksum = 0;
-    LogPosition last_position;
-    bool is_view = false;
-    NodeSet synced_nodes;
-  };
   struct Write {
     SequenceNumber sequence_number;
     std::uint64_t transaction_id = 0;
     WallTime expiry = no_expiry;
     // Points into entries_.
     std::string_view value;
+  };
+  // The last write of the key at or before the entry.
+  [[nodiscard]] Write find_write(std::size_t key_index, SequenceNumber sequence_number) const;
+
+ private:
+  struct LoggedBatch {
+    std::uint64_t checksum = 0;
+    LogPosition last_position;
+    bool is_view = false;
+    NodeSet synced_nodes;
   };
 
   // The commit's timestamp lies between the two, inclusive.
@@ -139,7 +142,6 @@ class Model {
                            WallTime min_timestamp, WallTime max_timestamp) const;
   void check_durable_quorum(std::size_t node_index, LogPosition position) const;
   void advance_decided_view(LogPosition position);
-  [[nodiscard]] Write find_write(std::size_t key_index, SequenceNumber sequence_number) const;
 
   const Scheduler& scheduler_;
   bool checks_timestamps_ = true;

@@ -1,6 +1,7 @@
 #include "simulated_node.h"
 
 #include "observed_disk.h"
+#include "replication/lock_wiring.h"
 #include "transactions.h"
 #include "violation.h"
 
@@ -94,6 +95,7 @@ struct SimulatedNode::Process {
   std::unique_ptr<Storage> storage;
   std::unique_ptr<Log> log;
   std::unique_ptr<Replica> replica;
+  std::unique_ptr<LockClient> lock_client;
   bool has_seen_full_disk = false;
 };
 
@@ -146,12 +148,16 @@ absl::Status SimulatedNode::open_replica() {
        .handle_state_change = [this](NodeState state) { handle_state_change(state); },
        .handle_marker =
            [this](std::string_view payload, const std::shared_ptr<const Snapshot>& snapshot) {
-             environment_.model.record_marker(index_, payload, *snapshot);
+             if (!process_->lock_client->handle_marker(payload)) {
+               environment_.model.record_marker(index_, payload, *snapshot);
+             }
            }});
   if (!replica.ok()) {
     return replica.status();
   }
   process.replica = *std::move(replica);
+  process.lock_client = std::make_unique<LockClient>(options.random_seed,
+                                                     make_lock_submit_function(*process.replica));
   process.replica->set_forwarded_request_handler(
       make_forwarded_request_handler(*process.storage, *process.rerun_thread));
   process.replica->start();
@@ -173,6 +179,8 @@ void SimulatedNode::handle_fatal_error(const absl::Status& status) {
 }
 
 void SimulatedNode::handle_state_change(NodeState state) {
+  report_state_change(*process_->lock_client, state, process_->replica->get_cluster_version());
+  ++state_change_count_;
   if (state != NodeState::synced) {
     return;
   }
@@ -181,6 +189,10 @@ void SimulatedNode::handle_state_change(NodeState state) {
                  "n{} is synced at entry {}, but entry {} was acknowledged before it started",
                  index_, snapshot->get_sequence_number(), process_->acknowledged_at_start);
   environment_.model.check_snapshot(index_, *snapshot, "P5");
+}
+
+LockClient& SimulatedNode::get_lock_client() const {
+  return *process_->lock_client;
 }
 
 void SimulatedNode::crash(bool loses_power) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "locking/lock_client.h"
 #include "model.h"
 #include "replication/replica.h"
 #include "scenario.h"
@@ -64,7 +65,9 @@ class SimulatedNode {
   [[nodiscard]] bool is_synced() const;
   // Counts starts and crashes, so that a scheduled event can tell whether its process has ended.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
-  // The next two require is_running().
+  [[nodiscard]] std::uint64_t get_state_change_count() const { return state_change_count_; }
+  // The next three require is_running().
+  [[nodiscard]] LockClient& get_lock_client() const;
   [[nodiscard]] Replica& get_replica() const;
   [[nodiscard]] const Configuration& get_configuration_file() const;
 
@@ -82,6 +85,7 @@ class SimulatedNode {
   Disk disk_;
   std::unique_ptr<Process> process_;
   std::uint64_t generation_ = 0;
+  std::uint64_t state_change_count_ = 0;
   Duration wall_clock_error_{0};
   bool is_paused_ = false;
   // One bit per thread that uses the disk.

@@ -8,6 +8,7 @@
 #include <spdlog/sinks/base_sink.h>
 
 #include "fault_injector.h"
+#include "lock_workload.h"
 #include "replication/message_codec.h"
 #include "violation.h"
 #include "workload.h"
@@ -70,6 +71,9 @@ class Simulation {
     }
     operator_.start();
     workload_.start();
+    if (scheduler_.get_random().draw_percent(30)) {
+      lock_workload_.start();
+    }
     if (scheduler_.get_random().draw_percent(95)) {
       wait_until("the cluster is created",
                  [&] { return !model_.get_decided_view().nodes.empty(); });
@@ -133,6 +137,8 @@ class Simulation {
     fault_injector_.repair_nodes(NodeSet().set());
     wait_for_commits("every node commits", NodeSet().set(), true);
     workload_.stop();
+    lock_workload_.stop();
+    wait_until("every lock is granted and released", [&] { return lock_workload_.is_finished(); });
     wait_until("every request is answered",
                [&] { return workload_.find_nodes_with_pending_requests().none(); });
     const SequenceNumber decided = model_.get_decided_sequence_number();
@@ -213,6 +219,7 @@ class Simulation {
   NodeList nodes_;
   ClusterOperator operator_;
   Workload workload_;
+  LockWorkload lock_workload_{environment_, nodes_};
   FaultInjector fault_injector_;
 };
 

@@ -140,6 +140,8 @@ TEST_F(SchemaTest, SchemaChangeAbortsOnlyUsersOfItsTable) {
   EXPECT_TRUE(does_second_commit("CREATE INDEX ON a (id)", "INSERT INTO b VALUES (1)"));
   EXPECT_FALSE(does_second_commit("CREATE INDEX ON a (id)", "INSERT INTO a VALUES (1)"));
   EXPECT_FALSE(does_second_commit("INSERT INTO a VALUES (1)", "CREATE INDEX ON a (id)"));
+  // With rows, the change would lock the table and the insert would wait.
+  run_sql(client, "DELETE FROM a");
   EXPECT_FALSE(does_second_commit("INSERT INTO a VALUES (9)", "ALTER TABLE a ADD CHECK (id < 5)"));
   EXPECT_FALSE(does_second_commit("TRUNCATE a", "INSERT INTO b SELECT id + 1 FROM a"));
   EXPECT_FALSE(does_second_commit("CREATE TABLE c ()", "CREATE TABLE c (id int)"));

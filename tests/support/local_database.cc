@@ -5,6 +5,9 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "locking/lock_service.h"
+#include "replication/entry_orderer.h"
+#include "runtime/worker_thread.h"
 #include "support/memory_storage.h"
 #include "transaction/commit_channel.h"
 
@@ -14,10 +17,13 @@ namespace {
 // Orders, applies and answers each submission within one call.
 class LocalSequencer final : public OrderingService {
  public:
-  LocalSequencer(Storage& storage, std::size_t conflict_index_size)
+  // `manager` is used only after its construction.
+  LocalSequencer(Storage& storage, TransactionManager* manager, std::size_t conflict_index_size)
       : storage_(storage),
+        manager_(manager),
         conflict_index_size_(conflict_index_size),
         index_({}, conflict_index_size) {
+    locks_.set_members({{local_boot, "local"}});
     advance_clock({});
   }
 
@@ -52,14 +58,37 @@ class LocalSequencer final : public OrderingService {
   Outcome order_write_set(const WriteSet& write_set, std::string_view retained_read_set = {}) {
     const std::scoped_lock lock(mutex_);
     update_timestamp();
-    const Verdict verdict =
-        write_set.is_staged ? index_.certify(write_set.read_set, {}, state_.timestamp)
-                            : index_.certify_replay(write_set, retained_read_set, state_.timestamp);
+    const std::string_view mutations = write_set.mutations;
+    Verdict verdict = retained_read_set.empty()
+                          ? Verdict{}
+                          : index_.certify_replay(write_set, retained_read_set, state_.timestamp);
     if (verdict.kind == VerdictKind::commit) {
-      return {OutcomeKind::committed, write_set.is_staged ? append_staged_entry(write_set.mutations)
-                                                          : append_entry(write_set.mutations)};
+      verdict = locks_.decide_commit(
+          index_, write_set.read_set, write_set.is_staged ? "" : mutations,
+          write_set.is_staged ? decode_staged_spans(mutations) : KeyIntervalSet(),
+          state_.timestamp);
+    }
+    if (verdict.kind == VerdictKind::commit) {
+      const SequenceNumber entry =
+          write_set.is_staged ? append_staged_entry(mutations) : append_entry(mutations);
+      apply_lock_effects();
+      return {OutcomeKind::committed, entry};
     }
     return {to_outcome_kind(verdict.kind), append_entry({}), verdict};
+  }
+  void order_lock_command(std::string_view payload) {
+    const std::scoped_lock lock(mutex_);
+    if (!timer_thread_) {
+      timer_thread_.emplace("lock-timer");
+      expire_locks();
+    }
+    locks_.execute_command(payload, local_boot, index_);
+    apply_lock_effects();
+  }
+  void stop_timer() {
+    if (timer_thread_) {
+      timer_thread_->stop();
+    }
   }
   SequenceNumber advance_clock(Duration duration) {
     const std::scoped_lock lock(mutex_);
@@ -74,6 +103,20 @@ class LocalSequencer final : public OrderingService {
   }
 
  private:
+  static constexpr BootId local_boot{1};
+
+  // There is no later epoch, so no lock is stored.
+  void apply_lock_effects() {
+    if (locks_.has_effects()) {
+      manager_->handle_marker(locks_.take_effects().report);
+    }
+  }
+  void expire_locks() {
+    const std::scoped_lock lock(mutex_);
+    locks_.advance_clock(SystemClock().get_monotonic_time());
+    apply_lock_effects();
+    timer_thread_.value().post_after(std::chrono::milliseconds(10), [this] { expire_locks(); });
+  }
   void update_timestamp() {
     state_.timestamp = std::max(state_.timestamp, SystemClock().get_wall_time() + clock_offset_);
   }
@@ -99,20 +142,23 @@ class LocalSequencer final : public OrderingService {
   }
 
   Storage& storage_;
+  TransactionManager* manager_;
   const std::size_t conflict_index_size_;
-  mutable std::mutex mutex_;
+  // The handler of a marker may submit.
+  mutable std::recursive_mutex mutex_;
   ConflictIndex index_;
+  LockService locks_{{}};
   StorageState state_;
   Duration clock_offset_{0};
   std::uint64_t submission_count_ = 0;
   std::map<std::uint64_t, OutcomeCallback> callbacks_;
+  std::optional<WorkerThread> timer_thread_;
 };
 
 class LocalChannel final : public CommitChannel {
  public:
-  // `manager` is used only after its construction.
-  LocalChannel(std::shared_ptr<LocalSequencer> sequencer, TransactionManager* manager)
-      : sequencer_(std::move(sequencer)), manager_(manager) {}
+  explicit LocalChannel(std::shared_ptr<LocalSequencer> sequencer)
+      : sequencer_(std::move(sequencer)) {}
 
   [[nodiscard]] NodeState get_state() const override { return NodeState::synced; }
   [[nodiscard]] bool can_serve_stale_reads() const override { return false; }
@@ -124,7 +170,7 @@ class LocalChannel final : public CommitChannel {
                            SharedBytes(std::move(request))}});
   }
   void submit_marker(std::string payload, OutcomeCallback callback) override {
-    manager_->handle_marker(payload);
+    sequencer_->order_lock_command(payload);
     submit_barrier(std::move(callback));
   }
   void submit_barrier(OutcomeCallback callback) override {
@@ -140,7 +186,6 @@ class LocalChannel final : public CommitChannel {
 
  private:
   std::shared_ptr<LocalSequencer> sequencer_;
-  TransactionManager* manager_;
   ForwardedRequestHandler handler_;
 };
 
@@ -148,8 +193,9 @@ class LocalChannel final : public CommitChannel {
 
 struct LocalDatabase::State {
   explicit State(std::size_t conflict_index_size)
-      : sequencer(std::make_shared<LocalSequencer>(*storage, conflict_index_size)),
-        manager(std::make_unique<LocalChannel>(sequencer, &manager), *storage) {}
+      : sequencer(std::make_shared<LocalSequencer>(*storage, &manager, conflict_index_size)),
+        manager(std::make_unique<LocalChannel>(sequencer), *storage) {}
+  ~State() { sequencer->stop_timer(); }
 
   std::unique_ptr<Storage> storage = make_memory_storage();
   std::shared_ptr<LocalSequencer> sequencer;

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "certification/key_interval_set.h"
+#include "locking/lock_service.h"
 #include "support/local_database.h"
 #include "support/memory_storage.h"
 #include "transaction/commit_channel.h"
@@ -53,8 +54,8 @@ class ContendedChannel final : public CommitChannel {
     } else if (overtake_fragments) {
       overtake_fragments(++fragment_submission_count);
     }
-    Verdict verdict =
-        index_.certify(write_set.read_set, write_set.is_staged ? "" : write_set.mutations, {});
+    Verdict verdict = locks_.decide_commit(index_, write_set.read_set,
+                                           write_set.is_staged ? "" : write_set.mutations, {}, {});
     if (verdict.kind != VerdictKind::commit) {
       callback({verdict.kind == VerdictKind::conflict ? OutcomeKind::conflict
                                                       : OutcomeKind::snapshot_too_old,
@@ -66,8 +67,10 @@ class ContendedChannel final : public CommitChannel {
       callback({OutcomeKind::committed, append_commit(write_set.mutations)});
     }
   }
-  void submit_marker(std::string, OutcomeCallback callback) override {
+  void submit_marker(std::string payload, OutcomeCallback callback) override {
     ++marker_count;
+    locks_.execute_command(payload, BootId{1}, index_);
+    handle_marker(locks_.take_effects().report);
     callback({OutcomeKind::committed, append_commit({})});
   }
   void submit_forwarded_request(std::string, OutcomeCallback) override { ADD_FAILURE(); }
@@ -82,6 +85,7 @@ class ContendedChannel final : public CommitChannel {
 
   std::function<void(int submission_number)> overtake;
   std::function<void(int submission_number)> overtake_fragments;
+  std::function<void(std::string_view)> handle_marker;
   int submission_count = 0;
   int fragment_submission_count = 0;
   int marker_count = 0;
@@ -104,6 +108,7 @@ class ContendedChannel final : public CommitChannel {
   std::vector<SharedBytes> log_;
   mutable std::map<SequenceNumber, std::vector<StagedMutations>> staged_commits_;
   ConflictIndex index_{{}, index_size};
+  LockService locks_{{}};
 };
 
 class LargeTransactionTest : public testing::Test {
@@ -234,7 +239,8 @@ TEST_P(InterleavedStagedCommitTest, BlockOfSeveralFragmentsIsNotJudgedByItsFirst
 
 INSTANTIATE_TEST_SUITE_P(FragmentsPrecedeSnapshot, InterleavedStagedCommitTest, testing::Bool());
 
-TEST_F(LargeTransactionTest, ReservesItsRangesAgainstSteadyWritesBetweenItsKeys) {
+TEST_F(LargeTransactionTest, LocksItsRangesAgainstSteadyWritesBetweenItsKeys) {
+  channel->handle_marker = [&](std::string_view payload) { manager.handle_marker(payload); };
   channel->overtake = [&](int) {
     if (channel->marker_count == 0) {
       channel->append_mutation_entry({.key = "row000001"});
@@ -242,7 +248,7 @@ TEST_F(LargeTransactionTest, ReservesItsRangesAgainstSteadyWritesBetweenItsKeys)
   };
   begin_load(60'000, max_direct_mutations_size / 60'000).commit();
   EXPECT_EQ(channel->submission_count, 4);
-  EXPECT_EQ(channel->marker_count, 2);
+  EXPECT_EQ(channel->marker_count, 1);
 }
 
 TEST_F(LargeTransactionTest, LoserRemovesItsFragments) {

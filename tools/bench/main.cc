@@ -9,6 +9,7 @@
 
 #include "bench/checker.h"
 #include "bench/client_group.h"
+#include "bench/job_queue.h"
 #include "bench/loader.h"
 #include "bench/report.h"
 #include "bench/runner.h"
@@ -83,8 +84,9 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
                     {{"evening-sort", Workload::evening_sort},
                      {"scan", Workload::scan},
                      {"trailer-sort", Workload::trailer_sort},
-                     {"hot-row", Workload::hot_row}},
-                    "The full mix, scans alone or in blocks, or increments of one row")
+                     {"hot-row", Workload::hot_row},
+                     {"job-queue", Workload::job_queue}},
+                    "The full mix, scans alone or in blocks, increments of one row, or a job queue")
       ->required();
   auto* servers = app.add_option_group("Servers");
   servers->add_option("--directory", arguments.directory, "A cluster made by `quorate dev up`");
@@ -172,6 +174,9 @@ void complete_options(const CLI::App& app, Arguments& arguments) {
     options.retention = std::chrono::seconds(
         std::max(std::llround(event_count / scan_share / options.writes_per_second), 2LL));
   }
+  if (options.workload == Workload::job_queue && app.count("--connections") == 0) {
+    options.connection_count = 30;
+  }
   if (arguments.nodes.empty()) {
     read_endpoints_file(arguments.directory.empty() ? arguments.endpoints_file
                                                     : arguments.directory + "/endpoints.json",
@@ -181,7 +186,8 @@ void complete_options(const CLI::App& app, Arguments& arguments) {
     options.endpoints.push_back(parse_endpoint(node));
   }
   const std::size_t node_count = options.count_active_nodes();
-  if (node_count == 0 || options.connection_count < node_count) {
+  if (node_count == 0 ||
+      (options.connection_count < node_count && options.workload != Workload::job_queue)) {
     throw std::invalid_argument(fmt::format("--connections={} must cover each of {} nodes",
                                             options.connection_count, node_count));
   }
@@ -216,6 +222,10 @@ int run_benchmark(Arguments& arguments) {
   const std::unique_ptr<Backend> backend = options.protocol == Protocol::mariadb
                                                ? make_mariadb_backend(options)
                                                : make_postgres_backend(options);
+  const ReportFormat format = arguments.prints_json ? ReportFormat::json : ReportFormat::table;
+  if (options.workload == Workload::job_queue) {
+    return run_job_queue(options, *backend, format) ? 0 : 1;
+  }
   Ledger ledger(options);
   if (is_coordinator && !arguments.skips_load) {
     load_tables(options, *backend);
@@ -237,8 +247,7 @@ int run_benchmark(Arguments& arguments) {
   } catch (const std::runtime_error& error) {
     ledger.record_violation(fmt::format("the check did not finish: {}", error.what()));
   }
-  fmt::print("{}", format_report(options, run, checks, ledger,
-                                 arguments.prints_json ? ReportFormat::json : ReportFormat::table));
+  fmt::print("{}", format_report(options, run, checks, ledger, format));
   return ledger.get_violation_count() == 0 ? 0 : 1;
 }
 

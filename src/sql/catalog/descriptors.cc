@@ -73,6 +73,12 @@ std::vector<Oid> Relation::list_pending_oids() const {
   return oids;
 }
 
+bool Relation::has_provisional_index(Oid index_oid) const {
+  const Index* index = find_index(index_oid);
+  return index != nullptr && !index->is_ready &&
+         index->name == Index::make_provisional_name(index_oid);
+}
+
 bool Relation::reads_column(Oid relation_oid, ColumnIndex column) const {
   return std::ranges::any_of(view_dependencies, [&](const ViewDependency& dependency) {
     return dependency.relation_oid == relation_oid &&

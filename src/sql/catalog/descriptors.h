@@ -139,6 +139,10 @@ struct Index {
   bool is_ready = true;
   std::string comment;
 
+  // Marks a pending index that only the commit of a block may complete.
+  [[nodiscard]] static std::string make_provisional_name(Oid oid) {
+    return "quorate_provisional_index_" + std::to_string(oid);
+  }
   void serialize(auto& archive) {
     archive(oid, name, storage_id, next_storage_id, keys, predicate, is_unique, has_distinct_nulls,
             is_ready, comment);
@@ -305,6 +309,7 @@ struct Relation {
   // The indexes, constraints and column rewrite whose online scan has not finished, and the table
   // itself while it is being reclustered by a complete primary key.
   [[nodiscard]] std::vector<Oid> list_pending_oids() const;
+  [[nodiscard]] bool has_provisional_index(Oid index_oid) const;
   // Whether this view reads the column of another relation.
   [[nodiscard]] bool reads_column(Oid relation_oid, ColumnIndex column) const;
   // "table", "view" or "sequence", for messages.

@@ -1,5 +1,7 @@
 #include "sql/catalog/schema_session.h"
 
+#include <spdlog/spdlog.h>
+
 #include "sql/catalog/privileges.h"
 #include "sql/types/text.h"
 #include "transaction/transaction.h"
@@ -72,6 +74,17 @@ void SchemaSession::finish_commit() {
   finish_rollback();
   for (const auto& task : tasks) {
     task(context_);
+  }
+}
+
+void SchemaSession::run_cleanup_tasks() {
+  for (; !cleanup_tasks_.empty(); cleanup_tasks_.pop_back()) {
+    try {
+      cleanup_tasks_.back()();
+    } catch (const std::exception& error) {
+      spdlog::warn("the cleanup of a schema change was postponed: error={:?}",
+                   std::string_view(error.what()));
+    }
   }
 }
 

@@ -84,6 +84,10 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
 
   void defer_check(DeferredCheck check);
   void add_post_commit_task(std::function<void(StatementContext&)> task);
+  // For work after the transaction has ended, either way, and released its locks. ChangeSupervisor
+  // does it instead if the session ends first or the node cannot commit.
+  void add_cleanup_task(std::function<void()> task) { cleanup_tasks_.push_back(std::move(task)); }
+  void run_cleanup_tasks();
 
   // By counter_id, for each sequence that the transaction has used: the count of setval calls that
   // its values must reflect.
@@ -104,6 +108,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   std::vector<std::shared_ptr<const Catalog>> replaced_catalogs_;
   std::vector<DeferredCheck> deferred_checks_;
   TaskList post_commit_tasks_;
+  std::vector<std::function<void()>> cleanup_tasks_;
 };
 
 }  // namespace quorate::sql

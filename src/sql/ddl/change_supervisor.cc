@@ -5,6 +5,7 @@
 #include "common/random.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/provisional_index.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -55,6 +56,10 @@ void ChangeSupervisor::resume_stalled_changes(std::map<Oid, std::string>& positi
     const std::shared_ptr<const Catalog> catalog = service_.get_catalog(transaction);
     for (const auto& [table_oid, table] : catalog->get_relations()) {
       for (const Oid oid : table->list_pending_oids()) {
+        if (table->has_provisional_index(oid)) {
+          drop_abandoned_index(service_, table_oid, oid);
+          continue;
+        }
         std::string& position = positions[oid];
         for (Cursor cursor = transaction.scan_prefix(make_progress_key(oid)); cursor.next();) {
           position += cursor.get_value();

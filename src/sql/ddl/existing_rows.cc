@@ -8,6 +8,7 @@
 #include "sql/table/index_entry.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/row_writer.h"
+#include "sql/table/table_lock.h"
 #include "sql/table/violations.h"
 
 namespace quorate::sql {
@@ -25,6 +26,10 @@ ReadMode get_read_mode(const ScanStep& step) {
 std::optional<std::string> scan_rows(StatementContext& context, const Relation& table,
                                      std::span<const ColumnIndex> needed_columns,
                                      const ScanStep& step, RowVisitor visitor) {
+  // Otherwise any write to the table before the commit would abort the change.
+  if (!step.online_range && measure_table(context, table, 0) > 0) {
+    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
+  }
   const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
   const std::string prefix_end = get_prefix_end(prefix);
   Cursor cursor =

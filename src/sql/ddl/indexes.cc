@@ -2,6 +2,7 @@
 
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/provisional_index.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
@@ -97,7 +98,9 @@ void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constr
   const Oid index_oid = ddl.editor.allocate_oid();
   index.oid = index_oid;
   index.storage_id = ddl.editor.allocate_storage_id();
-  index.is_ready = false;
+  const bool is_built =
+      !constraint && try_build_provisional_index(ddl, ddl.catalog.get_relation(table_oid), index);
+  index.is_ready = is_built;
   const Relation& table = ddl.editor.edit_relation(table_oid, [&](Relation& edited) {
     edited.indexes.push_back(std::move(index));
     if (constraint) {
@@ -108,7 +111,7 @@ void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constr
       mark_complete(edited, index_oid);
     }
   });
-  if (table.indexes.size() > 1) {
+  if (table.indexes.size() > 1 && !is_built) {
     complete_pending_change(ddl, table_oid, index_oid);
   }
 }

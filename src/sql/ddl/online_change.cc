@@ -210,7 +210,10 @@ class OnlineChange {
     if (!indexes.empty()) {
       scan_next_rows(table, indexes[0], partitions[indexes[0]]);
     }
-    if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
+    if (table.has_provisional_index(pending_oid_)) {
+      // Only a later step knows that the last rows have committed.
+      state_ = indexes.empty() ? State::complete : State::pending;
+    } else if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
       CatalogEditor editor(context_);
       store_completed_change(editor, table_oid_, pending_oid_);
       editor.finish();

@@ -13,7 +13,7 @@
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
-#include "sql/table/row_codec.h"
+#include "sql/table/table_lock.h"
 
 namespace quorate::sql {
 namespace {
@@ -81,28 +81,24 @@ std::string execute_vacuum(const PgQuery__VacuumStmt& statement, StatementContex
   return statement.is_vacuumcmd != 0 ? "VACUUM" : "ANALYZE";
 }
 
-// Nothing blocks. A mode that would exclude writers certifies the whole table instead, so the
-// transaction commits only if no other has written to the table since its snapshot.
 void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& context,
                  const UtilityOptions& options) {
-  constexpr int access_share_mode = 1;
-  constexpr int share_mode = 5;
   if (options.is_only_statement) {
     throw_sql_error(SqlState::no_active_sql_transaction,
                     "LOCK TABLE can only be used in transaction blocks");
   }
+  const auto mode = static_cast<LockMode>(statement.mode - 1);
   for (const Node* node : QUORATE_NODES(statement, relations)) {
     const Relation& table =
         context.catalog->resolve_relation(get_name(*node->range_var), context.search_path);
     require_privilege(*context.catalog, context.role_oid, table,
-                      statement.mode == access_share_mode ? Privilege::select : Privilege::update);
-    context.transaction->certify_key(make_descriptor_key(table.oid));
-    if (statement.mode >= share_mode) {
+                      mode == LockMode::access_share ? Privilege::select : Privilege::update);
+    // The snapshot already keeps the table readable, so pg_dump pays no round trip per table.
+    if (mode != LockMode::access_share) {
       require_relation_kind(table, RelationKind::table);
-      const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
-      context.transaction->certify_range({prefix, get_prefix_end(prefix)});
       context.transaction->require_certification();
-      context.transaction->certify_later_queries();
+      lock_table(*context.transaction, table, mode,
+                 statement.nowait != 0 ? LockWaitPolicy::no_wait : LockWaitPolicy::wait);
     }
   }
 }

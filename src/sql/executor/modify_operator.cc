@@ -117,7 +117,7 @@ class ModifyOperator final : public Operator {
               "constrained values.");
     }
     if (!is_applicable(action)) {
-      lock_row(*instance.get_context().transaction, *modify_.table, old_row_);
+      certify_row(*instance.get_context().transaction, *modify_.table, old_row_);
       return false;
     }
     // The assignments read the new row as EXCLUDED, so it is replaced only after all of them.

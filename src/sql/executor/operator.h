@@ -83,6 +83,7 @@ OperatorPtr make_lookup_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_aggregate_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_sort_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_window_operator(const PlanNode& node, PlanInstance& instance);
+OperatorPtr make_lock_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_modify_operator(const PlanNode& node, PlanInstance& instance);
 // SetOperationNode, WorkTableScanNode and CommonTableScanNode.
 OperatorPtr make_set_operator(const PlanNode& node, PlanInstance& instance);

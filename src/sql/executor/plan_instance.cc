@@ -7,6 +7,7 @@
 #include "sql/executor/explain.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/table/row_writer.h"
+#include "transaction/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -148,6 +149,37 @@ std::uint64_t PlanInstance::get_row_count() const {
 }
 
 void PlanInstance::run_to_completion() {
+  Transaction& transaction = *context_->transaction;
+  TransactionLocks& locks = transaction.get_locks();
+  if (!target_slots.empty() && !context_->is_snapshot_current) {
+    context_->is_snapshot_current = locks.try_refresh_snapshot();
+  }
+  while (true) {
+    try {
+      run_once();
+      break;
+    } catch (const StatementRestart&) {
+      reset_operators();
+    }
+    locks.restart_statement();
+    modified_row_count = 0;
+  }
+  locks.release_unused_locks();
+  if (context_->is_in_block && std::exchange(context_->has_unconfirmed_answer, false) &&
+      !context_->is_snapshot_current) {
+    transaction.confirm_reads();
+  }
+}
+
+void PlanInstance::require_current_snapshot() const {
+  if (!context_->is_snapshot_current) {
+    context_->transaction->wait_for_barrier();
+    context_->is_snapshot_current = true;
+    throw StatementRestart();
+  }
+}
+
+void PlanInstance::run_once() {
   const bool keeps_rows =
       !body_.explain && (body_.command == CommandKind::select || !output_values_.empty());
   for (root_->open(); root_->next();) {
@@ -164,9 +196,6 @@ void PlanInstance::run_to_completion() {
   }
   for (RowWriter* writer : row_writers_) {
     writer->finish_statement();
-  }
-  if (context_->is_in_block && std::exchange(context_->has_unconfirmed_answer, false)) {
-    context_->transaction->confirm_reads();
   }
 }
 
@@ -188,6 +217,16 @@ const ValueSet& PlanInstance::get_element_set(std::uint32_t cache_index,
 }
 
 void PlanInstance::reset() {
+  reset_operators();
+  for (std::vector<Value>* values : {&slots_, &parameters_, &output_values_}) {
+    for (Value& value : *values) {
+      value = Value();
+    }
+  }
+  memory.close();
+}
+
+void PlanInstance::reset_operators() {
   row_writers_.clear();
   for (const OperatorPtr& plan_operator : operators_) {
     plan_operator->reset();
@@ -202,17 +241,11 @@ void PlanInstance::reset() {
       store->reset();
     }
   }
-  for (std::vector<Value>* values : {&slots_, &parameters_, &output_values_}) {
-    for (Value& value : *values) {
-      value = Value();
-    }
-  }
   std::ranges::fill(cached_values_, std::nullopt);
   if (!element_sets_.empty()) {
     element_sets_.clear();
   }
   buffered_rows_.clear();
-  memory.close();
 }
 
 }  // namespace quorate::sql

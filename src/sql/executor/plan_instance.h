@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <exception>
 #include <memory>
 #include <optional>
 #include <span>
@@ -31,6 +32,10 @@ struct NodeStatistics {
   std::chrono::nanoseconds elapsed_time{};
 };
 using PlanStatistics = absl::node_hash_map<const PlanNode*, NodeStatistics>;
+
+// Thrown by an operator whose rows have turned out to be stale. The plan then runs again on a later
+// snapshot. A plan that locks has returned no row by then.
+struct StatementRestart : std::exception {};
 
 // The operators and slots that run one plan, one execution at a time. Not thread-safe.
 class PlanInstance {
@@ -67,12 +72,16 @@ class PlanInstance {
                                                 std::span<const Value> elements);
   // Its foreign keys are checked when all of the statement's writes are done.
   void add_row_writer(RowWriter& writer) { row_writers_.push_back(&writer); }
+  // Throws StatementRestart unless the snapshot includes every commit from before the statement.
+  void require_current_snapshot() const;
 
   Frame frame;
   MemoryAccount memory;
   PlanAuthorization authorization;
   // The first slots of the tables whose rows the plan updates, deletes or locks.
   std::vector<Slot> target_slots;
+  // Those among them that are read with SKIP LOCKED.
+  std::vector<Slot> skip_locked_slots;
   // Rows read from storage, with seeks weighted by their cost.
   std::uint64_t storage_work = 0;
   // Rows that the top-level statement has changed.
@@ -85,6 +94,8 @@ class PlanInstance {
 
   // Runs the plan to its end, and buffers the result unless it is being explained.
   void run_to_completion();
+  void run_once();
+  void reset_operators();
   void buffer_explanation();
 
   const PlanBody& body_;

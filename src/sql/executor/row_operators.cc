@@ -315,39 +315,6 @@ class SetFunctionOperator final : public UnaryOperator<SetFunctionNode> {
   std::int64_t row_number_ = 0;
 };
 
-class LockOperator final : public UnaryOperator<LockNode> {
- public:
-  LockOperator(const PlanNode& node, PlanInstance& plan_instance)
-      : UnaryOperator(node, plan_instance) {
-    for (const auto& table : details.tables) {
-      instance.target_slots.push_back(table->first_slot);
-    }
-  }
-
-  void open() override {
-    has_locked_row_ = false;
-    input.open();
-  }
-
-  bool next() override {
-    StatementContext& context = instance.get_context();
-    if (!input.next()) {
-      context.has_unconfirmed_answer |= !has_locked_row_;
-      return false;
-    }
-    for (const auto& table : details.tables) {
-      lock_row(*context.transaction, *table->relation,
-               {frame.slots + table->first_slot, table->relation->columns.size()});
-    }
-    context.transaction->certify_later_queries();
-    has_locked_row_ = true;
-    return true;
-  }
-
- private:
-  bool has_locked_row_ = false;
-};
-
 }  // namespace
 
 OperatorPtr make_row_operator(const PlanNode& node, PlanInstance& instance) {
@@ -370,7 +337,7 @@ OperatorPtr make_row_operator(const PlanNode& node, PlanInstance& instance) {
           [&](const UniqueNode&) { return create(std::type_identity<UniqueOperator>()); },
           [&](const LimitNode&) { return create(std::type_identity<LimitOperator>()); },
           [&](const SetFunctionNode&) { return create(std::type_identity<SetFunctionOperator>()); },
-          [&](const LockNode&) { return create(std::type_identity<LockOperator>()); },
+          [&](const LockNode&) { return make_lock_operator(node, instance); },
           [&](const auto&) -> OperatorPtr {
             QUORATE_UNREACHABLE("node type {} has its own factory", node.details.index());
           },

@@ -190,6 +190,9 @@ class IndexScanOperator final : public Operator {
   }
 
   [[nodiscard]] ReadIntent get_read_intent() const {
+    if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0) {
+      return ReadIntent::uncertified;
+    }
     return instance.get_context().is_snapshot_current && is_target() ? ReadIntent::search
                                                                      : ReadIntent::plain;
   }

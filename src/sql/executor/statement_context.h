@@ -50,6 +50,7 @@ struct StatementContext {
   bool is_read_only = false;
   // The client sees the results before the commit.
   bool is_in_block = false;
+  bool has_savepoints = false;
   // The snapshot includes every commit that was acknowledged before the statement began.
   bool is_snapshot_current = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.

@@ -105,14 +105,14 @@ Binder::FromItem Binder::bind_relation(const PgQuery__RangeVar& range) {
   if (!item) {
     const Relation& relation = resolve_relation(range);
     require_relation_privilege(relation, Privilege::select);
-    const bool is_locked = scope_->is_locked(alias);
-    if (is_locked) {
+    const std::optional<RowLockClause> lock_clause = scope_->find_lock_clause(alias);
+    if (lock_clause) {
       require_relation_privilege(relation, Privilege::update);
     }
     item = relation.kind == RelationKind::view ? bind_view(relation, alias)
                                                : make_table_scan(relation, alias);
-    if (is_locked && relation.kind == RelationKind::table) {
-      scope_->locked_tables.push_back(item->entries[0].table);
+    if (lock_clause && relation.kind == RelationKind::table) {
+      scope_->locked_tables.push_back({item->entries[0].table, *lock_clause});
     }
   }
   apply_alias(item->entries[0], range.alias);
@@ -200,9 +200,9 @@ Binder::OpenView::OpenView(Binder& binder, const Relation& view)
 }
 
 Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias) {
-  const bool is_locked = scope_->is_locked(alias);
+  const std::optional<RowLockClause> lock_clause = scope_->find_lock_clause(alias);
   const OpenView open_view(*this, view);
-  BoundQuery query = bind_query(open_view.get_query(), {.inherits_lock = is_locked});
+  BoundQuery query = bind_query(open_view.get_query(), {.inherited_lock = lock_clause});
   convert_view_columns(query.columns, view);
   FromItem item = make_derived_table(std::move(query), alias);
   item.entries[0].relation = &view;
@@ -239,7 +239,8 @@ Binder::FromItem Binder::bind_from_subquery(const PgQuery__RangeSubselect& range
   const std::string_view alias = get_alias(range.alias, "unnamed_subquery");
   const ScopedAssignment hidden(scope_->hides_entries, range.lateral == 0);
   FromItem item = make_derived_table(
-      bind_query(*range.subquery->select_stmt, {.inherits_lock = scope_->is_locked(alias)}), alias);
+      bind_query(*range.subquery->select_stmt, {.inherited_lock = scope_->find_lock_clause(alias)}),
+      alias);
   item.entries[0].is_subquery = true;
   apply_alias(item.entries[0], range.alias);
   return item;
@@ -462,7 +463,7 @@ std::vector<ScopeColumn> Binder::merge_join_columns(const PgQuery__JoinExpr& joi
 }
 
 void Binder::mark_nullable_side(FromItem& side) {
-  for (const auto& table : scope_->locked_tables) {
+  for (const auto& [table, clause] : scope_->locked_tables) {
     if (side.node->produced_slots.contains(table->first_slot)) {
       throw SqlError(SqlState::feature_not_supported,
                      "FOR UPDATE cannot be applied to the nullable side of an outer join");

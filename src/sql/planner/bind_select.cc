@@ -23,7 +23,7 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
   const NestedScope nested_scope(*this, scope_);
   Scope& scope = *scope_;
   scope.locking_clauses = QUORATE_NODES(select, locking_clause);
-  scope.inherits_lock = options.inherits_lock;
+  scope.inherited_lock = options.inherited_lock;
   scope.window_definitions = QUORATE_NODES(select, window_clause);
   bind_with_clause(select.with_clause);
 
@@ -319,7 +319,7 @@ PlanNodePtr Binder::add_distinct(PlanNodePtr input, std::span<ScopeColumn> colum
 
 PlanNodePtr Binder::add_lock(PlanNodePtr input, const PgQuery__SelectStmt& select,
                              bool is_grouped) {
-  if (scope_->locking_clauses.empty() && !scope_->inherits_lock) {
+  if (scope_->locking_clauses.empty() && !scope_->inherited_lock) {
     return input;
   }
   const std::string_view obstacle = is_set_operation(select)       ? "UNION/INTERSECT/EXCEPT"

@@ -27,7 +27,7 @@ inline constexpr std::size_t max_grouping_set_count = 4096;
 struct QueryOptions {
   // Leaves untyped literals and parameters in the select list for the consumer to convert.
   bool keeps_unknown_types = false;
-  bool inherits_lock = false;
+  std::optional<RowLockClause> inherited_lock;
 };
 
 // Resolves the names and types of one statement, and builds its unoptimized tree. The methods are

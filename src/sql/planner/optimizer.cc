@@ -354,6 +354,7 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
   Request child_request = request;
   child_request.bound_slot.reset();
   double row_count_factor = 1;
+  NodeDetails details = node.details;
   std::visit(
       Overloaded{
           [&](const UniqueNode& unique) { passing_slots = collect_plain_slots(unique.keys); },
@@ -370,9 +371,14 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
             });
             row_count_factor = has_set ? assumed_function_row_count : 1;
           },
-          [&](const LockNode&) {
+          [&](const LockNode& lock) {
             passing_slots = child->produced_slots;
-            child_request.bound_slot = request.bound_slot;
+            std::get<LockNode>(details).bound_slot = request.bound_slot;
+            if (std::ranges::none_of(lock.tables, [](const LockedTable& locked) {
+                  return locked.clause.policy == LockWaitPolicy::skip_locked;
+                })) {
+              child_request.bound_slot = request.bound_slot;
+            }
           },
           [&](const auto&) { child_request = {}; },
       },
@@ -388,7 +394,7 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
   Estimate estimate = input.node->estimate;
   estimate.row_count = scale_row_count(estimate.row_count, row_count_factor);
   estimate.cost += estimate.row_count;
-  return {add_filter(make_node(node.details, {input.node}, estimate), std::move(conditions)),
+  return {add_filter(make_node(std::move(details), {input.node}, estimate), std::move(conditions)),
           input.is_ordered};
 }
 

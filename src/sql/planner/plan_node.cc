@@ -180,7 +180,7 @@ SlotSet collect_read_slots(const NodeDetails& details) {
                    }
                  },
                  [&](const LockNode& node) {
-                   for (const auto& table : node.tables) {
+                   for (const auto& [table, clause] : node.tables) {
                      for (const IndexKey& key : table->relation->get_clustered_index().keys) {
                        slots.insert(table->first_slot + *key.column);
                      }

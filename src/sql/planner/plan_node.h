@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "locking/lock_mode.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/planner/expression.h"
 #include "sql/planner/plan.h"
@@ -46,6 +47,17 @@ struct TableReference {
   std::vector<BoundIndex> indexes;
 
   [[nodiscard]] SlotSet get_slots() const;
+};
+
+// FOR UPDATE or one of its relatives.
+struct RowLockClause {
+  LockMode mode = LockMode::row_share;
+  LockWaitPolicy policy = LockWaitPolicy::wait;
+};
+
+struct LockedTable {
+  std::shared_ptr<const TableReference> table;
+  RowLockClause clause;
 };
 
 // Yields one row without columns.
@@ -286,7 +298,9 @@ struct SetFunctionNode {
 
 // FOR UPDATE and FOR SHARE.
 struct LockNode {
-  std::vector<std::shared_ptr<const TableReference>> tables;
+  std::vector<LockedTable> tables;
+  // See LimitNode.
+  std::optional<Slot> bound_slot;
 };
 
 struct ModifyAction {

@@ -1,6 +1,7 @@
 #include "sql/planner/scope.h"
 
 #include <algorithm>
+#include <array>
 
 namespace quorate::sql {
 namespace {
@@ -26,13 +27,26 @@ bool PendingSetFunction::is_read_by(const SlotSet& slots) const {
   });
 }
 
-bool Scope::is_locked(std::string_view alias) const {
-  return inherits_lock || std::ranges::any_of(locking_clauses, [&](const Node* node) {
-           const NodeList relations = QUORATE_NODES(*node->locking_clause, locked_rels);
-           return relations.empty() || std::ranges::any_of(relations, [&](const Node* relation) {
-                    return alias == relation->range_var->relname;
-                  });
-         });
+// Of several clauses for one table, the strongest mode and policy apply.
+std::optional<RowLockClause> Scope::find_lock_clause(std::string_view alias) const {
+  constexpr std::array modes = {LockMode::row_share, LockMode::share, LockMode::share_row_exclusive,
+                                LockMode::exclusive};
+  std::optional<RowLockClause> result = inherited_lock;
+  for (const Node* node : locking_clauses) {
+    const PgQuery__LockingClause& clause = *node->locking_clause;
+    const NodeList relations = QUORATE_NODES(clause, locked_rels);
+    if (relations.empty() || std::ranges::any_of(relations, [&](const Node* relation) {
+          return alias == relation->range_var->relname;
+        })) {
+      const RowLockClause previous = result.value_or(RowLockClause{});
+      const LockMode mode =
+          modes.at(clause.strength - PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORKEYSHARE);
+      const auto policy = static_cast<LockWaitPolicy>(clause.wait_policy -
+                                                      PG_QUERY__LOCK_WAIT_POLICY__LockWaitBlock);
+      result = {std::max(previous.mode, mode), std::max(previous.policy, policy)};
+    }
+  }
+  return result;
 }
 
 SlotSet Scope::collect_aggregate_slots() const {

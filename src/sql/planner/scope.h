@@ -103,12 +103,12 @@ struct Scope {
 
   NodeList locking_clauses;
   // FOR UPDATE of an outer query applies to every table of this one.
-  bool inherits_lock = false;
-  std::vector<std::shared_ptr<const TableReference>> locked_tables;
+  std::optional<RowLockClause> inherited_lock;
+  std::vector<LockedTable> locked_tables;
   bool has_recursive_reference = false;
 
   // Whether FOR UPDATE or FOR SHARE applies to the FROM item `alias`.
-  [[nodiscard]] bool is_locked(std::string_view alias) const;
+  [[nodiscard]] std::optional<RowLockClause> find_lock_clause(std::string_view alias) const;
   [[nodiscard]] SlotSet collect_aggregate_slots() const;
   [[nodiscard]] SlotSet collect_window_slots() const;
   [[nodiscard]] bool reads_set_function(const SlotSet& slots) const;

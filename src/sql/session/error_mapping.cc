@@ -8,6 +8,7 @@
 
 #include "common/codec.h"
 #include "common/mutation.h"
+#include "locking/lock_messages.h"
 #include "sql/table/row_codec.h"
 #include "transaction/errors.h"
 
@@ -29,6 +30,10 @@ SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catal
   error.detail += conflict.winning_sequence_number
                       ? fmt::format(", at sequence number {}.", conflict.winning_sequence_number)
                       : ".";
+  if (conflict.key == lost_lock_key) {
+    error.detail =
+        "A lock of the transaction ended when the sequencer changed or this node was unreachable.";
+  }
   error.hint = "Nothing was written. Retry the transaction.";
   if (conflict.is_key_hot) {
     error.hint +=
@@ -81,6 +86,8 @@ SqlError convert_current_exception(const Catalog& catalog) {
 bool is_current_exception_transaction_error() {
   try {
     throw;
+  } catch (const LockError&) {
+    return false;
   } catch (const TransactionError&) {
     return true;
   } catch (...) {

@@ -11,7 +11,7 @@ namespace quorate::sql {
 // Converts the exception being handled to the error that the client receives.
 [[nodiscard]] SqlError convert_current_exception(const Catalog& catalog);
 
-// Whether the exception being handled is a TransactionError.
+// Whether the exception being handled is a TransactionError that ends the transaction.
 [[nodiscard]] bool is_current_exception_transaction_error();
 
 // The first two characters of the SQLSTATE.

@@ -16,7 +16,7 @@ inline constexpr std::size_t max_prepared_statement_count = 100'000;
 
 struct PreparedStatement {
   StatementPointer statement;
-  // False while its types come from a cached plan that has not been checked against a catalog.
+  // False until the client has seen or used its types.
   bool has_fixed_types = true;
   bool is_from_sql = false;
   WallTime preparation_time;

@@ -170,10 +170,7 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
   SessionState& session = *state_;
   StatementEnvironment& environment = session.environment;
   session.begin_work();
-  // An unnamed statement is usually bound at once, which validates its plan on the transaction's
-  // own snapshot.
-  PreparedStatement prepared{.has_fixed_types = !name.empty(),
-                             .preparation_time = environment.get_evaluation().statement_time};
+  PreparedStatement prepared{.preparation_time = environment.get_evaluation().statement_time};
   try {
     prepared.statement = environment.find_cached_statement(text, parameter_type_hints);
     if (!prepared.statement) {
@@ -198,6 +195,9 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
     }
     throw;
   }
+  // An unnamed statement is usually bound at once, which validates its plan on the transaction's
+  // own snapshot. A write must not fail later because this snapshot lags.
+  prepared.has_fixed_types = !name.empty() && !prepared.statement->is_writing;
   session.prepared_statements.check_new_statement(name, text);
   session.replace_prepared_statement(name, std::move(prepared));
   const auto& statements = session.prepared_statements.get_statements();
@@ -328,6 +328,7 @@ TransactionStatus Session::finish_request() {
   SessionState& session = *state_;
   session.has_multiple_statements = false;
   session.restart_point.forbid_restart();
+  session.transaction.confirm_releases();
   if (session.reported_settings != session.environment.share_settings()) {
     report_changed_settings(session);
   }

@@ -5,6 +5,7 @@
 #include "runtime/fiber.h"
 #include "sql/catalog/privileges.h"
 #include "sql/functions/registry.h"
+#include "sql/session/lock_functions.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
 
@@ -193,10 +194,7 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function(
       "pg_is_in_recovery", {}, types::boolean,
       [](const FunctionCall&) { return Value::from_bool(false); }, volatile_options);
-  // Connection pools call it on release. No function takes an advisory lock.
-  registry.add_function(
-      "pg_advisory_unlock_all", {}, types::void_type,
-      [](const FunctionCall&) { return Value::from_string(""); }, volatile_options);
+  register_lock_functions(registry);
   registry.add_function("pg_stat_statements_reset", {}, types::void_type,
                         reset_statement_statistics, volatile_options);
   registry.add_function("pg_sleep", {types::float8}, types::void_type, sleep_seconds,

@@ -51,7 +51,8 @@ void SessionTransaction::finish_transaction(bool is_committed) {
   is_active_ = false;
 }
 
-Transaction SessionTransaction::take_snapshot(SnapshotRequest request, bool is_retried_by_client) {
+Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
+                                              std::optional<AttemptKind> attempt_kind) {
   const Settings& settings = environment_.get_settings();
   const bool is_serializable = settings.is_serializable_now();
   request.is_fresh = request.is_fresh || rerun_barrier_;
@@ -62,7 +63,8 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request, bool is_r
        .allows_stale_reads = settings.allows_stale_reads && !request.is_fresh,
        .starts_with_write = request.is_for_write,
        .client = &client_,
-       .is_retried_by_client = is_retried_by_client,
+       .session_locks = attempt_kind ? &locks_ : nullptr,
+       .attempt_kind = attempt_kind.value_or(AttemptKind::first),
        .is_replayable =
            is_in_block() ? settings.replays_transactions : settings.retries_implicit_transactions,
        .confirmation_scope = is_in_block() && settings.replays_transactions
@@ -88,17 +90,20 @@ void SessionTransaction::open_snapshot(SnapshotRequest request) {
     discard_snapshot();
   }
   if (!snapshot_) {
-    // A reservation helps only the next local attempt. A forwarded one would never release it.
-    const bool retries_locally = is_in_block() || rerun_barrier_ ||
-                                 !environment_.get_settings().retries_implicit_transactions;
-    snapshot_.emplace(take_snapshot(request, retries_locally));
+    const bool may_client_retry =
+        !is_read_only() &&
+        (is_in_block() ||
+         (request.is_for_write && !environment_.get_settings().retries_implicit_transactions));
+    snapshot_.emplace(take_snapshot(request, may_client_retry ? AttemptKind::client_retriable
+                                             : rerun_barrier_ ? AttemptKind::server_rerun
+                                                              : AttemptKind::first));
     is_snapshot_fresh_ = request.is_fresh;
     has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
   }
-  has_write_statement_ |= request.is_for_write;
-  is_error_confirmed_ = false;
+  record_statement(request.is_for_write);
   snapshot_->begin_command();
   environment_.get_context().is_in_block = is_in_block();
+  environment_.get_context().has_savepoints = has_savepoints();
   environment_.get_context().is_snapshot_current = is_snapshot_fresh_ && !is_in_block();
   environment_.get_context().is_read_only = is_read_only();
   environment_.attach_transaction(*snapshot_);
@@ -149,6 +154,15 @@ void SessionTransaction::discard_snapshot() {
   has_used_snapshot = false;
 }
 
+void SessionTransaction::confirm_releases() {
+  if (locks_.take_unconfirmed_release()) {
+    environment_.get_engine().transaction_manager.wait_for_submissions();
+  }
+  if (!snapshot_) {
+    environment_.get_schema().run_cleanup_tasks();
+  }
+}
+
 void SessionTransaction::invalidate_snapshot(std::exception_ptr error) {
   discard_snapshot();
   snapshot_error_ = std::move(error);
@@ -162,6 +176,7 @@ void SessionTransaction::create_savepoint(std::string_view name, std::uint64_t p
   savepoints_.push_back(
       {.name = std::string(name),
        .write_position = snapshot_ ? snapshot_->create_savepoint() : WritePosition(),
+       .lock_position = snapshot_ ? snapshot_->get_locks().get_position() : 0,
        .settings = environment_.share_settings(),
        .lasting_settings = lasting_settings_ ? lasting_settings_ : environment_.share_settings(),
        .portal_count = portal_count,
@@ -188,6 +203,7 @@ std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) 
   const Savepoint& savepoint = savepoints_.back();
   if (snapshot_) {
     snapshot_->roll_back_to(savepoint.write_position);
+    snapshot_->get_locks().release_locks_after(savepoint.lock_position);
     environment_.attach_transaction(*snapshot_);
   }
   if (initial_settings_) {

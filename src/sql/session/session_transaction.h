@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/session/statement_environment.h"
+#include "transaction/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -59,7 +60,12 @@ class SessionTransaction {
   void open_snapshot(SnapshotRequest request);
   // Returns a snapshot that is not the transaction's, for catalog look-ups.
   [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
-                                          bool is_retried_by_client = false);
+                                          std::optional<AttemptKind> attempt_kind = std::nullopt);
+  // A statement is about to be planned or run on the snapshot.
+  void record_statement(bool is_writing) {
+    has_write_statement_ |= is_writing;
+    is_error_confirmed_ = false;
+  }
   // Both wait, and throw ConflictError if the answer to a write may come from a lagging snapshot.
   // Call the first before the client receives `error`, and the second before it receives results of
   // an implicit transaction ahead of its commit.
@@ -83,6 +89,11 @@ class SessionTransaction {
   // Applies `change` to the settings until the transaction ends or, unless `is_local`, beyond.
   void change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change);
 
+  [[nodiscard]] SessionLocks& get_locks() { return locks_; }
+  // Waits until every node finds the locks free that this session has released, and removes
+  // what they protected.
+  void confirm_releases();
+
   [[nodiscard]] TransactionStatus get_status() const { return status_; }
   [[nodiscard]] bool is_active() const { return is_active_; }
   [[nodiscard]] bool is_in_block() const { return status_ != TransactionStatus::idle; }
@@ -102,6 +113,7 @@ class SessionTransaction {
   struct Savepoint {
     std::string name;
     WritePosition write_position;
+    std::uint64_t lock_position = 0;
     std::shared_ptr<const Settings> settings;
     std::shared_ptr<const Settings> lasting_settings;
     std::uint64_t portal_count = 0;
@@ -121,6 +133,7 @@ class SessionTransaction {
   bool is_error_confirmed_ = false;
   // Set in a rerun. Zero until a barrier is known.
   std::optional<SequenceNumber> rerun_barrier_;
+  SessionLocks locks_;
   std::optional<Transaction> snapshot_;
   std::exception_ptr snapshot_error_;
   // Both are null until the transaction changes a setting. The second applies after a commit.

@@ -6,6 +6,7 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/session/error_mapping.h"
+#include "sql/session/lock_functions.h"
 #include "sql/session/view_values.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/value_io.h"
@@ -135,6 +136,7 @@ std::vector<Relation> make_session_views() {
                           {"key", types::text},
                           {"conflict_count", types::int8}},
                          list_conflicting_keys),
+      make_locks_view(),
   };
 }
 

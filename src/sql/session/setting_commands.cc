@@ -294,6 +294,7 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       }
       session.portals.close_portals_if([](const Portal&) { return true; });
       session.prepared_statements.remove_named_statements();
+      session.transaction.get_locks().unlock_advisory_keys();
       session.environment.get_evaluation().variables.sequences = {};
       session.transaction.change_settings(
           false, [&session](Settings& settings) { settings = *session.startup_settings; });

@@ -183,6 +183,8 @@ std::vector<SettingDefinition> list_effective_settings() {
                                     }})),
       {"statement_timeout", "0", duration, user, "Cancels a statement that runs longer.",
        apply_duration<&Settings::statement_timeout>},
+      {"lock_timeout", "0", duration, user, "Cancels a statement that waits longer for a lock.",
+       apply_duration<&Settings::lock_timeout>},
       {"idle_in_transaction_session_timeout", "0", duration, user,
        "Ends a connection that stays idle this long inside a transaction.",
        apply_duration<&Settings::idle_in_transaction_timeout>},
@@ -253,8 +255,8 @@ std::vector<SettingDefinition> list_constant_settings() {
   };
 }
 
-// None of these can change a result here: there are no locks to wait for, no row policies, stored
-// functions or XML, and every commit is synchronous.
+// None of these can change a result here: deadlocks are found at once, there are no row policies,
+// stored functions or XML, and every commit is synchronous.
 std::vector<SettingDefinition> list_ignored_settings() {
   std::vector<SettingDefinition> definitions{
       set_choices("local|remote_write|remote_apply|on|off",
@@ -263,7 +265,6 @@ std::vector<SettingDefinition> list_ignored_settings() {
       set_choices("auto|force_generic_plan|force_custom_plan",
                   {"plan_cache_mode", "auto", enumeration, user, no_effect}),
       {"lc_messages", "C", text, user, no_effect},
-      {"lock_timeout", "0", duration, user, no_effect},
       {"deadlock_timeout", "1s", duration, user, no_effect},
       {"work_mem", "4MB", memory, user, no_effect},
       {"maintenance_work_mem", "64MB", memory, user, no_effect},

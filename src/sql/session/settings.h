@@ -32,6 +32,7 @@ struct Settings {
   std::size_t statement_memory_limit = std::size_t{256} << 20U;
   // Zero disables a timeout.
   Duration statement_timeout{};
+  Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
   Duration idle_session_timeout{};
   // Negative disables the slow-query log.

@@ -161,14 +161,27 @@ bool StatementMonitor::is_interrupted() const {
 }
 
 void StatementMonitor::throw_interruption() {
+  if (!is_interrupted() && is_abandoned()) {
+    throw ConnectionClosedError();
+  }
   throw SqlError(SqlState::query_canceled, record_->is_cancel_requested.exchange(false)
                                                ? "canceling statement due to user request"
                                                : "canceling statement due to statement timeout");
 }
 
+bool StatementMonitor::is_abandoned() const {
+  return abandonment_timeout_ &&
+         SystemClock().get_monotonic_time() - work_start_time_ >= *abandonment_timeout_;
+}
+
+// As in PostgreSQL, a client has its advisory locks for as long as it has its connection.
+void StatementMonitor::handle_advisory_lock_loss() {
+  spdlog::warn("ending a session that has lost an advisory lock: pid={}", get_process_id());
+  environment_.get_engine().sessions.terminate_session(get_process_id());
+}
+
 void StatementMonitor::throw_if_interrupted() {
-  if (abandonment_timeout_ &&
-      SystemClock().get_monotonic_time() - work_start_time_ >= *abandonment_timeout_) {
+  if (is_abandoned()) {
     throw ConnectionClosedError();
   }
   if (is_interrupted()) {

@@ -42,6 +42,12 @@ class StatementMonitor final : public TransactionClient {
   // These ignore abandon_work(), because a node that shuts down still reports its commits.
   [[nodiscard]] bool is_interrupted() const override;
   [[noreturn]] void throw_interruption() override;
+  [[nodiscard]] bool is_abandoned() const override;
+  [[nodiscard]] Duration get_lock_timeout() const override {
+    return environment_.get_settings().lock_timeout;
+  }
+  [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
+  void handle_advisory_lock_loss() override;
   void abandon_work(Duration grace_period);
   // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;

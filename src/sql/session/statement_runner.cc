@@ -151,6 +151,7 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
                       absl::FunctionRef<void()> action) {
   StatementEnvironment& environment = session.environment;
   if (Transaction* snapshot = session.transaction.find_snapshot()) {
+    session.transaction.record_statement(request.is_for_write);
     environment.attach_transaction(*snapshot);
     action();
     return;

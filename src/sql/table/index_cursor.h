@@ -116,8 +116,8 @@ class IndexCursor {
   std::size_t prefix_size_ = 0;
 };
 
-// FOR UPDATE and FOR SHARE: certifies the row at every isolation level. `row` needs the columns of
+// Certifies the row at every isolation level. `row` needs the columns of
 // the clustered index only.
-void lock_row(Transaction& transaction, const Relation& table, std::span<const Value> row);
+void certify_row(Transaction& transaction, const Relation& table, std::span<const Value> row);
 
 }  // namespace quorate::sql

@@ -1,0 +1,160 @@
+#include "locking/lock_client.h"
+
+#include <utility>
+
+#include "common/codec.h"
+
+namespace quorate {
+
+std::shared_ptr<const LockTicket> LockClient::acquire_lock(LockAcquisition acquisition,
+                                                           StateCallback callback) {
+  auto ticket = std::make_shared<LockTicket>();
+  ticket->number = ++last_number_;
+  acquisition.request.id = {client_id_, ticket->number};
+  {
+    const std::scoped_lock lock(mutex_);
+    requests_[ticket->number] = {acquisition, ticket, std::move(callback)};
+    if (acquisition.policy == LockWaitPolicy::wait) {
+      table_copy_.insert_lock(acquisition.request, back_rank);
+    }
+  }
+  submit_acquisition(acquisition);
+  return ticket;
+}
+
+void LockClient::submit_command(const LockCommand& command,
+                                absl::AnyInvocable<void(bool)> completion) const {
+  submit_(std::string(lock_command_prefix) + encode(command), std::move(completion));
+}
+
+void LockClient::submit_acquisition(const LockAcquisition& acquisition) {
+  submit_command(acquisition, [this, id = acquisition.request.id](bool is_applied) {
+    if (!is_applied) {
+      const std::scoped_lock lock(mutex_);
+      update_copy({id, LockState::lost});
+      set_state(id.number, LockState::lost);
+    }
+  });
+}
+
+void LockClient::release_lock(std::uint64_t number) {
+  if (forget_lock(number)) {
+    submit_command(LockRelease{client_id_, {number}}, [](bool) {});
+  }
+}
+
+bool LockClient::forget_lock(std::uint64_t number) {
+  const std::scoped_lock lock(mutex_);
+  return requests_.erase(number) != 0;
+}
+
+bool LockClient::handle_marker(std::string_view payload) {
+  if (!payload.starts_with(lock_report_prefix)) {
+    return false;
+  }
+  const LockReport report = decode_lock_report(payload);
+  // Any request of this node that it no longer wants is released, whatever became of its release.
+  std::vector<std::uint64_t> orphan_numbers;
+  std::vector<LockAcquisition> acquisitions;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (report.is_complete) {
+      table_copy_ = {};
+    }
+    for (const LockEvent& event : report.events) {
+      update_copy(event);
+      if (event.id.client != client_id_) {
+        continue;
+      }
+      const auto own = requests_.find(event.id.number);
+      if (event.request && own == requests_.end()) {
+        orphan_numbers.push_back(event.id.number);
+      } else if (event.request && own->second.ticket->state == LockState::submitted &&
+                 own->second.acquisition.policy == LockWaitPolicy::skip_locked) {
+        own->second.ticket->selected_intervals = event.request->intervals;
+      }
+      set_state(event.id.number, event.state);
+    }
+    if (report.is_complete) {
+      acquisitions = reconcile_requests();
+    }
+  }
+  if (!orphan_numbers.empty()) {
+    submit_command(LockRelease{client_id_, std::move(orphan_numbers)}, [](bool) {});
+  }
+  for (const LockAcquisition& acquisition : acquisitions) {
+    submit_acquisition(acquisition);
+  }
+  return true;
+}
+
+void LockClient::update_copy(const LockEvent& event) {
+  const LockRank rank = event.state == LockState::granted ? granted_rank : back_rank;
+  const QueuedLock* known = table_copy_.find_lock(event.id);
+  if (known != nullptr && (event.request || event.state > LockState::granted)) {
+    table_copy_.erase_lock(*known);
+  } else if (known != nullptr && event.state == LockState::granted) {
+    table_copy_.set_rank(*known, rank);
+  }
+  if (event.request) {
+    table_copy_.insert_lock(*event.request, rank);
+  }
+}
+
+void LockClient::set_state(std::uint64_t number, LockState state) {
+  const auto own = requests_.find(number);
+  if (own == requests_.end() || own->second.ticket->state.exchange(state) == state) {
+    return;
+  }
+  if (state >= LockState::granted) {
+    own->second.callback(state);
+  }
+  if (state > LockState::granted) {
+    requests_.erase(own);
+  }
+}
+
+// A request that is still `submitted` is ordered after the report, or its submission fails.
+std::vector<LockAcquisition> LockClient::reconcile_requests() {
+  std::vector<LockAcquisition> acquisitions;
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto& [number, own] = *next++;
+    if (table_copy_.find_lock({client_id_, number}) != nullptr) {
+      continue;
+    }
+    if (own.ticket->state == LockState::waiting) {
+      acquisitions.push_back(own.acquisition);
+      set_state(number, LockState::submitted);
+    } else if (own.ticket->state == LockState::granted) {
+      set_state(number, LockState::lost);
+    }
+  }
+  return acquisitions;
+}
+
+void LockClient::request_listing() {
+  submit_command(LockListing{}, [](bool) {});
+}
+
+void LockClient::abandon_locks() {
+  const std::scoped_lock lock(mutex_);
+  while (!requests_.empty()) {
+    set_state(requests_.begin()->first, LockState::lost);
+  }
+}
+
+bool LockClient::is_blocked(KeyRange range, LockMode mode, LockId owner) const {
+  const std::scoped_lock lock(mutex_);
+  return table_copy_.is_blocked(range, mode, owner, back_rank);
+}
+
+std::vector<QueuedLock> LockClient::list_locks() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<QueuedLock> locks;
+  for (const auto& [id, queued] : table_copy_.get_locks()) {
+    locks.push_back(queued);
+  }
+  return locks;
+}
+
+}  // namespace quorate

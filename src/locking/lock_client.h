@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/any_invocable.h>
+
+#include "locking/lock_messages.h"
+#include "locking/lock_queues.h"
+
+namespace quorate {
+
+// A request as its owner sees it.
+struct LockTicket {
+  std::uint64_t number = 0;
+  // `granted` implies that this node has applied the commits of all earlier holders.
+  std::atomic<LockState> state = LockState::submitted;
+  // For LockWaitPolicy::skip_locked, once granted.
+  std::vector<KeyInterval> selected_intervals;
+};
+
+// One node's side of the locks: it submits requests, follows them through changes of sequencer, and
+// keeps a copy of the sequencer's table from the reports in the log. Performs no I/O. Thread-safe.
+class LockClient {
+ public:
+  // Submits a marker, and later reports whether this node has applied its entry.
+  using SubmitFunction =
+      absl::AnyInvocable<void(std::string payload, absl::AnyInvocable<void(bool)>) const>;
+  // Receives `granted` and the final states, on any thread and under the client's mutex.
+  using StateCallback = absl::AnyInvocable<void(LockState)>;
+
+  // `client_id` is random.
+  LockClient(std::uint64_t client_id, SubmitFunction submit)
+      : client_id_(client_id), submit_(std::move(submit)) {}
+
+  [[nodiscard]] LockId create_owner() { return {client_id_, ++last_number_}; }
+  // Assigns request.id. `callback` is not invoked after release_lock() or forget_lock().
+  std::shared_ptr<const LockTicket> acquire_lock(LockAcquisition acquisition,
+                                                 StateCallback callback);
+  // Both do nothing for a request in a final state. The second is for one that a commit has
+  // released.
+  void release_lock(std::uint64_t number);
+  bool forget_lock(std::uint64_t number);
+
+  // Call with every applied marker. Returns false if it is another module's.
+  bool handle_marker(std::string_view payload);
+  // Call when the node becomes synced: it may have missed reports, and its releases may be lost.
+  void request_listing();
+  // Call when the node leaves the primary component. Every request is lost.
+  void abandon_locks();
+
+  // The rest describes the table as of the applied log, with this node's requests on their way.
+  [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;
+  [[nodiscard]] std::vector<QueuedLock> list_locks() const;
+
+ private:
+  struct OwnRequest {
+    LockAcquisition acquisition;
+    std::shared_ptr<LockTicket> ticket;
+    StateCallback callback;
+  };
+
+  // These submit, so mutex_ must not be held.
+  void submit_command(const LockCommand& command, absl::AnyInvocable<void(bool)> completion) const;
+  void submit_acquisition(const LockAcquisition& acquisition);
+
+  // These require mutex_.
+  void update_copy(const LockEvent& event);
+  void set_state(std::uint64_t number, LockState state);
+  // Returns the waiting requests that the table has lost, to be submitted again.
+  [[nodiscard]] std::vector<LockAcquisition> reconcile_requests();
+
+  const std::uint64_t client_id_;
+  const SubmitFunction submit_;
+  std::atomic<std::uint64_t> last_number_ = 0;
+  mutable std::mutex mutex_;
+  // By number: those that are neither final nor released.
+  std::map<std::uint64_t, OwnRequest> requests_;
+  LockQueues table_copy_;
+};
+
+}  // namespace quorate

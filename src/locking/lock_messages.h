@@ -1,0 +1,84 @@
+#pragma once
+
+// A node submits a LockCommand as a marker. The sequencer orders a LockReport in its place, which
+// every node applies. See docs/formats/locks.md.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "locking/lock_request.h"
+
+namespace quorate {
+
+// Each includes its format version.
+inline constexpr std::string_view lock_command_prefix = "lock-command/1/";
+inline constexpr std::string_view lock_report_prefix = "lock-report/1/";
+// The rows of granted advisory locks.
+inline constexpr KeyRange stored_lock_range{"\x01l", "\x01m"};
+// The conflicting key of a commit that names a lock which it does not hold.
+inline constexpr std::string_view lost_lock_key = stored_lock_range.begin;
+
+struct LockAcquisition {
+  LockRequest request;
+  LockWaitPolicy policy = LockWaitPolicy::wait;
+  // For skip_locked, each group_size intervals are the keys of one candidate. The first
+  // max_group_count candidates that are free, and unchanged since `snapshot`, are granted.
+  std::uint32_t group_size = 1;
+  std::uint32_t max_group_count = 0;
+  SequenceNumber snapshot;
+
+  void serialize(auto& archive) { archive(request, policy, group_size, max_group_count, snapshot); }
+};
+
+// Also withdraws waiting requests.
+struct LockRelease {
+  std::uint64_t client = 0;
+  std::vector<std::uint64_t> numbers;
+
+  void serialize(auto& archive) { archive(client, numbers); }
+};
+
+// Asks for a complete report.
+struct LockListing {
+  void serialize(auto& /*archive*/) {}
+};
+
+using LockCommand = std::variant<LockAcquisition, LockRelease, LockListing>;
+
+struct LockReport {
+  // The table holds no request other than those of `events`.
+  bool is_complete = false;
+  std::vector<LockEvent> events;
+
+  void serialize(auto& archive) { archive(is_complete, events); }
+};
+
+// What a write-set says about its owner's requests.
+struct LockClaim {
+  LockId owner;
+  // It commits only while these are granted.
+  std::vector<std::uint64_t> required_numbers;
+  // These end with the commit, so that the next grant is ordered directly after it.
+  std::vector<std::uint64_t> released_numbers;
+
+  void serialize(auto& archive) { archive(owner, required_numbers, released_numbers); }
+};
+
+void attach_lock_claim(std::string& read_set, const LockClaim& claim);
+// Removes the claim from `read_set`; without one, the result is empty. Throws DecodeError.
+[[nodiscard]] LockClaim detach_lock_claim(std::string_view& read_set);
+
+// Precondition: `payload` starts with lock_command_prefix. Throws DecodeError.
+[[nodiscard]] LockCommand decode_lock_command(std::string_view payload);
+// Precondition: `payload` starts with lock_report_prefix. Throws DecodeError.
+[[nodiscard]] LockReport decode_lock_report(std::string_view payload);
+
+[[nodiscard]] std::string encode_stored_lock(const LockRequest& request);
+// Throws DecodeError.
+[[nodiscard]] LockRequest decode_stored_lock(std::string_view value);
+
+}  // namespace quorate

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "certification/key_interval_set.h"
+#include "common/identifiers.h"
+#include "common/time.h"
+#include "locking/lock_mode.h"
+
+namespace quorate {
+
+enum class LockKind : std::uint8_t {
+  // A statement asked for it. Ends with its epoch.
+  statement,
+  // The same, but stored in a row, so that it outlives its epoch.
+  advisory,
+  // Protects the retry of a transaction that has lost. Expires, and gives way in a deadlock.
+  retry,
+  // The turn of a write-set that has met locks repeatedly. Expires, and once granted gives way.
+  write,
+  // Ends with the first holder that it waits for. It is never held, and delays nobody.
+  probe,
+};
+
+// Names a request, or an owner: the session whose requests do not conflict with each other.
+struct LockId {
+  // Random; changes with every process start.
+  std::uint64_t client = 0;
+  std::uint64_t number = 0;
+
+  friend constexpr auto operator<=>(const LockId&, const LockId&) = default;
+  void serialize(auto& archive) { archive(client, number); }
+};
+
+// Its intervals are granted together.
+struct LockRequest {
+  LockId id;
+  std::uint64_t owner_number = 0;
+  LockKind kind = LockKind::statement;
+  LockMode mode = LockMode::exclusive;
+  std::vector<KeyInterval> intervals;
+  // For the kinds that expire. Counted from the grant.
+  Duration lifetime{0};
+  // For pg_locks.
+  std::int32_t process_id = 0;
+  // The sequencer assigns both.
+  BootId boot;
+  std::string node_name;
+
+  [[nodiscard]] LockId get_owner() const { return {id.client, owner_number}; }
+  [[nodiscard]] bool is_explicit() const { return kind <= LockKind::advisory; }
+  void serialize(auto& archive) {
+    archive(id, owner_number, kind, mode, intervals, lifetime, process_id, boot, node_name);
+  }
+};
+
+enum class LockState : std::uint8_t {
+  // On its way to the sequencer.
+  submitted,
+  waiting,
+  granted,
+  // The remaining states are final.
+  released,
+  // It would have had to wait.
+  unavailable,
+  deadlocked,
+  table_full,
+  // It has expired or given way, or has ended with its epoch or its node's membership.
+  lost,
+};
+
+struct LockEvent {
+  LockId id;
+  LockState state = LockState::waiting;
+  // Present if the request has entered the table with this event.
+  std::optional<LockRequest> request;
+
+  void serialize(auto& archive) { archive(id, state, request); }
+};
+
+}  // namespace quorate

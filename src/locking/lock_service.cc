@@ -1,0 +1,235 @@
+#include "locking/lock_service.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "certification/write_set.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Many waiting ranges that overlap many keys fill the queues sooner than the table.
+constexpr std::size_t max_slot_count = 1'000'000;
+constexpr Duration membership_check_interval = 100ms;
+// A node that a false suspicion has removed is back within this time.
+constexpr Duration absence_timeout = 1s;
+// A node outside the primary component has ended the holders' connections by then.
+constexpr Duration advisory_absence_timeout = 5s;
+
+}  // namespace
+
+LockService::LockService(const StoredLocks& stored_locks) {
+  for (const auto& [key, request] : stored_locks) {
+    table_.acquire_lock(request, /*may_wait=*/false);
+    stored_keys_[request.id] = key;
+    inherited_stored_keys_.insert(key);
+  }
+}
+
+void LockService::advance_clock(MonotonicTime current_time) {
+  current_time_ = current_time;
+  while (!deadlines_.empty() && deadlines_.begin()->first <= current_time) {
+    table_.remove_lock(deadlines_.extract(deadlines_.begin()).value().second, LockState::lost);
+  }
+  if (current_time >= next_membership_check_time_) {
+    next_membership_check_time_ = current_time + membership_check_interval;
+    remove_locks_of_absent_nodes();
+  }
+}
+
+void LockService::remove_locks_of_absent_nodes() {
+  const auto previous_start_times = std::exchange(absence_start_times_, {});
+  std::vector<LockId> lost_ids;
+  for (const auto& [id, lock] : table_.get_queues().get_locks()) {
+    const BootId boot = lock.request.boot;
+    if (members_.contains(boot)) {
+      continue;
+    }
+    const auto previous = previous_start_times.find(boot);
+    const MonotonicTime start_time = absence_start_times_[boot] =
+        previous == previous_start_times.end() ? current_time_ : previous->second;
+    if (current_time_ - start_time >=
+        (stored_keys_.contains(id) ? advisory_absence_timeout : absence_timeout)) {
+      lost_ids.push_back(id);
+    }
+  }
+  for (const LockId id : lost_ids) {
+    table_.remove_lock(id, LockState::lost);
+  }
+}
+
+void LockService::execute_command(std::string_view payload, BootId boot,
+                                  const ConflictIndex& conflict_index) {
+  LockCommand command = decode_lock_command(payload);
+  if (auto* acquisition = std::get_if<LockAcquisition>(&command)) {
+    acquire_lock(std::move(*acquisition), boot, conflict_index);
+  } else if (const auto* release = std::get_if<LockRelease>(&command)) {
+    release_locks(release->client, release->numbers);
+  } else {
+    is_listing_due_ = true;
+  }
+}
+
+void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
+                               const ConflictIndex& conflict_index) {
+  LockRequest& request = acquisition.request;
+  const LockQueues& queues = table_.get_queues();
+  if (queues.find_lock(request.id) != nullptr) {
+    return;
+  }
+  if (queues.get_encoded_size() >= max_lock_table_size ||
+      queues.get_slot_count() >= max_slot_count) {
+    table_.refuse_lock(request.id, LockState::table_full);
+    return;
+  }
+  if (acquisition.policy == LockWaitPolicy::skip_locked) {
+    select_free_candidates(acquisition, conflict_index);
+  }
+  if (request.intervals.empty()) {
+    table_.refuse_lock(request.id, LockState::unavailable);
+    return;
+  }
+  const auto member = members_.find(boot);
+  request.boot = boot;
+  request.node_name = member == members_.end() ? "" : member->second;
+  table_.acquire_lock(std::move(request), acquisition.policy != LockWaitPolicy::no_wait);
+}
+
+void LockService::select_free_candidates(LockAcquisition& acquisition,
+                                         const ConflictIndex& conflict_index) const {
+  LockRequest& request = acquisition.request;
+  const LockQueues& queues = table_.get_queues();
+  // If the index cannot tell whether the row has changed, the origin finds out.
+  const auto is_free = [&](const KeyInterval& key) {
+    const LockRank rank =
+        queues.is_held_by(key.begin, request.get_owner()) ? front_rank : back_rank;
+    if (queues.is_blocked({key.begin, key.end}, request.mode, request.get_owner(), rank)) {
+      return false;
+    }
+    std::string read_set = begin_read_set({acquisition.snapshot});
+    append_read(read_set, {.key = key.begin});
+    return conflict_index.certify(read_set, {}, {}).kind != VerdictKind::conflict;
+  };
+  const std::vector<KeyInterval> candidates = std::exchange(request.intervals, {});
+  std::uint32_t group_count = 0;
+  for (std::span remaining(candidates);
+       !remaining.empty() && group_count < acquisition.max_group_count;
+       remaining = remaining.subspan(acquisition.group_size)) {
+    if (const auto group = remaining.first(acquisition.group_size);
+        std::ranges::all_of(group, is_free)) {
+      request.intervals.insert(request.intervals.end(), group.begin(), group.end());
+      ++group_count;
+    }
+  }
+}
+
+void LockService::release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers) {
+  for (const std::uint64_t number : numbers) {
+    table_.remove_lock({client, number}, LockState::released);
+  }
+}
+
+Verdict LockService::check_commit(const LockClaim& claim, std::string_view mutations,
+                                  const KeyIntervalSet& spans) const {
+  const LockQueues& queues = table_.get_queues();
+  for (const std::uint64_t number : claim.required_numbers) {
+    const QueuedLock* lock = queues.find_lock({claim.owner.client, number});
+    if (lock == nullptr) {
+      return {VerdictKind::conflict, std::string(lost_lock_key)};
+    }
+    if (!lock->is_granted()) {
+      return {.kind = VerdictKind::locked};
+    }
+  }
+  if (queues.get_locks().empty()) {
+    return {};
+  }
+  // A commit takes no time, so it delays no waiting request by passing it.
+  for (const Mutation& mutation : MutationReader(mutations)) {
+    if (mutation.kind != MutationKind::discard_range &&
+        queues.is_blocked({mutation.key, {}}, get_write_lock_mode(mutation.kind), claim.owner,
+                          front_rank)) {
+      return {VerdictKind::locked, std::string(mutation.key)};
+    }
+  }
+  for (const KeyInterval& span : spans.get_intervals()) {
+    if (const auto key = queues.find_blocked_key({span.begin, span.end}, LockMode::row_exclusive,
+                                                 claim.owner, front_rank)) {
+      return {VerdictKind::locked, std::string(*key)};
+    }
+  }
+  return {};
+}
+
+Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::string_view read_set,
+                                   std::string_view mutations, const KeyIntervalSet& spans,
+                                   WallTime timestamp) {
+  const LockClaim claim = detach_lock_claim(read_set);
+  Verdict verdict = conflict_index.certify(read_set, mutations, timestamp);
+  if (verdict.kind == VerdictKind::commit) {
+    verdict = check_commit(claim, mutations, spans);
+  }
+  if (verdict.kind == VerdictKind::commit) {
+    release_locks(claim.owner.client, claim.released_numbers);
+  }
+  return verdict;
+}
+
+LockEffects LockService::take_effects() {
+  const LockQueues& queues = table_.get_queues();
+  LockReport report{std::exchange(is_listing_due_, false), table_.take_events()};
+  for (const LockEvent& event : report.events) {
+    const QueuedLock* lock = queues.find_lock(event.id);
+    if (event.state == LockState::granted && lock != nullptr && !lock->request.is_explicit()) {
+      deadlines_.emplace(current_time_ + lock->request.lifetime, event.id);
+    }
+  }
+  std::string mutations = update_stored_locks(report.events);
+  if (report.is_complete) {
+    std::erase_if(report.events,
+                  [](const LockEvent& event) { return event.state <= LockState::granted; });
+    for (const auto& [id, lock] : queues.get_locks()) {
+      report.events.push_back(
+          {id, lock.is_granted() ? LockState::granted : LockState::waiting, lock.request});
+    }
+  }
+  return {std::move(mutations), std::string(lock_report_prefix) + encode(report)};
+}
+
+std::string LockService::update_stored_locks(std::span<const LockEvent> events) {
+  // An empty value removes the row.
+  std::map<std::string, std::string> changes;
+  for (const LockEvent& event : events) {
+    const QueuedLock* lock = table_.get_queues().find_lock(event.id);
+    const auto stored = stored_keys_.find(event.id);
+    if (lock == nullptr && stored != stored_keys_.end()) {
+      changes[stored->second].clear();
+      free_stored_keys_.insert(std::move(stored_keys_.extract(stored).mapped()));
+    } else if (lock != nullptr && lock->is_granted() && lock->request.kind == LockKind::advisory &&
+               stored == stored_keys_.end()) {
+      const std::string& key = stored_keys_[event.id] = allocate_stored_key();
+      changes[key] = encode_stored_lock(lock->request);
+    }
+  }
+  std::string mutations;
+  for (const auto& [key, value] : changes) {
+    append_mutation(mutations,
+                    {value.empty() ? MutationKind::remove : MutationKind::put, key, value});
+  }
+  return mutations;
+}
+
+std::string LockService::allocate_stored_key() {
+  while (free_stored_keys_.empty()) {
+    std::string key = std::string(stored_lock_range.begin) + encode(next_stored_index_++);
+    if (!inherited_stored_keys_.contains(key)) {
+      return key;
+    }
+  }
+  return std::move(free_stored_keys_.extract(free_stored_keys_.begin()).value());
+}
+
+}  // namespace quorate

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "certification/conflict_index.h"
+#include "locking/lock_messages.h"
+#include "locking/lock_table.h"
+
+namespace quorate {
+
+// A complete report is one log entry.
+inline constexpr std::size_t max_lock_table_size = std::size_t{8} << 20U;
+
+// The rows in stored_lock_range.
+using StoredLocks = std::map<std::string, LockRequest>;
+// The node name of each member of the view.
+using MemberNames = std::map<BootId, std::string>;
+
+// Order both as entries, the mutations first.
+struct LockEffects {
+  // Changes the stored locks. Often empty.
+  std::string mutations;
+  // A marker's payload.
+  std::string report;
+};
+
+// The locks of one epoch's sequencer: it executes commands, holds write-sets against the table, and
+// ends the locks that expire or whose node has left. Performs no I/O and reads no clock. Not
+// thread-safe.
+class LockService {
+ public:
+  // `stored_locks` includes the changes of all earlier epochs. The first report is complete.
+  explicit LockService(const StoredLocks& stored_locks);
+
+  // Precondition: current_time never decreases.
+  void advance_clock(MonotonicTime current_time);
+  void set_members(MemberNames members) { members_ = std::move(members); }
+  // Throws DecodeError, without an effect.
+  void execute_command(std::string_view payload, BootId boot, const ConflictIndex& conflict_index);
+
+  // As ConflictIndex::certify(), for a read-set that may have a claim, and also holds the written
+  // keys against the table. A staged write-set has spans and no mutations. After a `commit`
+  // verdict, order the commit and then the effects.
+  [[nodiscard]] Verdict decide_commit(const ConflictIndex& conflict_index,
+                                      std::string_view read_set, std::string_view mutations,
+                                      const KeyIntervalSet& spans, WallTime timestamp);
+  // The table's part of that decision alone.
+  [[nodiscard]] Verdict check_commit(const LockClaim& claim, std::string_view mutations,
+                                     const KeyIntervalSet& spans) const;
+
+  [[nodiscard]] bool has_effects() const { return is_listing_due_ || table_.has_events(); }
+  [[nodiscard]] LockEffects take_effects();
+
+ private:
+  void acquire_lock(LockAcquisition acquisition, BootId boot, const ConflictIndex& conflict_index);
+  void select_free_candidates(LockAcquisition& acquisition,
+                              const ConflictIndex& conflict_index) const;
+  void release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers);
+  void remove_locks_of_absent_nodes();
+  // Returns the mutations that make the stored locks match the table.
+  [[nodiscard]] std::string update_stored_locks(std::span<const LockEvent> events);
+  [[nodiscard]] std::string allocate_stored_key();
+
+  LockTable table_;
+  bool is_listing_due_ = true;
+  MonotonicTime current_time_;
+  // May name requests that have ended.
+  std::set<std::pair<MonotonicTime, LockId>> deadlines_;
+
+  MemberNames members_;
+  MonotonicTime next_membership_check_time_;
+  // For each boot that has locks and is no member.
+  std::map<BootId, MonotonicTime> absence_start_times_;
+
+  std::map<LockId, std::string> stored_keys_;
+  // Keys are reused, so that the next sequencer's scan passes few removed rows.
+  std::set<std::string> free_stored_keys_;
+  std::set<std::string> inherited_stored_keys_;
+  std::uint64_t next_stored_index_ = 0;
+};
+
+}  // namespace quorate

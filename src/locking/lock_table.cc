@@ -1,0 +1,129 @@
+#include "locking/lock_table.h"
+
+#include <algorithm>
+#include <deque>
+
+namespace quorate {
+
+void LockTable::acquire_lock(LockRequest request, bool may_wait) {
+  const LockId id = request.id;
+  const LockId owner = request.get_owner();
+  const auto is_held = [&](const KeyInterval& interval) {
+    return queues_.is_held_by(interval.begin, owner);
+  };
+  const LockRank rank =
+      request.kind == LockKind::probe || std::ranges::all_of(request.intervals, is_held)
+          ? front_rank
+          : back_rank;
+  const bool is_blocked = queues_.is_blocked(request, rank);
+  if (is_blocked ? !may_wait : request.kind == LockKind::probe) {
+    refuse_lock(id, is_blocked ? LockState::unavailable : LockState::released);
+    return;
+  }
+  events_.push_back({id, is_blocked ? LockState::waiting : LockState::granted, request});
+  queues_.insert_lock(std::move(request), is_blocked ? rank : granted_rank);
+  owners_to_check_.insert(owner);
+  restore_invariants();
+}
+
+void LockTable::remove_lock(LockId id, LockState state) {
+  if (const QueuedLock* lock = queues_.find_lock(id)) {
+    erase_lock(*lock, state);
+    restore_invariants();
+  }
+}
+
+void LockTable::erase_lock(const QueuedLock& lock, LockState state) {
+  events_.push_back({lock.request.id, state});
+  queues_.visit_waiters(lock, /*includes_indirect=*/false,
+                        [this](const QueuedLock& waiter) { add_grant_candidate(waiter); });
+  queues_.erase_lock(lock);
+}
+
+void LockTable::add_grant_candidate(const QueuedLock& lock) {
+  grant_candidates_[{lock.rank, lock.arrival_index}] = lock.request.id;
+}
+
+void LockTable::restore_invariants() {
+  while (!grant_candidates_.empty() || !owners_to_check_.empty()) {
+    if (!grant_candidates_.empty()) {
+      const QueuedLock* lock =
+          queues_.find_lock(grant_candidates_.extract(grant_candidates_.begin()).mapped());
+      if (lock->request.kind == LockKind::probe || !queues_.is_blocked(lock->request, lock->rank)) {
+        grant_lock(*lock);
+      }
+    } else if (const auto cycle = find_cycle(*owners_to_check_.begin()); !cycle.empty()) {
+      break_cycle(cycle);
+    } else {
+      owners_to_check_.erase(owners_to_check_.begin());
+    }
+  }
+}
+
+void LockTable::grant_lock(const QueuedLock& lock) {
+  if (lock.request.kind == LockKind::probe) {
+    erase_lock(lock, LockState::released);
+    return;
+  }
+  // Requests at the front begin to wait for it only now.
+  owners_to_check_.insert(lock.request.get_owner());
+  queues_.set_rank(lock, granted_rank);
+  events_.push_back({lock.request.id, LockState::granted});
+}
+
+// Searches backwards, for those who wait for `owner`: behind a new request there is usually nobody,
+// however long the queue in front of it is.
+std::vector<LockTable::WaitEdge> LockTable::find_cycle(LockId owner) const {
+  if (!queues_.is_waiting(owner)) {
+    return {};
+  }
+  // For each owner found, the first edge of its path to `owner`.
+  std::map<LockId, WaitEdge> edges;
+  for (std::deque<LockId> frontier{owner}; !edges.contains(owner); frontier.pop_front()) {
+    if (frontier.empty()) {
+      return {};
+    }
+    for (const QueuedLock* blocker : queues_.list_locks_of(frontier.front())) {
+      queues_.visit_waiters(*blocker, blocker->is_granted(), [&](const QueuedLock& waiter) {
+        if (edges.try_emplace(waiter.request.get_owner(), WaitEdge{&waiter, blocker}).second) {
+          frontier.push_back(waiter.request.get_owner());
+        }
+      });
+    }
+  }
+  std::vector<WaitEdge> cycle{edges.at(owner)};
+  while (cycle.back().blocker->request.get_owner() != owner) {
+    cycle.push_back(edges.at(cycle.back().blocker->request.get_owner()));
+  }
+  return cycle;
+}
+
+// The remedies are in ascending order of harm. Only the last one fails a statement.
+void LockTable::break_cycle(const std::vector<WaitEdge>& cycle) {
+  for (const auto& [waiter, blocker] : cycle) {
+    if (!blocker->is_granted()) {
+      queues_.set_rank(*waiter, front_rank);
+      add_grant_candidate(*waiter);
+      owners_to_check_.insert(waiter->request.get_owner());
+      return;
+    }
+  }
+  const QueuedLock* latest_implicit = nullptr;
+  for (const auto& [waiter, blocker] : cycle) {
+    for (const QueuedLock* lock : {waiter, blocker}) {
+      const bool gives_way =
+          lock->is_granted() ? !lock->request.is_explicit() : lock->request.kind == LockKind::retry;
+      if (gives_way &&
+          (latest_implicit == nullptr || lock->arrival_index > latest_implicit->arrival_index)) {
+        latest_implicit = lock;
+      }
+    }
+  }
+  if (latest_implicit != nullptr) {
+    erase_lock(*latest_implicit, LockState::lost);
+  } else {
+    erase_lock(*cycle.front().waiter, LockState::deadlocked);
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "locking/lock_queues.h"
+
+namespace quorate {
+
+// Grants locks on keys and ranges in the order of arrival, and resolves each deadlock as it forms.
+// A request passes earlier ones only if they wait for its owner. Performs no I/O and reads no
+// clock, so identical calls produce identical events. Not thread-safe.
+class LockTable {
+ public:
+  // Precondition: request.id is new.
+  void acquire_lock(LockRequest request, bool may_wait);
+  // Ends the request, if it exists, with the final `state`.
+  void remove_lock(LockId id, LockState state);
+  // For a request that does not enter the table.
+  void refuse_lock(LockId id, LockState state) { events_.push_back({id, state}); }
+
+  // The changes since the last call, in order.
+  [[nodiscard]] std::vector<LockEvent> take_events() { return std::exchange(events_, {}); }
+  [[nodiscard]] bool has_events() const { return !events_.empty(); }
+  [[nodiscard]] const LockQueues& get_queues() const { return queues_; }
+
+ private:
+  struct WaitEdge {
+    const QueuedLock* waiter = nullptr;
+    const QueuedLock* blocker = nullptr;
+  };
+
+  void erase_lock(const QueuedLock& lock, LockState state);
+  void add_grant_candidate(const QueuedLock& lock);
+  // Afterwards every waiting request is blocked, and no owner waits for itself.
+  void restore_invariants();
+  void grant_lock(const QueuedLock& lock);
+  // Returns a shortest cycle, starting at a request of `owner`, or nothing.
+  [[nodiscard]] std::vector<WaitEdge> find_cycle(LockId owner) const;
+  void break_cycle(const std::vector<WaitEdge>& cycle);
+
+  LockQueues queues_;
+  std::vector<LockEvent> events_;
+  // Both are empty between calls. Candidates are in queue order.
+  std::map<std::pair<LockRank, std::uint64_t>, LockId> grant_candidates_;
+  std::set<LockId> owners_to_check_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,138 @@
+#include "sql/ddl/provisional_index.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/str_replace.h>
+
+#include "sql/catalog/standalone_context.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/existing_rows.h"
+#include "sql/ddl/online_change.h"
+#include "transaction/transaction_locks.h"
+#include "transaction/transaction_manager.h"
+
+namespace quorate::sql {
+namespace {
+
+// A smaller table is indexed in less time than the commits of an online build take.
+constexpr std::size_t min_table_size = std::size_t{256} << 10U;
+
+bool try_lock_index(Transaction& transaction, Oid index_oid) {
+  return transaction.get_locks().lock_advisory_key(make_progress_key(index_oid),
+                                                   LockMode::exclusive, AdvisoryScope::transaction,
+                                                   LockWaitPolicy::no_wait);
+}
+
+// A transaction beside the client's, with the committed catalog.
+struct SeparateTransaction : StandaloneContext {
+  explicit SeparateTransaction(SchemaService& service)
+      : StandaloneContext(service, {}), transaction(service.get_transaction_manager().begin()) {
+    context.transaction = &transaction;
+    session.refresh_catalog();
+  }
+
+  Transaction transaction;
+};
+
+// Returns the entry of the commit, or zero if `table` differs from its committed form in a way that
+// matters to an index.
+SequenceNumber commit_provisional_index(DdlContext& ddl, const Relation& table, Index index) {
+  SeparateTransaction separate(SchemaSession::from_context(ddl.context).get_service());
+  const Relation* committed = separate.context.catalog->find_relation(table.oid);
+  const std::string header_key = make_descriptor_key(catalog_header_oid);
+  const auto encode_row_format = [](const Relation& relation) {
+    return encode(relation.columns, relation.expiry, relation.get_clustered_index());
+  };
+  if (committed == nullptr || encode_row_format(*committed) != encode_row_format(table) ||
+      separate.transaction.read_committed_version(header_key) !=
+          ddl.context.transaction->read_committed_version(header_key) ||
+      !try_lock_index(*ddl.context.transaction, index.oid)) {
+    return {};
+  }
+  CatalogEditor editor(separate.context);
+  // The block's identifiers stay reserved even if it rolls back.
+  while (editor.allocate_oid() < index.oid) {
+  }
+  while (editor.allocate_storage_id() < index.storage_id) {
+  }
+  index.name = Index::make_provisional_name(index.oid);
+  index.is_ready = false;
+  editor.edit_relation(table.oid, [&](Relation& edited) { edited.indexes.push_back(index); });
+  editor.finish();
+  return separate.transaction.commit();
+}
+
+bool can_build_online(DdlContext& ddl, const Relation& table, const Index& index) {
+  Transaction& transaction = *ddl.context.transaction;
+  const auto has_used_index = [&](const Index& existing) {
+    const std::string prefix = make_storage_prefix(existing.storage_id);
+    return transaction.has_used_range({prefix, get_prefix_end(prefix)});
+  };
+  // An expression could name a type that only this block has.
+  const bool has_expression =
+      !index.predicate.empty() ||
+      std::ranges::any_of(index.keys, [](const IndexKey& key) { return !key.column; });
+  // A rollback to a savepoint would restore a catalog that lacks the provisional index.
+  return ddl.context.is_in_block && !ddl.context.has_savepoints &&
+         transaction.get_cluster_version() >= ClusterVersion::v2 &&
+         (!has_expression || transaction.get_catalog_version()) &&
+         table.list_pending_oids().empty() && std::ranges::none_of(table.indexes, has_used_index) &&
+         measure_table(ddl.context, table, min_table_size) > min_table_size;
+}
+
+}  // namespace
+
+bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const Index& index) try {
+  if (!can_build_online(ddl, table, index)) {
+    return false;
+  }
+  SchemaSession& session = SchemaSession::from_context(ddl.context);
+  SchemaService& service = session.get_service();
+  session.add_cleanup_task([&service, table_oid = table.oid, index_oid = index.oid] {
+    drop_abandoned_index(service, table_oid, index_oid);
+  });
+  const SequenceNumber entry = commit_provisional_index(ddl, table, index);
+  if (!entry) {
+    return false;
+  }
+  // The build reads later snapshots than that entry, so its errors need no confirmation.
+  ddl.context.is_snapshot_current = true;
+  StandaloneContext builder(service, ddl.context.evaluation->check_interrupts);
+  builder.context.role_oid = ddl.context.role_oid;
+  run_online_change(builder.context, table.oid, index.oid);
+  ddl.context.transaction->advance_past_own_commit(entry);
+  const std::string progress_prefix = make_progress_key(index.oid);
+  ddl.context.transaction->discard_range({progress_prefix, get_prefix_end(progress_prefix)});
+  return true;
+} catch (SqlError& error) {
+  for (std::string* text : {&error.message, &error.constraint_name}) {
+    absl::StrReplaceAll({{Index::make_provisional_name(index.oid), index.name}}, text);
+  }
+  throw;
+} catch (const CommitOutcomeUnknownError&) {
+  // The block itself has not committed.
+  throw NotPrimaryError();
+}
+
+void drop_abandoned_index(SchemaService& service, Oid table_oid, Oid index_oid) {
+  while (true) {
+    SeparateTransaction separate(service);
+    const Relation* table = separate.context.catalog->find_relation(table_oid);
+    if (table == nullptr || !table->has_provisional_index(index_oid) ||
+        !try_lock_index(separate.transaction, index_oid)) {
+      return;
+    }
+    CatalogEditor editor(separate.context);
+    editor.edit_relation(table_oid, [&](Relation& edited) { erase_index(edited, index_oid); });
+    editor.finish();
+    try {
+      separate.transaction.commit();
+      return;
+    } catch (const ConflictError&) {
+      continue;
+    }
+  }
+}
+
+}  // namespace quorate::sql

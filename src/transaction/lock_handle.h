@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "locking/lock_client.h"
+#include "runtime/one_shot_event.h"
+#include "transaction/transaction_client.h"
+
+namespace quorate {
+
+// One lock request. Destruction releases or withdraws it without waiting. Not thread-safe.
+class LockHandle {
+ public:
+  // Submits the request. `client` may be null; both must outlive the handle.
+  LockHandle(LockClient& lock_client, LockAcquisition acquisition, TransactionClient* client);
+  ~LockHandle() { lock_client_.release_lock(ticket_->number); }
+  LockHandle(const LockHandle&) = delete;
+  LockHandle& operator=(const LockHandle&) = delete;
+
+  // Waits until the request is granted or final. Returns `waiting` after the client's lock timeout,
+  // and throws the client's error if it is interrupted.
+  LockState wait_for_decision();
+  // Call before a commit that would release the request. If its report is lost with the epoch, the
+  // release looks like a loss, and the commit's outcome tells the client more.
+  void stop_reporting_loss() { reports_loss_ = false; }
+  // Call after a commit whose claim has released the request.
+  void mark_released() { lock_client_.forget_lock(ticket_->number); }
+
+  [[nodiscard]] const LockTicket& get_ticket() const { return *ticket_; }
+  [[nodiscard]] std::uint64_t get_number() const { return ticket_->number; }
+  [[nodiscard]] bool is_granted() const { return ticket_->state == LockState::granted; }
+
+ private:
+  LockClient& lock_client_;
+  TransactionClient* client_;
+  std::atomic<bool> reports_loss_;
+  // Guards waiter_, the event of the running wait.
+  std::mutex mutex_;
+  OneShotEvent* waiter_ = nullptr;
+  std::shared_ptr<const LockTicket> ticket_;
+};
+
+// Throws the error of a wait that has ended in `state`, unless that is `granted`, `released` or
+// `unavailable`.
+void throw_if_lock_failed(LockState state);
+
+}  // namespace quorate

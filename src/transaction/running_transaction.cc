@@ -1,0 +1,61 @@
+#include "transaction/running_transaction.h"
+
+#include <stdexcept>
+#include <utility>
+
+#include "transaction/interruptible_wait.h"
+#include "transaction/revalidation.h"
+#include "transaction/snapshot_reads.h"
+
+namespace quorate {
+
+RunningTransaction::RunningTransaction(TransactionServices& node_services,
+                                       std::shared_ptr<const Snapshot> initial_snapshot,
+                                       const TransactionOptions& options)
+    : Workspace(std::move(initial_snapshot)),
+      services(node_services),
+      client(options.client),
+      isolation_level(options.isolation_level),
+      is_forwarded(options.is_forwarded) {
+  allows_revalidation = options.allows_revalidation;
+}
+
+SequenceNumber RunningTransaction::wait_for_barrier() const {
+  if (is_forwarded) {
+    throw std::runtime_error("a replay cannot wait for a barrier");
+  }
+  const Outcome outcome = wait_for_auxiliary_outcome(client, [this](OutcomeCallback callback) {
+    services.channel->submit_barrier(std::move(callback));
+  });
+  throw_if_unavailable(outcome.kind);
+  return outcome.sequence_number;
+}
+
+bool RunningTransaction::try_advance_snapshot(AdvancePoint point, SequenceNumber ignored_entry) {
+  std::shared_ptr<const Snapshot> latest = services.storage.get_snapshot();
+  if (latest->get_sequence_number() < snapshot->get_sequence_number()) {
+    throw NotSyncedError();
+  }
+  if ((point == AdvancePoint::within_command &&
+       latest->get_catalog_version() != snapshot->get_catalog_version()) ||
+      !try_detach_snapshot()) {
+    return false;
+  }
+  record_cursor_ranges();
+  ReadSet all_reads(writes);
+  all_reads.add_all(reads);
+  all_reads.add_all(query_reads);
+  if (latest->get_timestamp() >= all_reads.get_earliest_expiry()) {
+    throw ConflictError({}, {}, snapshot->get_sequence_number());
+  }
+  revalidate(all_reads, writes, *snapshot, *latest, ignored_entry);
+  snapshot = std::move(latest);
+  return true;
+}
+
+bool RunningTransaction::has_row_changed(std::string_view key) const {
+  return read_row(*services.storage.get_snapshot(), key, nullptr) !=
+         read_row(*snapshot, key, nullptr);
+}
+
+}  // namespace quorate

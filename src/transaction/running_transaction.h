@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "transaction/options.h"
+#include "transaction/transaction_services.h"
+#include "transaction/workspace.h"
+
+namespace quorate {
+
+// A running command keeps using the catalog with which it started.
+enum class AdvancePoint : std::uint8_t { between_commands, within_command };
+
+// A workspace on its node, whose snapshot can still advance: all that a transaction's locks need.
+struct RunningTransaction : Workspace {
+  RunningTransaction(TransactionServices& node_services,
+                     std::shared_ptr<const Snapshot> initial_snapshot,
+                     const TransactionOptions& options);
+  virtual ~RunningTransaction() = default;
+
+  // Waits until this node has applied every commit acknowledged so far. Returns the barrier's
+  // entry.
+  [[nodiscard]] SequenceNumber wait_for_barrier() const;
+  // Moves to this node's latest snapshot, on which the transaction might as well have started.
+  // Throws ConflictError if anything that it has read or written differs there, at every isolation
+  // level. Returns false, without an effect, if a cursor is open or the catalog prevents it.
+  // The writes of `ignored_entry` count as unchanged.
+  [[nodiscard]] bool try_advance_snapshot(AdvancePoint point, SequenceNumber ignored_entry = {});
+  // Whether the row differs between `snapshot` and this node's latest one.
+  [[nodiscard]] bool has_row_changed(std::string_view key) const;
+
+  // Adds the ranges that open cursors have passed to the reads.
+  virtual void record_cursor_ranges() = 0;
+  // Drops all that refers to `snapshot`. Returns false if a cursor still needs it.
+  [[nodiscard]] virtual bool try_detach_snapshot() = 0;
+
+  TransactionServices& services;
+  TransactionClient* client;
+  WritePosition statement_start;
+  IsolationLevel isolation_level;
+  bool is_forwarded;
+  bool requires_certification = false;
+  // The snapshot may lack the commit of an earlier holder of one of the transaction's locks.
+  bool certifies_queries = false;
+};
+
+}  // namespace quorate

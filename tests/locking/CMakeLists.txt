@@ -1,0 +1,1 @@
+quorate_add_tests(quorate_locking)
