@@ -15,6 +15,13 @@ void DiscardedRanges::add_ranges(const std::vector<DiscardedRange>& ranges) {
   }
 }
 
+bool DiscardedRanges::overlaps_range(KeyRange range) const {
+  const auto first_later_range = std::ranges::partition_point(
+      ranges_, [&](const DiscardedRange& discarded) { return discarded.begin < range.end; });
+  const auto count = static_cast<std::size_t>(first_later_range - ranges_.begin());
+  return count > 0 && range.begin < ranges_[highest_end_indexes_[count - 1]].end;
+}
+
 bool DiscardedRanges::search_ranges(const StoredRow& row) const {
   const auto first_later_range = std::ranges::partition_point(
       ranges_, [&](const DiscardedRange& range) { return range.begin <= row.key; });

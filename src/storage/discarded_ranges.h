@@ -24,6 +24,7 @@ class DiscardedRanges {
   [[nodiscard]] bool hides_row(const StoredRow& row) const {
     return !is_empty() && search_ranges(row);
   }
+  [[nodiscard]] bool overlaps_range(KeyRange range) const;
   [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
   // Sorted by `begin`.
   [[nodiscard]] const std::vector<DiscardedRange>& get_ranges() const { return ranges_; }

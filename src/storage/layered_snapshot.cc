@@ -16,16 +16,18 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
       : snapshot_(snapshot),
         empty_ranges_(snapshot.layers_->empty_ranges.get()),
         direction_(direction),
+        overlaps_discards_(snapshot.layers_->discarded_ranges.overlaps_range(range)),
         limit_(direction == ScanDirection::forward ? range.end : range.begin),
         rows_(snapshot.merge_layers(range, direction)) {}
 
   const StoredRow* read_next() override {
     is_paused_ = false;
     while (const StoredRow* row = rows_->read_next()) {
-      row_ = {row->key, row->value, snapshot_.resolve_version(*row)};
-      if (row_.version.is_present()) {
+      if (const RowVersion version = snapshot_.resolve_version(*row, overlaps_discards_);
+          version.is_present()) {
         finish_skipping();
-        return &row_;
+        return version.expiry == row->version.expiry ? row
+                                                     : &(row_ = {row->key, row->value, version});
       }
       skip_row(row->key);
       if (skipped_count_ % NonblockingScope::max_skipped_row_count == 0 &&
@@ -74,6 +76,7 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
   const LayeredSnapshot& snapshot_;
   EmptyRanges* empty_ranges_;
   ScanDirection direction_;
+  bool overlaps_discards_;
   std::string limit_;
   std::unique_ptr<RowIterator> rows_;
   StoredRow row_;
@@ -94,12 +97,12 @@ LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
                                                      : layers_->base->get_expiry_pause_time()),
       catalog_version_(catalog_version) {}
 
-RowVersion LayeredSnapshot::resolve_version(const StoredRow& row) const {
+RowVersion LayeredSnapshot::resolve_version(const StoredRow& row, bool may_be_discarded) const {
   const ExpiryHistory* history = layers_->expiry_history.get();
   const RowVersion version =
       history != nullptr ? history->resolve_version(row.key, row.version) : row.version;
   return version.is_live_at(std::min(timestamp_, pause_time_)) &&
-                 !layers_->discarded_ranges.hides_row(row)
+                 !(may_be_discarded && layers_->discarded_ranges.hides_row(row))
              ? version
              : RowVersion{};
 }

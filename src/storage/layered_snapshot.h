@@ -60,7 +60,8 @@ class LayeredSnapshot final : public Snapshot {
   [[nodiscard]] std::unique_ptr<RowIterator> merge_layers(KeyRange range,
                                                           ScanDirection direction) const;
   // The version with its current deadline, or an absent one if it has expired or is discarded.
-  [[nodiscard]] RowVersion resolve_version(const StoredRow& row) const;
+  [[nodiscard]] RowVersion resolve_version(const StoredRow& row,
+                                           bool may_be_discarded = true) const;
 
   std::shared_ptr<const Layers> layers_;
   RecentTable::Interval interval_;

@@ -22,6 +22,7 @@ class PeekingIterator {
     return row_;
   }
   void consume_row() { is_consumed_ = true; }
+  [[nodiscard]] bool is_at_end() const { return !is_consumed_ && row_ == nullptr; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] absl::Status get_status() const { return rows_->get_status(); }
 
@@ -64,6 +65,13 @@ class OverlayIterator final : public RowIterator {
 
  private:
   const StoredRow* merge_next() {
+    if (upper_.is_at_end()) {
+      const StoredRow* row = lower_.peek_row();
+      if (row != nullptr) {
+        lower_.consume_row();
+      }
+      return row;
+    }
     const StoredRow* upper = upper_.peek_row();
     const StoredRow* lower = lower_.peek_row();
     if (upper_.has_failed() || lower_.has_failed() || (upper == nullptr && lower == nullptr)) {

@@ -24,6 +24,11 @@ TEST(DiscardedRangesTest, AgreesWithTestingEveryRange) {
                     return range.begin <= key && key < range.end &&
                            row.version.sequence_number <= range.sequence_number;
                   }));
+        const std::string end = make_key(offset + 1 + random() % 5);
+        ASSERT_EQ(ranges.overlaps_range({key, end}),
+                  std::ranges::any_of(expected_ranges, [&](auto& range) {
+                    return range.begin < end && key < range.end;
+                  }));
       }
       const std::size_t first = random() % 40;
       expected_ranges.push_back({make_key(first), make_key(first + random() % 20), {random() % 8}});
