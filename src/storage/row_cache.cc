@@ -17,6 +17,7 @@ constexpr std::size_t capacity_per_bucket = 512;
 // Part of a slot's tag: its row has a deadline.
 constexpr std::uint8_t expiry_flag = 0x80;
 constexpr std::size_t max_row_size = 4096;
+constexpr std::uint8_t max_use_count = 7;
 constexpr std::size_t max_prefetched_size = 256;
 // The cache misses of this many writes overlap.
 constexpr std::size_t write_group_size = 32;
@@ -74,11 +75,14 @@ struct RowCache::Entry {
   RowVersion version;
   std::uint16_t key_size;
   std::uint16_t value_size;
+  // Rises with reads and with writes, which predict reads. Falls when another row needs room.
+  std::uint8_t use_count;
 
   // Includes an allocator's typical rounding.
   static std::size_t get_charge(std::size_t row_size) {
     return (sizeof(Entry) + row_size) * 9 / 8 + 8;
   }
+  void count_use() { use_count += use_count < max_use_count ? 1 : 0; }
   [[nodiscard]] char* get_bytes() { return reinterpret_cast<char*>(this + 1); }
   [[nodiscard]] StoredRow get_row() {
     return {{get_bytes(), key_size}, {get_bytes() + key_size, value_size}, version};
@@ -88,8 +92,6 @@ struct RowCache::Entry {
 // One cache line, valid when zeroed. It is its own spin lock.
 struct alignas(64) RowCache::Bucket {
   bool is_locked;
-  // One bit per slot: read since the last eviction passed over it.
-  std::uint8_t referenced_slots;
   std::array<std::uint8_t, slots_per_bucket> tags;
   // Passes every key whose live row belongs here and is not here.
   std::uint64_t missing_key_filter;
@@ -154,7 +156,11 @@ void RowCache::set_capacity(std::size_t capacity) {
     Bucket& bucket = buckets_[eviction_bucket_index_++ % buckets_.size()];
     const std::scoped_lock lock(bucket);
     for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
-      evict_entry(bucket, slot);
+      // Three passes empty the cache.
+      if (Entry* entry = bucket.entries[slot];
+          entry != nullptr && std::exchange(entry->use_count, entry->use_count / 4) == 0) {
+        evict_entry(bucket, slot);
+      }
     }
   }
   // By now every page of buckets has been touched, so huge pages cost no more memory.
@@ -182,7 +188,6 @@ void RowCache::free_entry(Bucket& bucket, std::size_t slot) {
     operator delete(entry);
     bucket.entries[slot] = nullptr;
     bucket.tags[slot] = 0;
-    bucket.referenced_slots &= ~(1U << slot);
   }
 }
 
@@ -193,15 +198,39 @@ void RowCache::evict_entry(Bucket& bucket, std::size_t slot) {
   }
 }
 
+void RowCache::age_entry(Bucket& bucket, std::size_t slot) {
+  if (bucket.entries[slot]->use_count-- == 0) {
+    evict_entry(bucket, slot);
+  }
+}
+
+// A clock over all buckets. Each miss advances it by about one row of its own size, so a row stays
+// while it is used more often than the cache's contents are missed. See journal/row-cache.md.
+void RowCache::make_room_for(const StoredRow& row) {
+  constexpr int max_bucket_count = 64;
+  std::size_t aged_size = 0;
+  for (int count = 0;
+       count < max_bucket_count && aged_size < get_row_size(row) && !has_room_for(row); ++count) {
+    Bucket& bucket = buckets_[eviction_bucket_index_++ % buckets_.size()];
+    const std::scoped_lock lock(bucket);
+    for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
+      if (bucket.entries[slot] != nullptr) {
+        aged_size += get_row_size(bucket.entries[slot]->get_row());
+        age_entry(bucket, slot);
+      }
+    }
+  }
+}
+
 // Precondition: the slot is free, or holds a row of the same size.
 void RowCache::store_entry(const Location& location, std::size_t slot, const StoredRow& row) {
   Entry*& entry = location.bucket->entries[slot];
   if (entry == nullptr) {
-    entry = static_cast<Entry*>(operator new(sizeof(Entry) + get_row_size(row)));
+    entry = new (operator new(sizeof(Entry) + get_row_size(row))) Entry{};
     row_memory_usage_ += Entry::get_charge(get_row_size(row));
   }
   *entry = {row.version, static_cast<std::uint16_t>(row.key.size()),
-            static_cast<std::uint16_t>(row.value.size())};
+            static_cast<std::uint16_t>(row.value.size()), entry->use_count};
   std::ranges::copy(row.value, std::ranges::copy(row.key, entry->get_bytes()).out);
   location.bucket->tags[slot] =
       location.get_tag() | (row.version.expiry != no_expiry ? expiry_flag : 0);
@@ -221,7 +250,7 @@ std::optional<RowVersion> RowCache::find(std::string_view key, KeyHash hash,
                ? std::optional(RowVersion{})
                : std::nullopt;
   }
-  bucket.referenced_slots |= 1U << slot;
+  bucket.entries[slot]->count_use();
   const StoredRow row = bucket.entries[slot]->get_row();
   if (value != nullptr) {
     value->assign(row.value);
@@ -230,26 +259,23 @@ std::optional<RowVersion> RowCache::find(std::string_view key, KeyHash hash,
 }
 
 void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
+  if (get_row_size(row) > max_row_size) {
+    return;
+  }
+  make_room_for(row);
   const Location location = locate_hash(KeyHash(row.key));
   Bucket& bucket = *location.bucket;
   const std::scoped_lock lock(bucket);
-  if (get_row_size(row) > max_row_size || sequence_number_.load() > snapshot ||
-      location.find_key(row.key) != no_slot) {
+  if (sequence_number_.load() > snapshot || location.find_key(row.key) != no_slot) {
     return;
   }
-  while (bucket.find_free_slot() == no_slot || !has_room_for(row)) {
-    const std::size_t evicted_slot = bucket.find_slot([&](std::size_t slot) {
-      return bucket.entries[slot] != nullptr && (bucket.referenced_slots >> slot & 1U) == 0;
-    });
-    if (evicted_slot == no_slot) {
-      bucket.referenced_slots = 0;
-      return;
-    }
-    evict_entry(bucket, evicted_slot);
+  for (std::size_t slot = 0; slot < slots_per_bucket && bucket.find_free_slot() == no_slot;
+       ++slot) {
+    age_entry(bucket, (slot + location.get_tag()) % slots_per_bucket);
   }
-  const std::size_t slot = bucket.find_free_slot();
-  store_entry(location, slot, row);
-  bucket.referenced_slots |= 1U << slot;
+  if (const std::size_t slot = bucket.find_free_slot(); slot != no_slot && has_room_for(row)) {
+    store_entry(location, slot, row);
+  }
 }
 
 void RowCache::begin_flush(SequenceNumber sequence_number, ExpiryState expiry) {
@@ -310,6 +336,7 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   if (slot != no_slot) {
     if (is_live && get_row_size(bucket.entries[slot]->get_row()) == get_row_size(row)) {
       store_entry(location, slot, row);
+      bucket.entries[slot]->count_use();
       return;
     }
     free_entry(bucket, slot);

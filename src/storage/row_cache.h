@@ -17,7 +17,7 @@
 namespace quorate {
 
 // The latest flushed version of some rows of one database. Flushes write through it, so unlike
-// RocksDB's caches it survives compactions. Each hash bucket has a small Bloom filter of the rows
+// a block cache it survives compactions. Each hash bucket has a small Bloom filter of the rows
 // that it had no room for, so the cache also knows most absent keys. Thread-safe.
 //
 // A reader passes its snapshot's sequence number, and must have found no version of the key in
@@ -31,7 +31,7 @@ class RowCache {
   // Nullopt if unknown. The row may have expired.
   [[nodiscard]] std::optional<RowVersion> find(std::string_view key, KeyHash hash,
                                                SequenceNumber snapshot, std::string* value);
-  // Adds a row that the reader got from the database, evicting others if necessary.
+  // Adds a row that the reader got from the database, if it can evict one that is seldom used.
   void fill(const StoredRow& row, SequenceNumber snapshot);
 
   // Evicts rows as necessary. The number of buckets stays that of the first capacity. One thread
@@ -66,6 +66,8 @@ class RowCache {
   void write_row(const Location& location, const StoredRow& row);
   void store_entry(const Location& location, std::size_t slot, const StoredRow& row);
   void free_entry(Bucket& bucket, std::size_t slot);
+  void age_entry(Bucket& bucket, std::size_t slot);
+  void make_room_for(const StoredRow& row);
   void evict_entry(Bucket& bucket, std::size_t slot);
   [[nodiscard]] bool has_room_for(const StoredRow& row) const;
 
@@ -76,7 +78,7 @@ class RowCache {
   std::atomic<bool> is_loaded_ = false;
   alignas(64) ExpiryState expiry_;
   bool has_huge_pages_ = false;
-  std::size_t eviction_bucket_index_ = 0;
+  std::atomic<std::size_t> eviction_bucket_index_ = 0;
   std::atomic<std::size_t> row_memory_usage_ = 0;
 };
 

@@ -60,6 +60,20 @@ TEST_F(RowCacheTest, RowsBeyondTheCapacityAreUnknownAndNeverAbsent) {
   }
 }
 
+TEST_F(RowCacheTest, FrequentlyReadRowsEnterAFullCacheAndOutlastRowsReadOnce) {
+  const std::string value(200, 'v');
+  int miss_count = 0;
+  for (int index = 0; index < 20'000; ++index) {
+    cache.fill({"cold" + std::to_string(index), value, {{1}}}, {1});
+    const std::string key = "hot" + std::to_string(index % 100);
+    if (index >= 1000 && describe_key(key, 1) != value) {
+      cache.fill({key, value, {{1}}}, {1});
+      miss_count += index >= 10'000 ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(miss_count, 0);
+}
+
 TEST_F(RowCacheTest, ExpiredVersionRemovesTheCachedOne) {
   flush_row(1, {"key", "old", {{1}}});
   const WallTime deadline(Duration(9));
