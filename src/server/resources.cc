@@ -71,8 +71,11 @@ NodeResources compute_resources(const NodeSettings& settings, std::size_t host_n
   constexpr std::uint64_t min_memory_budget = std::uint64_t{256} << 20U;
   const std::size_t processor_count = read_processor_limit("/") / host_node_count;
   const std::uint64_t memory_size = read_memory_limit("/") / host_node_count;
+  // Data that exceeds the memory bypasses the page cache. Nodes that share a host usually share it
+  // with their clients too.
+  const std::uint64_t default_budget = host_node_count == 1 ? memory_size / 4 * 3 : memory_size / 2;
   const std::uint64_t memory_budget =
-      settings.memory_budget.value_or(std::max(memory_size / 2, min_memory_budget));
+      settings.memory_budget.value_or(std::max(default_budget, min_memory_budget));
   return {.memory_budget = memory_budget,
           .page_cache_size = memory_size - std::min(memory_size, memory_budget),
           .sql_thread_count = settings.sql_thread_count.value_or(

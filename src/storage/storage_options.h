@@ -75,7 +75,8 @@ struct DiskStorageOptions {
 struct MemoryPlan {
   explicit MemoryPlan(const DiskStorageOptions& options);
 
-  // Four recent tables fit: one being filled, two being flushed, one kept for old snapshots.
+  // Two recent tables fit: one being filled, and one being flushed or spare. A backlog and an old
+  // snapshot can each add one, for which the caches shrink. See journal/row-cache.md.
   std::size_t recent_table_size;
   // The database's caches and the row cache together.
   std::size_t cache_size;

@@ -11,7 +11,7 @@ namespace quorate {
 namespace {
 
 TEST(ResourcesTest, DefaultBudgetIsSharedByTheNodesOfAHost) {
-  EXPECT_EQ(compute_resources({}, 2).memory_budget, compute_resources({}, 1).memory_budget / 2);
+  EXPECT_EQ(compute_resources({}, 2).memory_budget, compute_resources({}, 1).memory_budget / 3);
   EXPECT_EQ(compute_resources({.memory_budget = 1U << 30U}, 5).memory_budget, 1U << 30U);
 }
 
