@@ -26,7 +26,7 @@ struct ReplayLimit {
   WallTime time = WallTime::max();
 
   [[nodiscard]] bool excludes_batch(const Batch& batch) const {
-    return batch.get_last_position().sequence_number > sequence_number ||
+    return batch.get_header().first_sequence_number > sequence_number ||
            batch.get_header().timestamp > time;
   }
 };
@@ -147,6 +147,7 @@ void restore_backup(const Configuration& configuration, const std::string& node_
                  const auto end = std::ranges::find_if(
                      batches, [&](const Batch& batch) { return limit.excludes_batch(batch); });
                  if (end != batches.begin()) {
+                   *std::prev(end) = remove_later_entries(*std::prev(end), limit.sequence_number);
                    require_ok(replay_batches({batches.begin(), end}, storage));
                  }
                  return end == batches.end();

@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "log/log.h"
 #include "replication/batch_replay.h"
+#include "replication/entry.h"
 #include "replication/recovery.h"
 
 namespace quorate {
@@ -11,6 +12,21 @@ absl::Status replay_batches(std::span<const Batch> batches, Storage& storage) {
   MarkerHandler handle_marker;
   return apply_batches(batches, storage.get_applied_state(), BootId{}, storage, handle_marker)
       .status();
+}
+
+Batch remove_later_entries(const Batch& batch, SequenceNumber last_sequence_number) {
+  if (batch.get_last_position().sequence_number <= last_sequence_number) {
+    return batch;
+  }
+  BatchHeader header = batch.get_header();
+  header.entry_count =
+      static_cast<std::uint32_t>(last_sequence_number - header.first_sequence_number + 1);
+  std::string payload;
+  Decoder decoder(batch.get_payload());
+  for (std::uint32_t index = 0; index < header.entry_count; ++index) {
+    append_entry(payload, read_entry(decoder));
+  }
+  return {header, payload};
 }
 
 absl::Status replay_log(const Log& log, Storage& storage) {

@@ -19,6 +19,10 @@ class Storage;
 // Applies stable `batches`, which continue the storage's applied position.
 absl::Status replay_batches(std::span<const Batch> batches, Storage& storage);
 
+// Returns the entries of `batch` through last_sequence_number, which is not before its first one.
+// Throws DecodeError.
+Batch remove_later_entries(const Batch& batch, SequenceNumber last_sequence_number);
+
 // Applies every entry of `log` that the storage lacks, whether or not it was stable.
 absl::Status replay_log(const Log& log, Storage& storage);
 

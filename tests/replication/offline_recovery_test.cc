@@ -26,6 +26,22 @@ LogPosition replay_log_onto(LogPosition storage_position) {
   return storage->get_applied_state().position;
 }
 
+TEST(ReplayBatchesTest, RestoreTargetInsideABatchIncludesExactlyTheEntriesThroughIt) {
+  std::string payload;
+  for (const char* key : {"a", "b", "c"}) {
+    std::string mutations;
+    append_mutation(mutations, {.key = key});
+    append_entry(payload, {.kind = EntryKind::commit, .mutations = mutations});
+  }
+  const Batch batch =
+      remove_later_entries(Batch({.first_sequence_number = {1}, .entry_count = 3}, payload), {2});
+  const std::unique_ptr<Storage> storage = make_memory_storage();
+  ASSERT_EQ(replay_batches({&batch, 1}, *storage), absl::OkStatus());
+  EXPECT_EQ(storage->get_applied_state().position.sequence_number, SequenceNumber{2});
+  EXPECT_TRUE(storage->get_snapshot()->get("b", nullptr)->is_present());
+  EXPECT_FALSE(storage->get_snapshot()->get("c", nullptr)->is_present());
+}
+
 TEST(ReplayLogTest, AppliesTheEntriesThatTheStorageLacks) {
   EXPECT_EQ(replay_log_onto({{2}, {4}}), (LogPosition{{2}, {10}}));
 }
