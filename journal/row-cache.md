@@ -1,0 +1,44 @@
+# Dividing the memory when it is a tenth of the data
+
+## Problem
+
+At full size a node has 1.2 GB. The default budget was half of that, storage got 322 MB of it, and its
+caches 154 MB. Indexes and filters needed nearly all of those, so the row cache was almost empty. The
+process peaked at 415 to 470 MB, and direct I/O left the page cache's half unused.
+
+## Measurements
+
+`storage_benchmark --parcels 2000000 --events-per-parcel 12 --writes 4e6`, an eighth of the full size.
+Each row is one run, three at a time on a busy machine whose disk stalled them. The counts are therefore
+more reliable than the times.
+
+| | Storage memory | Recent table | Tables planned | Reads per own write | Bytes written per byte of log | Flush and merge, us per write |
+|---|---|---|---|---|---|---|
+| Budget of a half | 42 MiB | 1/10 | 4 | 1.648 | 4.5 | 7.0 |
+| Three quarters | 64 MiB | 1/10 | 4 | 1.381 | 5.2 | 6.7 |
+| The same with the earlier eviction | 64 MiB | 1/10 | 4 | 1.403 | 5.2 | 6.8 |
+| Smaller tables | 64 MiB | 1/20 | 4 | 1.359 | 5.5 | 8.6 |
+| Larger caches | 64 MiB | 1/10 | 2 | 1.331 | 5.2 | 6.8 |
+| **Larger tables** | 64 MiB | 1/6 | 2 | 1.367 | 3.7 | 4.8 |
+
+- **The budget matters most,** because filters that lack bits turn the insert's absent key into a read:
+  that look-up took 21 us at 42 MiB and 8 us at 64 MiB. The default is now three quarters.
+- **Two tables are enough to plan for.** In the steady state one fills while the other is flushed and
+  recycled. For a backlog or an old snapshot the caches shrink, as they do for any other use of memory.
+- **The freed memory goes to the tables.** A node merges five writes for each that it reads for. Against
+  larger caches, larger tables save 5 x 2.0 us and cost 0.036 reads, about 2 us.
+
+## Eviction
+
+A row could replace only a row of its own bucket. Buckets are sized for a cache that has all the memory,
+so once filters had taken most of it, most buckets were empty and their keys could not be cached. Shrinking
+emptied whole buckets, hot rows included. Eviction is now one clock over all buckets with a use count up
+to 7. Writes count too: a node sees five times as many of them as reads, on the same keys.
+
+I expected 7% fewer reads and measured 1.6%. With Zipf 0.6 even a perfect cache of 1% of the parcels
+answers only 16% of the reads, so no policy can gain much here.
+
+## The apply path
+
+It took 0.9 to 1.0 us per write-set of two rows in every run, and 0.10 of a core at 60,000 a second in a
+cluster, of about 3 cores per node. It was left alone.
