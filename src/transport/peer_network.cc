@@ -265,9 +265,11 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void run_cycle() {
     const std::lock_guard lock(cycle_mutex_);
-    if (serving_loop_.load()->is_current_thread()) {
-      cycle_limiter_.wait_for_next_cycle();
-    }
+    exchange_packets();
+  }
+
+  void exchange_packets() {
+    cycle_limiter_.wait_for_next_cycle();
     receive_packets();
     transmit_packets();
   }
@@ -329,10 +331,11 @@ class UdpPeerNetwork final : public PeerNetwork,
     publish_state(now);
     if (deadline < timer_deadline_) {
       timer_deadline_ = deadline;
-      loop_.post_after(deadline - get_current_time(), [this, deadline] {
+      serving_loop_.load()->post_after(deadline - get_current_time(), [this, deadline] {
+        const std::lock_guard lock(cycle_mutex_);
         if (deadline == timer_deadline_) {
           timer_deadline_ = MonotonicTime::max();
-          run_cycle();
+          exchange_packets();
         }
       });
     }
@@ -437,7 +440,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
   std::unique_ptr<ConnectionService> connections_;
-  // Watches the socket and sends the outbox. Timers and handshakes always use loop_.
+  // Watches the socket and sends the outbox. Handshakes always use loop_.
   std::atomic<EpollLoop*> serving_loop_ = &loop_;
   std::atomic<ClusterVersion> cluster_version_ = ClusterVersion::v1;
 

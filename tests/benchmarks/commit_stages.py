@@ -3,6 +3,7 @@
 
 import statistics
 import time
+from pathlib import Path
 
 import measure
 
@@ -26,13 +27,20 @@ def compute_stage_milliseconds(before, after):
     ]
 
 
+def count_written_bytes(cluster):
+    texts = (Path(f"/proc/{node.process.pid}/io").read_text() for node in cluster.nodes)
+    return sum(int(text.split("\nwrite_bytes:")[1].split()[0]) for text in texts)
+
+
 def measure_stages(options):
     with measure.create_cluster(options) as cluster:
         duration = options.duration + DOWNTIME_SECONDS + REJOIN_SECONDS
         load = measure.start_quorate_load(options, cluster, duration=duration)
         sequencer = cluster.find_sequencer()
         before = {node: node.get_metrics() for node in cluster.nodes}
+        written_byte_count = -count_written_bytes(cluster)
         time.sleep(options.duration)
+        written_byte_count += count_written_bytes(cluster)
         after = {node: node.get_metrics() for node in cluster.nodes}
         sequencer.kill_process()
         time.sleep(DOWNTIME_SECONDS)
@@ -52,6 +60,7 @@ def measure_stages(options):
             p99_ms=round(statistics.median(each["p99_ms"] for each in steady_seconds), 1),
             worst_p99_ms=round(max(each["p99_ms"] for each in steady_seconds)),
             cpu_us=round(1e6 * cpu_seconds / options.duration / options.rate),
+            written_mb_per_second=round(written_byte_count / options.duration / 1e6),
             east_ms=compute_stage_milliseconds(before[east], after[east]),
             sequencer_ms=compute_stage_milliseconds(before[sequencer], after[sequencer]),
             false_elections=round(sum_increases("quorate_epoch") / len(cluster.nodes)),
