@@ -14,7 +14,8 @@ namespace quorate {
 [[nodiscard]] std::vector<KeyInterval> cover_rows(std::vector<KeyInterval> intervals);
 
 // The locks that give a transaction its turn without its asking: after it has lost repeatedly, and
-// when its commit meets another's lock. They expire, and never decide an outcome. Not thread-safe.
+// when its commit meets another's lock. They expire, and no commit depends on them. Not
+// thread-safe.
 class ImplicitLocks {
  public:
   ImplicitLocks(RunningTransaction& transaction, LockRequester& requester)

@@ -28,7 +28,11 @@ bool TransactionLocks::needs_claim() const {
 }
 
 std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acquisition) {
-  release_unused_locks();
+  // A worker whose row has gone must not hold up the workers behind it while it waits for the next
+  // row. With several requests, the later ones are probably still to be used.
+  if (locks_.size() < 2 || std::next(locks_.rbegin())->first <= statement_position_) {
+    release_unused_locks();
+  }
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
   const LockState state = requester_.wait_for_decision(*handle);
   throw_if_lock_failed(state);
@@ -44,14 +48,14 @@ void TransactionLocks::add_lock(HeldLock lock) {
   const std::uint64_t number = lock.handle->get_number();
   HeldLock& added = locks_[number] = std::move(lock);
   for (const std::string& key : added.keys) {
-    locks_by_key_.try_emplace({key, added.mode}, &added);
+    locks_by_key_.try_emplace({added.mode, key}, &added);
   }
 }
 
 auto TransactionLocks::erase_lock(std::map<std::uint64_t, HeldLock>::iterator lock)
     -> std::map<std::uint64_t, HeldLock>::iterator {
   for (const std::string& key : lock->second.keys) {
-    const auto entry = locks_by_key_.find({key, lock->second.mode});
+    const auto entry = locks_by_key_.find({lock->second.mode, key});
     if (entry != locks_by_key_.end() && entry->second == &lock->second) {
       locks_by_key_.erase(entry);
     }
@@ -60,12 +64,14 @@ auto TransactionLocks::erase_lock(std::map<std::uint64_t, HeldLock>::iterator lo
 }
 
 bool TransactionLocks::use_held_lock(std::string_view key, LockMode mode) {
-  const auto entry = locks_by_key_.find({key, mode});
-  if (entry == locks_by_key_.end()) {
+  const auto next = locks_by_key_.upper_bound({mode, key});
+  if (next == locks_by_key_.begin()) {
     return false;
   }
-  entry->second->is_used = true;
-  return true;
+  const auto& [start, lock] = *std::prev(next);
+  const bool is_held = start.first == mode && (start.second == key || key <= lock->last_key);
+  lock->is_used |= is_held;
+  return is_held;
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
@@ -84,7 +90,7 @@ void TransactionLocks::release_unused_locks() {
 }
 
 bool TransactionLocks::is_locked_by_other(std::string_view key, LockMode mode) {
-  return !locks_by_key_.contains({key, mode}) && !implicit_locks_.holds_key(key) &&
+  return !locks_by_key_.contains({mode, key}) && !implicit_locks_.holds_key(key) &&
          transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
 }
 
@@ -110,8 +116,9 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
       std::ranges::any_of(lock.keys, [&](const auto& key) { return is_contended(key, mode); });
   LockAcquisition acquisition{{.mode = mode, .intervals = make_intervals(lock.keys)}, policy};
   if (locks_by_key_.size() >= max_locked_row_count) {
-    const auto [first_key, last_key] = std::ranges::minmax(std::exchange(lock.keys, {}));
-    acquisition.request.intervals = {{first_key, last_key + '\0'}};
+    lock.last_key = std::ranges::max(lock.keys);
+    lock.keys = {std::ranges::min(lock.keys)};
+    acquisition.request.intervals = {KeyInterval::from_keys(lock.keys.front(), lock.last_key)};
   }
   lock.handle = awaits_grant ? acquire_lock(std::move(acquisition))
                              : requester_.submit_request(std::move(acquisition));
@@ -138,6 +145,11 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
     indexes.resize(std::min(group_count, max_group_count));
     std::iota(indexes.begin(), indexes.end(), 0);
     return indexes;
+  }
+  if (locks_by_key_.size() > max_locked_row_count) {
+    throw LockError("54000",
+                    fmt::format("SKIP LOCKED cannot lock more than {} rows in one transaction",
+                                max_locked_row_count));
   }
   HeldLock lock{acquire_lock({{.mode = mode, .intervals = make_intervals(keys)},
                               LockWaitPolicy::skip_locked,

@@ -9,13 +9,13 @@
 #include <string_view>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include "transaction/implicit_locks.h"
 
 namespace quorate {
 
-// Further rows are locked as ranges.
+// The sequencer releases a transaction's locks in one step, which delays every commit.
 inline constexpr std::size_t max_locked_row_count = 16'384;
 
 enum class AdvisoryScope : std::uint8_t { transaction, session };
@@ -88,8 +88,9 @@ class TransactionLocks {
   struct HeldLock {
     std::unique_ptr<LockHandle> handle;
     LockMode mode = LockMode::exclusive;
-    // Empty for a range.
+    // Empty for a table. With `last_key`, the first key of a range of rows.
     std::vector<std::string> keys;
+    std::string last_key;
     bool is_used = true;
   };
 
@@ -108,7 +109,7 @@ class TransactionLocks {
   ImplicitLocks implicit_locks_{transaction_, requester_};
   // By request number.
   std::map<std::uint64_t, HeldLock> locks_;
-  absl::flat_hash_map<std::pair<std::string_view, LockMode>, HeldLock*> locks_by_key_;
+  absl::btree_map<std::pair<LockMode, std::string_view>, HeldLock*> locks_by_key_;
   PendingAdvance pending_advance_ = PendingAdvance::none;
   std::uint64_t statement_position_ = 0;
   int restart_count_ = 0;

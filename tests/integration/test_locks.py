@@ -287,6 +287,29 @@ def test_skip_locked_runs_each_job_once_without_an_abort(
     assert sorted(job_ids) == list(range(1, 201))
 
 
+@pytest.mark.parametrize(
+    ("row_count", "key_size", "policy"), [(3000, 8000, "SKIP LOCKED"), (20_000, 8, "")]
+)
+def test_many_rows_and_long_keys_are_locked(
+    connections: list[Connection], row_count: int, key_size: int, policy: str
+) -> None:
+    holder, other, _ = connections
+    holder.execute(
+        "DROP TABLE IF EXISTS names; CREATE TABLE names (name text PRIMARY KEY);"
+        f"INSERT INTO names SELECT lpad(i::text, {key_size}) FROM generate_series(1, {row_count}) i"
+    )
+    lock = f"SELECT FROM names LIMIT {row_count} FOR UPDATE {policy}"
+    if key_size * row_count > 2**23:
+        with pytest.raises(errors.OutOfMemory, match="locks exceed the limit"):
+            holder.execute(lock)
+        return
+    begin_with_lock(holder, lock)
+    assert other.execute("SELECT FROM names FOR UPDATE SKIP LOCKED").rowcount == 0
+    holder.execute("COMMIT")
+    with pytest.raises(errors.ProgramLimitExceeded):
+        other.execute("SELECT FROM names FOR UPDATE SKIP LOCKED")
+
+
 def test_skip_locked_finds_a_job_added_after_the_snapshot(connections: list[Connection]) -> None:
     worker, producer, _ = connections
     worker.execute("BEGIN; SELECT 1")

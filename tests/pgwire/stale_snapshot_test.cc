@@ -132,6 +132,15 @@ TEST_F(ReadCommittedTest, TypesThatTheClientHasNotSeenFollowTheCatalog) {
             "2 D(5000000000) C(UPDATE 1) Z(I)");
 }
 
+TEST_F(ReadCommittedTest, RetryDoesNotCertifyTheRowsThatItRejects) {
+  commit_change(insert_row);
+  for (const std::string expected : {"E(40001) Z(I)", "C(COMMIT) Z(I)"}) {
+    client.run_query("BEGIN; UPDATE t SET v = 1 WHERE id % 2 = 1");
+    commit_change("UPDATE t SET v = v + 1 WHERE id = 2");
+    EXPECT_EQ(client.run_query("COMMIT"), expected);
+  }
+}
+
 TEST_F(ReadCommittedTest, QueryAfterAWriteIsNotCertified) {
   client.run_query("BEGIN; INSERT INTO other VALUES (1, 1); TABLE t");
   commit_change(change_row);

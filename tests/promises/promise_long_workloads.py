@@ -95,7 +95,7 @@ def update_partition(client: Client, generator: Random) -> None:
     condition = f"part = {part}" if kind == "large" else f"part = {part} AND id = {row_id}"
     column = "unindexed_n" if kind == "replayed" else "n"
     settings = {"replay_transactions": "on"} if kind == "replayed" else {}
-    # A staged block needs a reservation to win against the hot row's writers.
+    # A staged block needs an implicit lock to win against the hot row's writers.
     for _ in range(6 if kind == "large" else 1):
         with client.record_operation("staged", kind, True, **settings) as operation:
             sql = (

@@ -13,6 +13,11 @@ ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 100
 LEASE_SECONDS = 6
 ISOLATION_LEVELS = ("SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED")
+# Each protects ticket queues of its own, whose writers only count under READ COMMITTED.
+TICKET_LOCKS = (
+    "SELECT FROM counters WHERE key = 0 FOR UPDATE",
+    "SELECT pg_advisory_xact_lock(1)",
+)
 
 # The column `operation` has no unique index, so a transaction that commits twice leaves two rows.
 SCHEMA = f"""
@@ -75,7 +80,7 @@ def increment_counter(client: Client, generator: Random) -> None:
     settings = {"retry_implicit_transactions": "off"} if kind == "unretried" else {}
     settings |= {"replay_transactions": "on"} if kind.startswith("replayed") else {}
     update = f"UPDATE counters SET n = n + 1 WHERE key = {key}"
-    # Blocks are retried on one connection, which triggers reservations.
+    # Blocks are retried on one connection, which triggers implicit locks.
     for _ in range(8 if kind == "block" else 1):
         with client.record_operation("counter", kind, True, **settings) as operation:
             operation.values["key"] = key
@@ -150,7 +155,10 @@ def transfer_balance(client: Client, generator: Random) -> None:
 def append_ticket(client: Client, generator: Random) -> None:
     """Inserts a row that holds the size of its index range. No two writers share a key."""
     queue = get_shared_key(2)
-    kind = generator.choice(["implicit", "block", "block", "long-block"])
+    kind = generator.choice(["implicit", "block", "block", "long-block", "lock", "lock"])
+    lock_index = generator.randrange(len(TICKET_LOCKS))
+    if kind == "lock":
+        queue = -queue * len(TICKET_LOCKS) - lock_index
     count_query = "SELECT count(*) FROM tickets WHERE queue = %s"
     insert = "INSERT INTO tickets (operation, queue, ordinal) VALUES (%s, %s, "
     with client.record_operation("phantom", kind) as operation:
@@ -158,7 +166,9 @@ def append_ticket(client: Client, generator: Random) -> None:
         if kind == "implicit":
             client.execute_sql(f"{insert} ({count_query}))", [*prefix, queue])
             return
-        client.begin_block()
+        client.begin_block("READ COMMITTED" if kind == "lock" else "SERIALIZABLE")
+        if kind == "lock":
+            client.execute_sql(TICKET_LOCKS[lock_index])
         ordinal = client.execute_sql(count_query, [queue])[0][0]
         # A long block often spans a change of sequencer.
         time.sleep(generator.random() if kind == "long-block" else 0)

@@ -45,14 +45,6 @@ class CommitClient final : public std::enable_shared_from_this<CommitClient>,
   void perform_action(CommitProtocol::SubmitCommit& action);
   void perform_action(CommitProtocol::SubmitReplay& action);
   void perform_action(CommitProtocol::Revalidate& action);
-  // Takes no turn in the lock's queue: it submits again at once, or gives up.
-  void perform_action(CommitProtocol::AwaitLock& /*action*/) {
-    if (environment_.scheduler.get_random().draw_percent(70)) {
-      advance_protocol(Outcome{});
-    } else {
-      finish_commit({.kind = OutcomeKind::locked});
-    }
-  }
   void perform_action(CommitProtocol::Finish& action) { finish_commit(std::move(action.outcome)); }
   // The locks of a commit only delay others, and may be lost at any time.
   void perform_action(auto& /*lock_action*/) { advance_protocol(Outcome()); }

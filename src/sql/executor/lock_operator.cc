@@ -11,6 +11,8 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::size_t max_batch_size = 1024;
+// A request is one log entry.
+constexpr std::size_t max_batch_key_size = std::size_t{256} << 10U;
 // Without a known limit, the parent may stop after any row, so batches start at one row.
 constexpr std::size_t batch_growth_factor = 8;
 // Workers that start within one round trip see the same free rows, so each offers this many more.
@@ -47,11 +49,14 @@ class LockOperator final : public Operator {
 
   bool next() override {
     while (next_index_ == locked_indexes_.size()) {
-      if (is_input_exhausted_ && undecided_index_ == rows_.get_row_count()) {
+      if (is_exhausted()) {
         report_end();
         return false;
       }
-      lock_next_batch();
+      if (!lock_next_batch()) {
+        lock_remaining_rows();
+        throw StatementRestart();
+      }
     }
     const std::size_t row_index = locked_indexes_[next_index_++];
     for (const std::vector<std::string>& keys : keys_) {
@@ -71,6 +76,30 @@ class LockOperator final : public Operator {
 
  private:
   [[nodiscard]] Transaction& get_transaction() const { return *instance.get_context().transaction; }
+
+  [[nodiscard]] bool is_exhausted() const {
+    return is_input_exhausted_ && undecided_index_ == rows_.get_row_count();
+  }
+
+  // The rows that the parent takes at most, if that is known.
+  [[nodiscard]] std::optional<std::size_t> get_bound() const {
+    if (!lock_.bound_slot || frame.slots[*lock_.bound_slot].is_null()) {
+      return std::nullopt;
+    }
+    return static_cast<std::size_t>(frame.slots[*lock_.bound_slot].get_integer());
+  }
+
+  // Otherwise a query of many busy rows would restart once for each batch.
+  void lock_remaining_rows() {
+    if (!get_bound() && unbounded_batch_size_ < max_batch_size) {
+      return;
+    }
+    returned_row_count_ += locked_indexes_.size();
+    while (!is_exhausted() && returned_row_count_ < get_bound().value_or(SIZE_MAX)) {
+      std::ignore = lock_next_batch();
+      returned_row_count_ += locked_indexes_.size();
+    }
+  }
 
   void clear_batch() {
     rows_.clear();
@@ -94,16 +123,16 @@ class LockOperator final : public Operator {
   }
 
   std::size_t choose_batch_size() {
-    if (lock_.bound_slot && !frame.slots[*lock_.bound_slot].is_null()) {
-      const auto bound = static_cast<std::size_t>(frame.slots[*lock_.bound_slot].get_integer());
-      return std::clamp<std::size_t>(bound - std::min(bound, returned_row_count_), 1,
+    if (const std::optional<std::size_t> bound = get_bound()) {
+      return std::clamp<std::size_t>(*bound - std::min(*bound, returned_row_count_), 1,
                                      max_batch_size);
     }
     return std::exchange(unbounded_batch_size_,
                          std::min(unbounded_batch_size_ * batch_growth_factor, max_batch_size));
   }
 
-  void lock_next_batch() {
+  // Returns false if one of its rows has changed.
+  [[nodiscard]] bool lock_next_batch() {
     const std::size_t batch_size = choose_batch_size();
     if (undecided_index_ == rows_.get_row_count()) {
       read_candidates(skipping_table_indexes_.empty() ? batch_size
@@ -118,11 +147,13 @@ class LockOperator final : public Operator {
     } else {
       select_free_rows(batch_size);
     }
+    bool is_unchanged = true;
     for (std::size_t index = 0; index < keys_.size(); ++index) {
       if (lock_.tables[index].clause.policy != LockWaitPolicy::skip_locked) {
-        lock_selected_rows(keys_[index], lock_.tables[index].clause);
+        is_unchanged &= lock_selected_rows(keys_[index], lock_.tables[index].clause);
       }
     }
+    return is_unchanged;
   }
 
   // Leaves out the rows to be skipped that this node knows to be locked.
@@ -137,7 +168,8 @@ class LockOperator final : public Operator {
       return get_transaction().get_locks().is_locked_by_other(row_keys[table_index],
                                                               skipping_mode_);
     };
-    while (rows_.get_row_count() < row_count) {
+    for (std::size_t key_size = 0;
+         rows_.get_row_count() < row_count && key_size < max_batch_key_size;) {
       if (!input_.next()) {
         is_input_exhausted_ = true;
         return;
@@ -150,6 +182,7 @@ class LockOperator final : public Operator {
       if (std::ranges::none_of(skipping_table_indexes_, is_locked)) {
         for (std::size_t index = 0; index < keys_.size(); ++index) {
           keys_[index].push_back(row_keys[index]);
+          key_size += row_keys[index].size();
         }
         save_slots(slots_, last_input_row_.data());
         rows_.append_row(last_input_row_);
@@ -173,15 +206,13 @@ class LockOperator final : public Operator {
                                                                : rows_.get_row_count();
   }
 
-  void lock_selected_rows(const std::vector<std::string>& batch_keys, RowLockClause clause) {
+  bool lock_selected_rows(const std::vector<std::string>& batch_keys, RowLockClause clause) {
     std::vector<std::string> keys;
     keys.reserve(locked_indexes_.size());
     for (const std::size_t row_index : locked_indexes_) {
       keys.push_back(batch_keys[row_index]);
     }
-    if (!get_transaction().get_locks().lock_rows(keys, clause.mode, clause.policy)) {
-      throw StatementRestart();
-    }
+    return get_transaction().get_locks().lock_rows(keys, clause.mode, clause.policy);
   }
 
   const LockNode& lock_;
