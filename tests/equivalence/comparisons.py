@@ -23,7 +23,7 @@ ISOLATION_LEVELS = ("serializable", "repeatable read", "read committed")
 STEP_COUNT = 12
 INCREMENT = "UPDATE public.counter SET amount = amount + 1 WHERE id = 1"
 # These use session state that a rollback does not restore.
-NONTRANSACTIONAL_WORDS = ("setval", "lastval", "currval", "PREPARE", "DEALLOCATE")
+NONTRANSACTIONAL_WORDS = ("setval", "lastval", "currval", "PREPARE", "DEALLOCATE", "DISCARD")
 # A statement without a result after this long is assumed to wait for the other transaction.
 LOCK_WAIT_SECONDS = 0.2
 
@@ -54,13 +54,13 @@ def compare_steps(subject, reference, lagging_node, seed, generate_step):
         open_session(reference.node, user, level) as reference_session,
     ):
 
-        def run_step(database, session, change, request, is_pipelined):
+        def run_step(database, session, change, request, protocol):
             results = database.session.run_with_retries(change)
-            results += session.run_with_retries(request, is_pipelined)
+            results += session.run_with_retries(request, protocol)
             return results + session.run_query(SESSION_QUERY) + database.read_state()
 
         for index in range(STEP_COUNT):
-            step = (*generate_step(generator, TOPICS[topic]), generator.random.random() < 0.5)
+            step = generate_step(generator, TOPICS[topic])
             conflict_count = lagging_node.get_metrics()["quorate_conflicts_total"]
             abort_count = subject_session.abort_count
             actual = run_step(subject, subject_session, *step)
@@ -81,8 +81,11 @@ def compare_steps(subject, reference, lagging_node, seed, generate_step):
 def generate_lagging_step(generator, templates):
     """One statement, alone or in a block, that depends on the change before it."""
     change = generator.generate_statement(templates)
-    request_format = generator.random.choice(["{}", "BEGIN; {}; COMMIT", "BEGIN; SELECT; {}; END"])
-    return change, request_format.format(generator.generate_statement(templates))
+    request_format = generator.random.choice(
+        ["{}", "{}", "BEGIN; {}; END", "BEGIN; SELECT; {}; END", "BEGIN; SAVEPOINT s; {}; END"]
+    )
+    request = request_format.format(generator.generate_statement(templates))
+    return change, request, generator.random.choice(["query", "pipeline", "prepared"])
 
 
 def generate_rerun_step(generator, templates):
@@ -94,7 +97,7 @@ def generate_rerun_step(generator, templates):
         generator.generate_statement(templates) for _ in range(generator.random.randint(1, 4))
     ]
     statements.insert(generator.random.randint(0, len(statements)), INCREMENT)
-    return INCREMENT, ";".join(statements)
+    return INCREMENT, ";".join(statements), generator.random.choice(["query", "pipeline"])
 
 
 def run_interleaved(sessions, transactions, random):

@@ -124,10 +124,40 @@ TOPICS = {
         "UPDATE <copies|current|outer_view> SET amount = AMOUNT WHERE id = KEY",
         "INSERT INTO draws VALUES (nextval('numbers'), TAG)",
     ],
+    "types": [
+        "<CREATE TYPE size AS ENUM ('small')|DROP TYPE IF EXISTS size CASCADE|DROP TYPE size>",
+        "ALTER TYPE <size RENAME TO shape|shape RENAME TO size|size ADD VALUE 'large'>",
+        "INSERT INTO copies VALUES (TAG, length('<small|large>'::<size|shape>::text))",
+        "INSERT INTO copies SELECT TAG, count(*) FROM <pg_enum|pg_type WHERE typname = 'size'>",
+        "ALTER TABLE first.notes <ADD size size|DROP size>",
+        "COMMENT ON <TYPE size|TABLE copies> IS 'TAG'",
+        "UPDATE copies SET amount = obj_description('copies'::regclass)::int WHERE id = 2",
+    ],
+    "owners": [
+        "ALTER <TABLE copies|VIEW current|SCHEMA first> OWNER TO <app|admin|staff>",
+        "<GRANT CREATE ON SCHEMA first TO|REVOKE CREATE ON SCHEMA first FROM> <app|PUBLIC>",
+        "<GRANT ALL ON items TO|REVOKE ALL ON items FROM> <staff|PUBLIC>",
+        "CREATE TABLE IF NOT EXISTS first.extra AS SELECT id FROM copies WHERE id = KEY",
+        "DROP TABLE IF EXISTS first.extra",
+        "<TRUNCATE copies|COMMENT ON TABLE copies IS 'TAG'|GRANT SELECT ON copies TO PUBLIC>",
+        "INSERT INTO <copies|current> VALUES (TAG, AMOUNT)",
+    ],
+    "dependencies": [
+        "CREATE TABLE first.extra (id int PRIMARY KEY, other int REFERENCES copies "
+        "<|ON DELETE SET NULL|ON DELETE CASCADE|DEFERRABLE INITIALLY DEFERRED>)",
+        "DROP TABLE <|IF EXISTS> first.<extra|notes>",
+        "CREATE TABLE IF NOT EXISTS first.notes (LIKE copies)",
+        "<CREATE VIEW second.extra_view AS TABLE first.notes|DROP VIEW second.extra_view>",
+        "<CREATE SCHEMA IF NOT EXISTS spare|DROP SCHEMA spare|CREATE TABLE spare.notes ()>",
+        "INSERT INTO first.extra VALUES (TAG, KEY)",
+        "<DELETE FROM copies WHERE id = KEY|INSERT INTO copies VALUES (KEY, 1)>",
+    ],
     "sequences": [
         "ALTER SEQUENCE numbers RESTART WITH TAG000000",
         "INSERT INTO draws VALUES (nextval('numbers'), TAG) RETURNING value / 1000000",
         "INSERT INTO draws VALUES (nextval('other_numbers'), TAG)",
+        "ALTER TABLE draws ALTER value SET DEFAULT nextval('<numbers|other_numbers>')",
+        "INSERT INTO draws (tag) VALUES (TAG)",
     ],
 }
 # Statements that read or change the state of their session.
@@ -141,6 +171,9 @@ SESSION_STATEMENTS = [
     "<true|false>)",
     "INSERT INTO copies VALUES (TAG, length(current_setting('application_name')))",
     "SET <|LOCAL> search_path = <first|second>, public",
+    "SET <|LOCAL> TIME ZONE AMOUNT",
+    "INSERT INTO copies VALUES (TAG, extract(hour FROM timestamptz '2020-01-01 00:00Z'))",
+    "<SET SESSION AUTHORIZATION DEFAULT|RESET application_name|DISCARD SEQUENCES>",
     "INSERT INTO notes VALUES (TAG, length(current_user))",
     "<SET ROLE staff|SET LOCAL ROLE staff|RESET ROLE|RESET ROLE>",
     "<PREPARE extra AS DELETE FROM copies WHERE id = KEY|EXECUTE extra|DEALLOCATE extra>",
@@ -160,6 +193,7 @@ CATALOG_QUERY = f"""
     SELECT table_schema, table_name, column_name, data_type, character_maximum_length, is_nullable,
         column_default FROM information_schema.columns WHERE table_schema IN {SCHEMAS};
     SELECT schemaname, viewname, definition FROM pg_views WHERE schemaname IN {SCHEMAS};
+    SELECT relname, pg_get_userbyid(relowner), obj_description(oid) FROM pg_class;
     SELECT indexdef FROM pg_indexes WHERE schemaname IN {SCHEMAS};
     SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint;
     SELECT enumlabel, enumsortorder FROM pg_enum;

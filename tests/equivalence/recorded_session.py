@@ -85,15 +85,27 @@ class Session:
         handle.exit_pipeline_mode()
         return results
 
+    def run_prepared(self, sql):
+        """As run_query(), with one round trip to prepare each statement and one to execute it."""
+        results = []
+        for statement in sql.split(";"):
+            result = self._handle.prepare(b"", statement.encode())
+            if result.status == pq.ExecStatus.COMMAND_OK:
+                result = self._handle.exec_prepared(b"", None)
+            results.append(convert_result(result))
+            if results[-1].is_error:
+                break
+        return results
+
     def end_transaction(self):
         if self._handle.transaction_status != pq.TransactionStatus.IDLE:
             self.run_query("ROLLBACK")
 
-    def run_with_retries(self, sql, is_pipelined=False):
+    def run_with_retries(self, sql, protocol="query"):
         """Runs `sql` until it is not aborted, as an application would."""
 
         def run_attempt():
-            results = self.run_pipeline(sql) if is_pipelined else self.run_query(sql)
+            results = getattr(self, f"run_{protocol}")(sql)
             self.end_transaction()
             self.abort_count += is_aborted(results)
             return not is_aborted(results) and results

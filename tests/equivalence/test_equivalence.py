@@ -13,6 +13,7 @@ from comparisons import (
     generate_lagging_step,
     generate_rerun_step,
 )
+from random_statements import TOPICS
 from recorded_session import Database
 
 PART_COUNT = 3
@@ -46,7 +47,7 @@ def test_lagging_node_answers_as_current_node(create_cluster, reference, generat
     cluster.run_emulator("set", "--between", "east,central", "--round-trip-ms", 1)
     cluster.run_emulator("set", "--site", "west", "--round-trip-ms", 50)
     subject = Database(east)
-    seeds = list_seeds(part_index, 8)
+    seeds = list_seeds(part_index, len(TOPICS))
     counts = count_outcomes(
         compare_steps(subject, reference, west, seed, generate_step) for seed in seeds
     )
@@ -57,7 +58,7 @@ def test_lagging_node_answers_as_current_node(create_cluster, reference, generat
 @pytest.mark.parametrize("part_index", range(PART_COUNT))
 def test_interleaved_transactions_equal_a_serial_order(cluster, reference, part_index):
     subject = Database(cluster.nodes[0])
-    seeds = list_seeds(part_index, 96)
+    seeds = list_seeds(part_index, 9 * len(TOPICS))
     counts = count_outcomes(
         compare_interleaving(subject, reference, cluster.nodes, seed) for seed in seeds
     )
