@@ -43,6 +43,10 @@ def choose_case(seed):
     return topic, level, APPLICATION_ROLE if topic == "roles" else "admin"
 
 
+def choose_settings(generator):
+    return {"quorate.replay_transactions": generator.random.choice(["on", "off"])}
+
+
 def compare_steps(subject, reference, lagging_node, seed, generate_step):
     """Runs steps of a change through `subject`, then a request on `lagging_node`."""
     generator = StatementGenerator(seed)
@@ -50,7 +54,7 @@ def compare_steps(subject, reference, lagging_node, seed, generate_step):
     subject.reset_schema()
     reference.reset_schema()
     with (
-        open_session(lagging_node, user, level) as subject_session,
+        open_session(lagging_node, user, level, **choose_settings(generator)) as subject_session,
         open_session(reference.node, user, level) as reference_session,
     ):
 
@@ -89,7 +93,7 @@ def generate_lagging_step(generator, templates):
 
 
 def generate_rerun_step(generator, templates):
-    """An implicit transaction whose first attempt loses on a row that it does not return."""
+    """A transaction whose first attempt loses on a row that it does not return."""
     templates = generator.random.choice(
         [templates + READS, SESSION_STATEMENTS[:3], SESSION_STATEMENTS]
     )
@@ -97,6 +101,8 @@ def generate_rerun_step(generator, templates):
         generator.generate_statement(templates) for _ in range(generator.random.randint(1, 4))
     ]
     statements.insert(generator.random.randint(0, len(statements)), INCREMENT)
+    if generator.random.random() < 0.3:
+        return INCREMENT, ";".join(["BEGIN", *statements, "COMMIT"]), "prepared"
     return INCREMENT, ";".join(statements), generator.random.choice(["query", "pipeline"])
 
 
@@ -130,7 +136,7 @@ def compare_interleaving(subject, reference, nodes, seed):
     # The weaker levels permit anomalies of plain reads, and phantoms.
     if topic == "ranges":
         level = "serializable"
-    templates = TOPICS[topic] + READS * (level == "serializable")
+    templates = TOPICS[topic] + [INCREMENT] * 3 + READS * (level == "serializable")
     transactions = [
         [
             "BEGIN; SELECT",
@@ -140,11 +146,12 @@ def compare_interleaving(subject, reference, nodes, seed):
         for count in random.choices([1, 2, 3], k=2)
     ]
     users = ["admin", user]
+    settings = choose_settings(generator)
 
     subject.reset_schema()
     with (
-        open_session(random.choice(nodes), users[0], level) as first,
-        open_session(random.choice(nodes), users[1], level) as second,
+        open_session(random.choice(nodes), users[0], level, **settings) as first,
+        open_session(random.choice(nodes), users[1], level, **settings) as second,
     ):
         results = run_interleaved([first, second], transactions, random)
     indexes = [index for index in range(2) if not is_aborted(results[index])]
