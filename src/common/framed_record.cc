@@ -3,14 +3,8 @@
 #include <xxhash.h>
 
 namespace quorate {
-namespace {
-
 // Layout, little-endian: checksum:8 body_size:4 version:4 body. The checksum is XXH3 of the body,
 // seeded with the version.
-constexpr std::size_t prefix_size = 16;
-
-}  // namespace
-
 std::string frame_record(std::string_view body, std::uint32_t format_version) {
   std::string record;
   Encoder encoder(record);
@@ -28,8 +22,8 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
     return absl::DataLossError(
         fmt::format("\"{}\" has a {} record at offset {}", path, problem, offset));
   };
-  QUORATE_DECLARE_OR_RETURN(prefix, file.read(offset, prefix_size));
-  if (prefix.size() < prefix_size) {
+  QUORATE_DECLARE_OR_RETURN(prefix, file.read(offset, record_prefix_size));
+  if (prefix.size() < record_prefix_size) {
     return make_error("truncated");
   }
   Decoder decoder(prefix);
@@ -37,10 +31,10 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
   const auto body_size = decoder.read_fixed<std::uint32_t>();
   const auto version = decoder.read_fixed<std::uint32_t>();
   QUORATE_DECLARE_OR_RETURN(file_size, file.get_size());
-  if (offset + prefix_size + body_size > file_size) {
+  if (offset + record_prefix_size + body_size > file_size) {
     return make_error("truncated");
   }
-  QUORATE_DECLARE_OR_RETURN(body, file.read(offset + prefix_size, body_size));
+  QUORATE_DECLARE_OR_RETURN(body, file.read(offset + record_prefix_size, body_size));
   if (checksum != XXH3_64bits_withSeed(body.data(), body.size(), version)) {
     return make_error("corrupt");
   }

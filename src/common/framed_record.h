@@ -11,6 +11,9 @@
 
 namespace quorate {
 
+// The bytes that a record has besides its body.
+inline constexpr std::size_t record_prefix_size = 16;
+
 std::string frame_record(std::string_view body, std::uint32_t format_version = 1);
 
 // Returns DataLoss if the record is truncated or corrupt, and FailedPrecondition if its format
@@ -20,15 +23,20 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
                                              std::uint32_t max_format_version = 1);
 
 template <typename T>
-absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view path,
-                              std::uint32_t max_format_version = 1) {
-  QUORATE_DECLARE_OR_RETURN(body, read_record_body(file, offset, path, max_format_version));
+absl::StatusOr<T> decode_record_body(std::string_view body, std::uint64_t offset,
+                                     std::string_view path) {
   try {
     return decode<T>(body);
   } catch (const DecodeError& error) {
     return absl::DataLossError(
         fmt::format("\"{}\" has a malformed record at offset {}: {}", path, offset, error.what()));
   }
+}
+
+template <typename T>
+absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view path) {
+  QUORATE_DECLARE_OR_RETURN(body, read_record_body(file, offset, path));
+  return decode_record_body<T>(body, offset, path);
 }
 
 }  // namespace quorate

@@ -335,8 +335,8 @@ class Log::Implementation {
       header.checksum_mask =
           XXH3_64bits_withSeed(&header.id, sizeof(header.id), checksum_mask_seed_) | 1U;
     }
-    const SegmentDescriptor descriptor = header.describe_empty_segment();
     QUORATE_RETURN_IF_ERROR(write_segment_header(*file, header));
+    const SegmentDescriptor descriptor = header.describe_empty_segment();
     QUORATE_RETURN_IF_ERROR(file->sync());
     manifest_.next_segment_id = header.id + 1;
     manifest_.segments.push_back(descriptor);

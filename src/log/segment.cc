@@ -16,10 +16,6 @@ constexpr std::uint64_t header_offset = sector_size;
 constexpr std::uint32_t masked_format_version = 2;
 constexpr std::size_t scan_chunk_size = std::size_t{1} << 20U;
 
-std::string frame_header(const SegmentHeader& header) {
-  return frame_record(encode(header), header.checksum_mask != 0 ? masked_format_version : 1);
-}
-
 }  // namespace
 
 bool LogSummary::is_continued_by(const Batch& batch) const {
@@ -120,18 +116,20 @@ std::optional<std::uint64_t> parse_segment_name(std::string_view name) {
   return std::nullopt;
 }
 
-SegmentDescriptor SegmentHeader::describe_empty_segment() const {
-  const std::uint64_t data_offset = header_offset + frame_header(*this).size();
-  return {id, summary.last_position, data_offset, data_offset};
-}
-
-absl::Status write_segment_header(File& file, const SegmentHeader& header) {
+absl::Status write_segment_header(File& file, SegmentHeader& header) {
   QUORATE_RETURN_IF_ERROR(write_sync_marker(file, 0));
-  return file.write_bytes(header_offset, frame_header(header));
+  const std::string record =
+      frame_record(encode(header), header.checksum_mask != 0 ? masked_format_version : 1);
+  header.data_offset = header_offset + record.size();
+  return file.write_bytes(header_offset, record);
 }
 
 absl::StatusOr<SegmentHeader> read_segment_header(File& file, std::string_view path) {
-  return read_record<SegmentHeader>(file, header_offset, path, masked_format_version);
+  QUORATE_DECLARE_OR_RETURN(body,
+                            read_record_body(file, header_offset, path, masked_format_version));
+  QUORATE_DECLARE_OR_RETURN(header, decode_record_body<SegmentHeader>(body, header_offset, path));
+  header.data_offset = header_offset + record_prefix_size + body.size();
+  return header;
 }
 
 absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::uint64_t id) {

@@ -104,7 +104,12 @@ struct SegmentHeader {
   // batch, and include rows that users chose. Without the mask, they cannot pass as a batch.
   std::uint64_t checksum_mask = 0;
 
-  [[nodiscard]] SegmentDescriptor describe_empty_segment() const;
+  // Where the stored record ends. An earlier release may have encoded more than this one would.
+  std::uint64_t data_offset = 0;
+
+  [[nodiscard]] SegmentDescriptor describe_empty_segment() const {
+    return {id, summary.last_position, data_offset, data_offset};
+  }
   void serialize(auto& archive) {
     archive(id, previous_id, previous_size, summary);
     if (archive.has_trailing_fields(checksum_mask != 0)) {
@@ -113,8 +118,8 @@ struct SegmentHeader {
   }
 };
 
-// Writes the header and sync marker of an empty segment. Does not sync.
-absl::Status write_segment_header(File& file, const SegmentHeader& header);
+// Writes the header and sync marker of an empty segment, and sets data_offset. Does not sync.
+absl::Status write_segment_header(File& file, SegmentHeader& header);
 absl::StatusOr<SegmentHeader> read_segment_header(File& file, std::string_view path);
 // Returns DataLoss if the file is missing, or its header is corrupt or names another segment.
 absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::uint64_t id);

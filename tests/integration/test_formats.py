@@ -82,6 +82,15 @@ def test_fixture_opens(create_cluster, fixture_path, source):
     cluster.verify_data()
 
 
+@pytest.mark.parametrize("source", ["data_directory", "backup"])
+def test_log_of_several_segments_opens(create_cluster, source):
+    """Only a segment that continues another has a complete header.
+
+    Version 0.1.0 wrote the fixture, and logged 70 rows of 1 MiB before parcel 2.
+    """
+    test_fixture_opens(create_cluster, FIXTURES_DIRECTORY / "two_segments/0.1.0.tar.xz", source)
+
+
 def test_definitions_with_rejected_literals_can_be_dropped(create_cluster):
     """Version 0.1.0 wrote the fixture, with REJECTED_LITERALS_SCHEMA added to SCHEMA."""
     cluster = create_cluster(node_count=1)
