@@ -1,5 +1,7 @@
 # Starvation of transactions opened with BEGIN
 
+Reservations have since been replaced by implicit locks; see [locks.md](locks.md).
+
 ## Problem
 
 In `evening-sort` at 60,000 a second, 10 of 900,000 reroutes lost every attempt for 10 s, although

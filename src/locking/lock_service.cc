@@ -18,6 +18,8 @@ constexpr Duration membership_check_interval = 100ms;
 constexpr Duration absence_timeout = 1s;
 // A node outside the primary component has ended the holders' connections by then.
 constexpr Duration advisory_absence_timeout = 5s;
+// The holder learns of the loss late, and its own migration may be what makes the node lag.
+constexpr Duration advisory_lag_timeout = 60s;
 
 }  // namespace
 
@@ -36,23 +38,38 @@ void LockService::advance_clock(MonotonicTime current_time) {
   }
   if (current_time >= next_membership_check_time_) {
     next_membership_check_time_ = current_time + membership_check_interval;
-    remove_locks_of_absent_nodes();
+    remove_locks_of_unavailable_nodes();
   }
 }
 
-void LockService::remove_locks_of_absent_nodes() {
+void LockService::set_lagging(BootId member, bool is_lagging) {
+  if (is_lagging) {
+    lag_start_times_.try_emplace(member, current_time_);
+  } else {
+    lag_start_times_.erase(member);
+  }
+}
+
+void LockService::remove_locks_of_unavailable_nodes() {
+  std::erase_if(lag_start_times_,
+                [this](const auto& entry) { return !members_.contains(entry.first); });
   const auto previous_start_times = std::exchange(absence_start_times_, {});
   std::vector<LockId> lost_ids;
   for (const auto& [id, lock] : table_.get_queues().get_locks()) {
     const BootId boot = lock.request.boot;
+    const bool is_advisory = stored_keys_.contains(id);
     if (members_.contains(boot)) {
+      const auto lag = lag_start_times_.find(boot);
+      if (lag != lag_start_times_.end() &&
+          current_time_ - lag->second >= (is_advisory ? advisory_lag_timeout : absence_timeout)) {
+        lost_ids.push_back(id);
+      }
       continue;
     }
     const auto previous = previous_start_times.find(boot);
     const MonotonicTime start_time = absence_start_times_[boot] =
         previous == previous_start_times.end() ? current_time_ : previous->second;
-    if (current_time_ - start_time >=
-        (stored_keys_.contains(id) ? advisory_absence_timeout : absence_timeout)) {
+    if (current_time_ - start_time >= (is_advisory ? advisory_absence_timeout : absence_timeout)) {
       lost_ids.push_back(id);
     }
   }

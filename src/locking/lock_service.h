@@ -42,6 +42,8 @@ class LockService {
   // Precondition: current_time never decreases.
   void advance_clock(MonotonicTime current_time);
   void set_members(MemberNames members) { members_ = std::move(members); }
+  // A member that lags can neither use its locks nor release them.
+  void set_lagging(BootId member, bool is_lagging);
   // Throws DecodeError, without an effect.
   void execute_command(std::string_view payload, BootId boot, const ConflictIndex& conflict_index);
 
@@ -63,7 +65,7 @@ class LockService {
   void select_free_candidates(LockAcquisition& acquisition,
                               const ConflictIndex& conflict_index) const;
   void release_locks(std::uint64_t client, std::span<const std::uint64_t> numbers);
-  void remove_locks_of_absent_nodes();
+  void remove_locks_of_unavailable_nodes();
   // Returns the mutations that make the stored locks match the table.
   [[nodiscard]] std::string update_stored_locks(std::span<const LockEvent> events);
   [[nodiscard]] std::string allocate_stored_key();
@@ -78,6 +80,7 @@ class LockService {
   MonotonicTime next_membership_check_time_;
   // For each boot that has locks and is no member.
   std::map<BootId, MonotonicTime> absence_start_times_;
+  std::map<BootId, MonotonicTime> lag_start_times_;
 
   std::map<LockId, std::string> stored_keys_;
   // Keys are reused, so that the next sequencer's scan passes few removed rows.

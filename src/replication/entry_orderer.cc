@@ -40,7 +40,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
   if (open_batches_.empty()) {
     advance_timestamp();
   }
-  update_locks(group.get_log().get_latest_view(), current_time);
+  update_locks(group, current_time);
   for (const AcceptedSubmission& accepted : submissions) {
     order_submission(accepted);
   }
@@ -101,7 +101,8 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   append_lock_effects();
 }
 
-void EntryOrderer::update_locks(const View& view, MonotonicTime current_time) {
+void EntryOrderer::update_locks(const GroupMember& group, MonotonicTime current_time) {
+  const View& view = group.get_log().get_latest_view();
   if (view.view_id != lock_view_id_ && view.cluster_version >= ClusterVersion::v2) {
     lock_view_id_ = view.view_id;
     MemberNames members;
@@ -111,6 +112,9 @@ void EntryOrderer::update_locks(const View& view, MonotonicTime current_time) {
     locks_.set_members(std::move(members));
   }
   locks_.advance_clock(current_time);
+  for (const auto& [node, peer] : group.get_peers()) {
+    locks_.set_lagging(peer.get_boot(), peer.get_status().service.is_lagging);
+  }
   append_lock_effects();
 }
 

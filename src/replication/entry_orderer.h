@@ -66,7 +66,7 @@ class EntryOrderer final : public OrderingService {
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
                             KeyIntervalSet spans);
-  void update_locks(const View& view, MonotonicTime current_time);
+  void update_locks(const GroupMember& group, MonotonicTime current_time);
   void order_lock_command(SubmissionId id, std::string_view payload);
   // Without an `id`, appends nothing unless there are effects.
   void append_lock_effects(SubmissionId id = {});

@@ -103,6 +103,21 @@ TEST_F(LockServiceTest, LocksOfAnAbsentNodeEndAfterTheirTimeouts) {
   EXPECT_TRUE(stored_locks.empty());
 }
 
+TEST_F(LockServiceTest, LocksOfAMemberEndIfItKeepsLagging) {
+  const Ticket row = acquire_keys(east, "r");
+  const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
+  for (const bool is_lagging : {true, false, true}) {
+    service->set_lagging(BootId{1}, is_lagging);
+    advance_clock(900ms);
+  }
+  EXPECT_EQ(row->state, LockState::granted);
+  advance_clock(59s);
+  EXPECT_EQ(row->state, LockState::lost);
+  EXPECT_EQ(advisory->state, LockState::granted);
+  advance_clock(100ms);
+  EXPECT_EQ(advisory->state, LockState::lost);
+}
+
 TEST_F(LockServiceTest, LostReleaseIsRepeatedAfterAListing) {
   east.release_lock(acquire_keys(east, "a", {{.kind = LockKind::advisory}})->number);
   commands.clear();
