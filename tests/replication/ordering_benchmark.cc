@@ -2,6 +2,7 @@
 // without SQL and with a storage that discards the rows. Write-sets have the size of a scan's.
 
 #include <atomic>
+#include <deque>
 #include <filesystem>
 #include <future>
 #include <random>
