@@ -26,6 +26,7 @@ void FragmentPipeline::submit_fragments(WriteSet write_set) {
 Outcome FragmentPipeline::await_oldest_outcome() {
   const std::shared_ptr<PendingOutcome> oldest = std::move(pending_.front());
   pending_.pop_front();
+  const WaitScope wait(WaitEvent::commit);
   if (!wait_unless_interrupted(oldest->completion, client_, Duration::zero())) {
     client_->throw_interruption();
   }

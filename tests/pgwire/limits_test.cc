@@ -72,6 +72,20 @@ TEST_F(SessionLimitTest, StatementWithoutItsPlanStillDetectsAChangedResultType) 
   EXPECT_EQ(client.exchange(execution), "E(0A000) Z(I)");
 }
 
+TEST_F(SessionLimitTest, FullCatalogRefusesOnlyChangesThatEnlargeIt) {
+  const auto create_table = [this](int index) {
+    return client.run_query(
+        fmt::format("CREATE TABLE t{} (c text DEFAULT '{}')", index, std::string(10'000, 'x')));
+  };
+  int count = 0;
+  while (count < 300 && create_table(count) == "C(CREATE TABLE) Z(I)") {
+    ++count;
+  }
+  EXPECT_EQ(create_table(count), "E(53200) Z(I)");
+  EXPECT_EQ(client.run_query("TRUNCATE t1; DROP TABLE t0"), "C(TRUNCATE TABLE) C(DROP TABLE) Z(I)");
+  EXPECT_EQ(create_table(0), "C(CREATE TABLE) Z(I)");
+}
+
 TEST_F(SessionLimitTest, RoleSettingsApplyAtLoginAndAfterReset) {
   client.run_query("CREATE USER clerk; ALTER ROLE clerk SET statement_timeout = '90min'");
   TestClient clerk(node.engine, "clerk");

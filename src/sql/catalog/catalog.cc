@@ -2,6 +2,7 @@
 
 #include "common/assert.h"
 #include "sql/types/sql_error.h"
+#include "common/codec.h"
 
 namespace quorate::sql {
 namespace {
@@ -28,13 +29,25 @@ void visit_names(const Role& role, const auto& visit) {
   visit({NameKind::role, 0, role.name}, role.oid);
 }
 
+template <typename Descriptor>
+std::size_t estimate_memory_size(const Descriptor& descriptor) {
+  constexpr std::size_t map_node_size = 256;
+  std::size_t size = sizeof(descriptor) + map_node_size + encode(descriptor).size();
+  if constexpr (std::is_same_v<Descriptor, Relation>) {
+    size += std::span(descriptor.columns).size_bytes() +
+            std::span(descriptor.constraints).size_bytes() +
+            descriptor.indexes.size() * (sizeof(Index) + map_node_size);
+  }
+  return size;
+}
+
 }  // namespace
 
 struct Catalog::Contents {
-  void visit_names_of(Oid oid, const auto& visit) const {
+  void visit_descriptor(Oid oid, const auto& visit) const {
     const auto visit_in = [&](const auto& descriptors) {
       if (const auto* descriptor = descriptors.find_value(oid)) {
-        visit_names(**descriptor, visit);
+        visit(**descriptor);
       }
     };
     visit_in(schemas);
@@ -42,8 +55,12 @@ struct Catalog::Contents {
     visit_in(enums);
     visit_in(roles);
   }
+  void visit_names_of(Oid oid, const auto& visit) const {
+    visit_descriptor(oid, [&](const auto& descriptor) { visit_names(descriptor, visit); });
+  }
 
   CatalogHeader header;
+  std::size_t memory_size = 0;
   DescriptorMap<Schema> schemas;
   DescriptorMap<Relation> relations;
   DescriptorMap<EnumDescriptor> enums;
@@ -254,6 +271,10 @@ Catalog::Contents& Catalog::get_mutable_contents() {
   return *contents_;
 }
 
+std::size_t Catalog::get_memory_size() const {
+  return read_all_contents().memory_size;
+}
+
 void Catalog::set_header(const CatalogHeader& header) {
   get_mutable_contents().header = header;
 }
@@ -269,6 +290,7 @@ void Catalog::put_into_map(DescriptorMap<Descriptor>& descriptors,
       contents_->table_oids_by_index.put_value(named_oid, oid);
     }
   });
+  contents_->memory_size += estimate_memory_size(*descriptor);
   descriptors.put_value(oid, std::move(descriptor));
 }
 
@@ -298,6 +320,7 @@ void Catalog::remove_descriptor(Oid oid) {
     }
     contents.table_oids_by_index.remove_key(named_oid);
   });
+  contents.visit_descriptor(oid, [&](const auto& descriptor) { contents.memory_size -= estimate_memory_size(descriptor); });
   contents.schemas.remove_key(oid);
   contents.relations.remove_key(oid);
   contents.enums.remove_key(oid);

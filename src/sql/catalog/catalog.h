@@ -108,6 +108,8 @@ class Catalog {
 
   // The names of the object and of its indexes. Empty if it does not exist.
   [[nodiscard]] std::vector<CatalogName> list_names(Oid oid) const;
+  // Approximate.
+  [[nodiscard]] std::size_t get_memory_size() const;
   void set_header(const CatalogHeader& header);
   void put_descriptor(std::shared_ptr<const Schema> schema);
   void put_descriptor(std::shared_ptr<const Relation> relation);

@@ -146,6 +146,7 @@ void CatalogEditor::finish() {
   if (changed_oids_.empty()) {
     return;
   }
+  check_memory_size();
   catalog_->set_header(header_);
   Transaction& transaction = *context_.transaction;
   write_catalog_header(transaction, header_);
@@ -166,6 +167,17 @@ void CatalogEditor::finish() {
     }
   }
   SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(catalog_);
+}
+
+void CatalogEditor::check_memory_size() const {
+  // TRUNCATE may lengthen an identifier, and must not be refused.
+  constexpr std::size_t max_ignored_growth = 64;
+  const std::size_t size = catalog_->get_memory_size();
+  if (context_.memory_pool != nullptr && size / 2 > context_.memory_pool->capacity &&
+      size > old_catalog_.get_memory_size() + max_ignored_growth) {
+    throw SqlError(SqlState::out_of_memory, "out of memory for the catalog")
+        .with_detail(fmt::format("It would take {} bytes, over a quarter of memory_budget.", size));
+  }
 }
 
 void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {

@@ -37,6 +37,7 @@ class CatalogEditor {
   void finish();
 
  private:
+  void check_memory_size() const;
   void retire_descriptor(Oid oid, const Relation* replacement);
 
   StatementContext& context_;

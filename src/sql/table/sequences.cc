@@ -163,7 +163,6 @@ Value get_next_value(const FunctionCall& call) {
   auto reset_count = session.sequence_reset_counts.find(sequence.sequence->counter_id);
   if (reset_count == session.sequence_reset_counts.end()) {
     context.transaction->require_certification();
-    context.transaction->certify_key(make_descriptor_key(sequence.oid));
     reset_count = session.sequence_reset_counts
                       .emplace(sequence.sequence->counter_id,
                                read_reset(*context.transaction, *sequence.sequence).count)
