@@ -16,13 +16,13 @@ bool has_configuration(const View& view, const std::vector<NodeDescriptor>& node
 }  // namespace
 
 MonotonicTime Administration::compute_operation_deadline() const {
-  return context_.current_time +
-         operation_timeout_factor * context_.options.group.quorum_loss_timeout;
+  return parts_.thread.current_time +
+         operation_timeout_factor * parts_.options.group.quorum_loss_timeout;
 }
 
 void Administration::initialize_cluster(ClusterId cluster_id, StatusCallback callback) {
   const absl::Status status =
-      context_.group.initialize_cluster(make_seed_view(cluster_id, context_.options.nodes));
+      parts_.group.initialize_cluster(make_seed_view(cluster_id, parts_.options.nodes));
   if (!status.ok()) {
     callback(status);
     return;
@@ -39,7 +39,7 @@ void Administration::initialize_cluster(ClusterId cluster_id, StatusCallback cal
 
 void Administration::change_configuration(Replica::ConfigurationEdit edit,
                                           StatusCallback callback) {
-  GroupMember& group = context_.group;
+  GroupMember& group = parts_.group;
   std::vector<NodeDescriptor> nodes;
   for (const ViewNode& node : group.get_log().get_latest_view().nodes) {
     nodes.push_back(node.descriptor);
@@ -76,7 +76,7 @@ void Administration::leave_group(StatusCallback callback) {
          if (origin_.is_idle()) {
            node_state_.start_leaving();
          }
-         const GroupMember& group = context_.group;
+         const GroupMember& group = parts_.group;
          const GroupIdentity& identity = group.get_identity();
          const bool has_left =
              group.get_role() == Role::sequencer
@@ -86,7 +86,7 @@ void Administration::leave_group(StatusCallback callback) {
          return node_state_.is_leaving() && has_left ? std::optional(absl::OkStatus())
                                                      : std::nullopt;
        },
-       context_.current_time + context_.options.group.quorum_loss_timeout, absl::OkStatus(),
+       parts_.thread.current_time + parts_.options.group.quorum_loss_timeout, absl::OkStatus(),
        std::move(callback)});
 }
 
@@ -95,7 +95,7 @@ void Administration::poll_operations() {
     if (std::optional<absl::Status> result = operation.poll()) {
       status_publisher_.publish_status(node_state_.get_state());
       operation.callback(*std::move(result));
-    } else if (context_.current_time >= operation.deadline) {
+    } else if (parts_.thread.current_time >= operation.deadline) {
       operation.callback(operation.timeout_status);
     } else {
       operations_.push_back(std::move(operation));

@@ -3,8 +3,15 @@
 #include <atomic>
 #include <optional>
 
+#include "group/group_member.h"
+#include "log/log.h"
+#include "replication/batch_cache.h"
 #include "replication/batch_replay.h"
-#include "replication/replica_context.h"
+#include "replication/lag_meter.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
+#include "replication/status.h"
+#include "storage/storage.h"
 
 namespace quorate {
 
@@ -15,7 +22,19 @@ class Origin;
 // time, and completes the origin's submissions from the same thread.
 class Applier {
  public:
-  Applier(ReplicaContext& context, Origin& origin, CommitTracer& tracer,
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    Log& log;
+    Storage& storage;
+    Executor& apply_executor;
+    const BatchCache& cache;
+    LagMeter& lag_meter;
+    ReplicaCounters& counters;
+  };
+
+  Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
           MarkerHandler handle_marker);
 
   void apply_stable_batches();
@@ -34,7 +53,9 @@ class Applier {
   [[nodiscard]] const View& get_view() const { return view_; }
   // The stable entries, in the local log or not, that the storage lacks.
   [[nodiscard]] std::uint64_t get_lag_entry_count() const;
-  [[nodiscard]] Duration get_lag() const { return context_.compute_lag(get_sequence_number()); }
+  [[nodiscard]] Duration get_lag() const {
+    return parts_.lag_meter.compute_lag(get_sequence_number(), parts_.thread.current_time);
+  }
 
  private:
   struct Installation {
@@ -45,7 +66,7 @@ class Applier {
   void start_installation();
   void complete_apply(absl::StatusOr<ReplayResult> result);
 
-  ReplicaContext& context_;
+  Dependencies parts_;
   Origin& origin_;
   CommitTracer& tracer_;
   MarkerHandler handle_marker_;

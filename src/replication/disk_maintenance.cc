@@ -5,8 +5,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/log.h"
-
 namespace quorate {
 namespace {
 
@@ -67,27 +65,27 @@ NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space) {
 }
 
 void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number) {
-  if (is_running_ || context_.current_time < next_pass_time_) {
+  if (is_running_ || parts_.thread.current_time < next_pass_time_) {
     return;
   }
   is_running_ = true;
-  next_pass_time_ = context_.current_time + context_.options.maintenance_interval;
+  next_pass_time_ = parts_.thread.current_time + parts_.options.maintenance_interval;
   // Read here, so that a checkpoint that is requested later is at or after it.
   // A snapshot can move the flushed position past a truncation that the disk has yet to perform.
   const SequenceNumber flushed_sequence_number =
-      context_.environment.storage.get_flushed_position().sequence_number;
+      parts_.storage.get_flushed_position().sequence_number;
   const SequenceNumber first_unflushed_sequence_number =
       std::min(flushed_sequence_number,
                log_writer_.get_pending_truncation().value_or(flushed_sequence_number)) +
       1;
-  context_.run_async(
-      context_.environment.maintenance_executor,
+  parts_.thread.run_async(
+      parts_.maintenance_executor,
       [=, this] { return run_pass(first_unflushed_sequence_number, pinned_sequence_number); },
       [this](const absl::StatusOr<PassResult>& result) {
         if (result.ok()) {
           complete_pass(*result);
         } else {
-          context_.fail(result.status());
+          parts_.thread.stop_replica(result.status());
         }
       });
 }
@@ -95,14 +93,14 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
 absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
     SequenceNumber first_unflushed_sequence_number,
     std::optional<SequenceNumber> pinned_sequence_number) const {
-  Log& log = context_.environment.log;
+  Log& log = parts_.log;
   const absl::StatusOr<DiskSpace> space = log.get_disk_space();
   if (!space.ok()) {
     return space.status();
   }
-  const StorageStatistics storage = context_.environment.storage.get_statistics();
+  const StorageStatistics storage = parts_.storage.get_statistics();
   const EvictionPlan plan =
-      plan_eviction({context_.options.log_retention_byte_count, first_unflushed_sequence_number},
+      plan_eviction({parts_.options.log_retention_byte_count, first_unflushed_sequence_number},
                     pinned_sequence_number, {*space, log.get_size(), storage.disk_byte_count});
   if (absl::Status status =
           log.evict(plan.retention_byte_count, plan.first_required_sequence_number);
@@ -111,7 +109,7 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   }
   const NodeLoad load = compute_node_load(storage, *space);
   const bool is_log_too_long =
-      log.get_size() > 2 * context_.options.log_retention_byte_count + max_unflushed_log_size &&
+      log.get_size() > 2 * parts_.options.log_retention_byte_count + max_unflushed_log_size &&
       plan.first_required_sequence_number == first_unflushed_sequence_number;
   return PassResult{
       .base_position = log.get_base_position(),
@@ -123,13 +121,13 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
 
 void DiskMaintenance::complete_pass(const PassResult& result) {
   is_running_ = false;
-  context_.group.handle_log_eviction(result.base_position);
-  context_.load = result.load;
-  if (result.needs_flush && context_.current_time >= next_flush_time_ &&
-      flushed_commit_count_ != context_.counters.applied_commit_count) {
-    flushed_commit_count_ = context_.counters.applied_commit_count;
-    next_flush_time_ = context_.current_time + min_flush_interval;
-    context_.environment.storage.request_flush();
+  parts_.group.handle_log_eviction(result.base_position);
+  parts_.load = result.load;
+  if (result.needs_flush && parts_.thread.current_time >= next_flush_time_ &&
+      flushed_commit_count_ != parts_.counters.applied_commit_count) {
+    flushed_commit_count_ = parts_.counters.applied_commit_count;
+    next_flush_time_ = parts_.thread.current_time + min_flush_interval;
+    parts_.storage.request_flush();
   }
   const std::uint64_t reserved_size = DiskReserve(result.space.total_bytes).log_write_limit;
   const bool is_disk_full = result.space.free_bytes < reserved_size;

@@ -4,7 +4,13 @@
 #include <optional>
 
 #include "common/disk_reserve.h"
+#include "group/group_member.h"
+#include "log/log.h"
 #include "replication/log_writer.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
+#include "replication/status.h"
+#include "storage/storage.h"
 
 namespace quorate {
 
@@ -30,8 +36,19 @@ struct DiskUsage {
 // the maintenance executor, where nothing else can delay it.
 class DiskMaintenance {
  public:
-  DiskMaintenance(ReplicaContext& context, LogWriter& log_writer)
-      : context_(context), log_writer_(log_writer) {}
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    Log& log;
+    Storage& storage;
+    Executor& maintenance_executor;
+    ReplicaCounters& counters;
+    NodeLoad& load;
+  };
+
+  DiskMaintenance(const Dependencies& dependencies, LogWriter& log_writer)
+      : parts_(dependencies), log_writer_(log_writer) {}
 
   // Evicts no entry from pinned_sequence_number on while space allows.
   void start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number);
@@ -45,13 +62,13 @@ class DiskMaintenance {
     bool needs_flush = false;
   };
 
-  // Blocks. Uses only the thread-safe members of the context.
+  // Blocks. Uses only the thread-safe members of parts_.
   [[nodiscard]] absl::StatusOr<PassResult> run_pass(
       SequenceNumber first_unflushed_sequence_number,
       std::optional<SequenceNumber> pinned_sequence_number) const;
   void complete_pass(const PassResult& result);
 
-  ReplicaContext& context_;
+  Dependencies parts_;
   LogWriter& log_writer_;
   bool is_running_ = false;
   bool is_disk_full_ = false;

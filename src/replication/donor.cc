@@ -4,10 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/log.h"
 #include "replication/message_codec.h"
 #include "transport/compression.h"
-#include "transport/network.h"
 
 namespace quorate {
 namespace {
@@ -62,44 +60,43 @@ SequenceNumber find_last_sequence_number(const SharedBytes& batches) {
 }  // namespace
 
 bool Donor::is_verified_in(Epoch epoch) const {
-  return context_.group.is_verified() && context_.group.get_promised_epoch() == epoch;
+  return parts_.group.is_verified() && parts_.group.get_promised_epoch() == epoch;
 }
 
 bool Donor::should_compress_for(NodeId joiner) const {
-  return context_.environment.network.get_message_version(joiner) >= compressed_message_version &&
-         !is_in_local_site(context_.group, joiner);
+  return parts_.network.get_message_version(joiner) >= compressed_message_version &&
+         !is_in_local_site(parts_.group, joiner);
 }
 
 void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
-  context_.counters.donated_byte_count += batches.size();
-  const std::uint32_t message_version = context_.environment.network.get_message_version(joiner);
+  parts_.counters.donated_byte_count += batches.size();
+  const std::uint32_t message_version = parts_.network.get_message_version(joiner);
   if (!batches.empty() && message_version >= fetch_notice_message_version) {
-    context_.send(joiner, FetchNotice{request, find_last_sequence_number(batches)});
+    parts_.sender.send_message(joiner, FetchNotice{request, find_last_sequence_number(batches)});
   }
   const auto pin = pins_.find(joiner);
   // The stream to a joiner has nothing that it could use before these batches.
   const Channel channel =
       pin != pins_.end() && pin->second.priority.is_urgent() ? Channel::stream : Channel::transfer;
   const auto send_reply = [this, joiner, channel](SharedBytes bytes) {
-    context_.environment.network.send({&joiner, 1}, channel, std::move(bytes));
+    parts_.network.send({&joiner, 1}, channel, std::move(bytes));
   };
-  SharedBytes bytes = encode_message(context_.group.get_identity().boot,
+  SharedBytes bytes = encode_message(parts_.group.get_identity().boot,
                                      FetchReply{.request = request, .batches = std::move(batches)});
   // Compressing a whole chunk on the network's thread would delay commits.
   // The background thread also works on the disk, and a donor with a stalled disk must still be
   // able to supply the entries that it has in memory.
   if (bytes.size() < min_compressed_message_size || !should_compress_for(joiner) ||
-      context_.group.is_disk_stalled()) {
+      parts_.group.is_disk_stalled()) {
     send_reply(std::move(bytes));
   } else {
-    context_.run_async(
-        context_.environment.background_executor, [bytes] { return compress_message(bytes); },
-        send_reply);
+    parts_.thread.run_async(
+        parts_.background_executor, [bytes] { return compress_message(bytes); }, send_reply);
   }
 }
 
 void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   const SequenceNumber first_sequence_number = request.first_sequence_number;
   const SequenceNumber last_sequence_number = group.get_durable_sequence_number();
   if (!is_verified_in(request.epoch) || first_sequence_number > last_sequence_number) {
@@ -107,7 +104,7 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
     return;
   }
   if (first_sequence_number <= group.get_log().get_base_position().sequence_number) {
-    context_.send(joiner, FetchReply{.request = request, .is_refused = true});
+    parts_.sender.send_message(joiner, FetchReply{.request = request, .is_refused = true});
     return;
   }
   Pin& pin = pins_[joiner];
@@ -116,23 +113,24 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
     pin.fetch_sequence_numbers.pop_front();
   }
   pin.first_sequence_number = std::ranges::min(pin.fetch_sequence_numbers);
-  pin.priority.record_fetch(first_sequence_number, last_sequence_number, context_.current_time);
-  pin.last_request_time = context_.current_time;
+  pin.priority.record_fetch(first_sequence_number, last_sequence_number,
+                            parts_.thread.current_time);
+  pin.last_request_time = parts_.thread.current_time;
   release_checkpoint(pin);
 
-  const std::size_t max_byte_count = context_.options.transfer_chunk_size;
+  const std::size_t max_byte_count = parts_.options.transfer_chunk_size;
   std::string cached_bytes;
   for (const Batch& batch :
-       context_.cache.read(first_sequence_number, last_sequence_number, max_byte_count)) {
+       parts_.cache.read(first_sequence_number, last_sequence_number, max_byte_count)) {
     cached_bytes += batch.get_bytes().get_view();
   }
   if (!cached_bytes.empty()) {
     send_batches(joiner, request, SharedBytes(std::move(cached_bytes)));
     return;
   }
-  context_.run_async(
-      context_.environment.background_executor,
-      [=, &log = context_.environment.log] {
+  parts_.thread.run_async(
+      parts_.background_executor,
+      [=, &log = parts_.log] {
         return read_log_range(log, first_sequence_number, last_sequence_number, max_byte_count);
       },
       [this, joiner, request](absl::StatusOr<SharedBytes> bytes) {
@@ -143,14 +141,14 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
           send_batches(joiner, request, *std::move(bytes));
         } else if (absl::IsDataLoss(bytes.status()) &&
                    request.first_sequence_number >
-                       context_.environment.storage.get_applied_state().position.sequence_number) {
+                       parts_.storage.get_applied_state().position.sequence_number) {
           // No snapshot can replace these entries, and as sequencer this node would wait for ever
           // for others to hold them. The next start repairs the log under a new incarnation.
-          context_.fail(bytes.status());
+          parts_.thread.stop_replica(bytes.status());
         } else {
           spdlog::warn("cannot donate the log: joiner={} error=\"{}\"",
-                       context_.group.get_node_name(joiner), bytes.status().ToString());
-          context_.send(joiner, FetchReply{.request = request, .is_refused = true});
+                       parts_.group.get_node_name(joiner), bytes.status().ToString());
+          parts_.sender.send_message(joiner, FetchReply{.request = request, .is_refused = true});
         }
       });
 }
@@ -158,11 +156,11 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
 void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
                            SequenceNumber applied_sequence_number) {
   if (applied_sequence_number <= request.after_sequence_number) {
-    context_.send(joiner, ManifestReply{});
+    parts_.sender.send_message(joiner, ManifestReply{});
     return;
   }
   Pin& pin = pins_[joiner];
-  pin.last_request_time = context_.current_time;
+  pin.last_request_time = parts_.thread.current_time;
   if (pin.is_creating_checkpoint) {
     return;
   }
@@ -171,8 +169,8 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
     const CheckpointManifest& manifest = pin.checkpoint->get_manifest();
     if (!pin.has_failed_read &&
         manifest.state.position.sequence_number > request.after_sequence_number &&
-        context_.group.get_log().contains(manifest.state.position)) {
-      context_.send(joiner, ManifestReply{manifest});
+        parts_.group.get_log().contains(manifest.state.position)) {
+      parts_.sender.send_message(joiner, ManifestReply{manifest});
       return;
     }
     release_checkpoint(pin);
@@ -180,22 +178,22 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
   pin.is_creating_checkpoint = true;
   pin.fetch_sequence_numbers.clear();
   pin.first_sequence_number = applied_sequence_number + 1;
-  context_.run_async(
-      context_.environment.background_executor,
-      [&storage = context_.environment.storage] { return storage.create_checkpoint(); },
+  parts_.thread.run_async(
+      parts_.background_executor,
+      [&storage = parts_.storage] { return storage.create_checkpoint(); },
       [this, joiner](absl::StatusOr<std::shared_ptr<Checkpoint>> checkpoint) {
         Pin& pin = pins_.at(joiner);
         pin.is_creating_checkpoint = false;
-        pin.last_request_time = context_.current_time;
+        pin.last_request_time = parts_.thread.current_time;
         if (!checkpoint.ok()) {
           spdlog::warn("cannot create a checkpoint: joiner={} error=\"{}\"",
-                       context_.group.get_node_name(joiner), checkpoint.status().ToString());
-          context_.send(joiner, ManifestReply{});
+                       parts_.group.get_node_name(joiner), checkpoint.status().ToString());
+          parts_.sender.send_message(joiner, ManifestReply{});
           return;
         }
         pin.checkpoint = *std::move(checkpoint);
         pin.has_failed_read = false;
-        context_.send(joiner, ManifestReply{pin.checkpoint->get_manifest()});
+        parts_.sender.send_message(joiner, ManifestReply{pin.checkpoint->get_manifest()});
       });
 }
 
@@ -210,22 +208,21 @@ Donor::Pin* Donor::find_pin(NodeId joiner, std::uint64_t checkpoint_id) {
 void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
   Pin* pin = find_pin(joiner, request.checkpoint_id);
   if (pin != nullptr) {
-    pin->last_request_time = context_.current_time;
+    pin->last_request_time = parts_.thread.current_time;
   }
   if (request.size == 0) {
     return;
   }
   if (pin == nullptr) {
-    context_.send(joiner, ChunkReply{.request = request});
+    parts_.sender.send_message(joiner, ChunkReply{.request = request});
     return;
   }
   const std::uint64_t window_size =
       ChunkRequest::window_chunk_count *
-      std::max<std::uint64_t>(request.size, context_.options.transfer_chunk_size);
-  context_.run_async(
-      context_.environment.background_executor,
-      [request, window_size, checkpoint = pin->checkpoint,
-       boot = context_.group.get_identity().boot,
+      std::max<std::uint64_t>(request.size, parts_.options.transfer_chunk_size);
+  parts_.thread.run_async(
+      parts_.background_executor,
+      [request, window_size, checkpoint = pin->checkpoint, boot = parts_.group.get_identity().boot,
        should_compress = should_compress_for(joiner)]() -> absl::StatusOr<SharedBytes> {
         absl::StatusOr<std::string> chunk = read_exact_chunk(*checkpoint, request);
         if (!chunk.ok()) {
@@ -243,20 +240,20 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
           if (Pin* pin = find_pin(joiner, request.checkpoint_id);
               pin != nullptr && !std::exchange(pin->has_failed_read, true)) {
             spdlog::warn("cannot donate a checkpoint: joiner={} error=\"{}\"",
-                         context_.group.get_node_name(joiner), bytes.status().ToString());
+                         parts_.group.get_node_name(joiner), bytes.status().ToString());
           }
-          context_.send(joiner, ChunkReply{.request = request});
+          parts_.sender.send_message(joiner, ChunkReply{.request = request});
           return;
         }
-        context_.counters.donated_byte_count += request.size;
-        context_.environment.network.send({&joiner, 1}, Channel::transfer, *std::move(bytes));
+        parts_.counters.donated_byte_count += request.size;
+        parts_.network.send({&joiner, 1}, Channel::transfer, *std::move(bytes));
       });
 }
 
 void Donor::release_checkpoint(Pin& pin) {
   if (pin.checkpoint) {
     // Destroying a checkpoint deletes files.
-    context_.environment.background_executor.post([checkpoint = std::move(pin.checkpoint)] {});
+    parts_.background_executor.post([checkpoint = std::move(pin.checkpoint)] {});
   }
 }
 
@@ -267,14 +264,14 @@ std::optional<SequenceNumber> Donor::update_pins() {
     // Only a nearly full disk evicts a pinned range, and the checkpoint is what fills it.
     const bool has_lost_range =
         pin.checkpoint && pin.checkpoint->get_manifest().state.position.sequence_number <
-                              context_.group.get_log().get_base_position().sequence_number;
+                              parts_.group.get_log().get_base_position().sequence_number;
     if (has_lost_range) {
       spdlog::warn("ending a snapshot transfer, because the log after it is evicted: joiner={}",
-                   context_.group.get_node_name(entry->first));
+                   parts_.group.get_node_name(entry->first));
     }
     if (has_lost_range ||
         (!pin.is_creating_checkpoint &&
-         context_.current_time - pin.last_request_time > context_.options.pin_timeout)) {
+         parts_.thread.current_time - pin.last_request_time > parts_.options.pin_timeout)) {
       release_checkpoint(pin);
       entry = pins_.erase(entry);
     } else {

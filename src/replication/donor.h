@@ -5,8 +5,16 @@
 #include <memory>
 #include <optional>
 
+#include "group/group_member.h"
+#include "log/log.h"
+#include "replication/batch_cache.h"
 #include "replication/catch_up_priority.h"
-#include "replication/replica_context.h"
+#include "replication/message_sender.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
+#include "replication/status.h"
+#include "storage/storage.h"
+#include "transport/network.h"
 
 namespace quorate {
 
@@ -14,7 +22,20 @@ namespace quorate {
 // here is what must not be evicted. All disk work runs on the background executor.
 class Donor {
  public:
-  explicit Donor(ReplicaContext& context) : context_(context) {}
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    const GroupMember& group;
+    const MessageSender& sender;
+    Network& network;
+    Log& log;
+    Storage& storage;
+    Executor& background_executor;
+    const BatchCache& cache;
+    ReplicaCounters& counters;
+  };
+
+  explicit Donor(const Dependencies& dependencies) : parts_(dependencies) {}
 
   void handle_request(NodeId joiner, const FetchRequest& request);
   void handle_request(NodeId joiner, const ManifestRequest& request,
@@ -43,7 +64,7 @@ class Donor {
   [[nodiscard]] Pin* find_pin(NodeId joiner, std::uint64_t checkpoint_id);
   void release_checkpoint(Pin& pin);
 
-  ReplicaContext& context_;
+  Dependencies parts_;
   std::map<NodeId, Pin> pins_;
 };
 

@@ -21,8 +21,8 @@ void Joiner::send_due_requests() {
     advance_snapshot();
     return;
   }
-  const GroupMember& group = context_.group;
-  const ReplicaOptions& options = context_.options;
+  const GroupMember& group = parts_.group;
+  const ReplicaOptions& options = parts_.options;
   expire_fetches();
   if (!group.is_fetch_needed()) {
     no_donor_time_.reset();
@@ -35,7 +35,7 @@ void Joiner::send_due_requests() {
     extend_fetches();
     return;
   }
-  if (context_.current_time < next_fetch_time_) {
+  if (parts_.thread.current_time < next_fetch_time_) {
     return;
   }
   const std::optional<NodeId> donor = select_donor(
@@ -49,8 +49,8 @@ void Joiner::send_due_requests() {
     return;
   }
   // After a start or an epoch change, a peer with the range may be about to report.
-  no_donor_time_ = no_donor_time_.value_or(context_.current_time);
-  if (context_.current_time - *no_donor_time_ < options.transfer_timeout) {
+  no_donor_time_ = no_donor_time_.value_or(parts_.thread.current_time);
+  if (parts_.thread.current_time - *no_donor_time_ < options.transfer_timeout) {
     return;
   }
   const std::optional<NodeId> snapshot_donor =
@@ -59,10 +59,9 @@ void Joiner::send_due_requests() {
       });
   if (snapshot_donor) {
     spdlog::info("no reachable node has the log after position {}; taking a snapshot: donor={}",
-                 group.get_log().get_last_position(),
-                 context_.group.get_node_name(*snapshot_donor));
+                 group.get_log().get_last_position(), parts_.group.get_node_name(*snapshot_donor));
     no_donor_time_.reset();
-    snapshot_ = std::make_shared<SnapshotReceiver>(context_, applier_, progress_, *snapshot_donor);
+    snapshot_ = std::make_shared<SnapshotReceiver>(parts_, applier_, progress_, *snapshot_donor);
     snapshot_->send_due_requests();
   } else {
     for (auto& [node, history] : histories_) {
@@ -81,8 +80,8 @@ void Joiner::advance_snapshot() {
     spdlog::info("snapshot installed: position={}", applier_.get_state().position);
   } else {
     spdlog::warn("snapshot transfer failed: donor={} error=\"{}\"",
-                 context_.group.get_node_name(snapshot_->get_donor()), result->ToString());
-    histories_[snapshot_->get_donor()].failure_time = context_.current_time;
+                 parts_.group.get_node_name(snapshot_->get_donor()), result->ToString());
+    histories_[snapshot_->get_donor()].failure_time = parts_.thread.current_time;
     if (snapshot_->is_blocked_by_current_data() && !progress_.is_needed_for_quorum() &&
         request_data_discard_) {
       request_data_discard_();
@@ -92,27 +91,27 @@ void Joiner::advance_snapshot() {
 }
 
 bool Joiner::can_fetch() const {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   // An unverified log waits for the donor's heartbeat. A restart reads the log that the storage
   // lacks, so the fetch stays close to the storage unless commits wait for it.
   const bool is_storage_behind =
       group.get_stable_sequence_number() - applier_.get_sequence_number() >
-      context_.options.max_unapplied_entry_count;
+      parts_.options.max_unapplied_entry_count;
   return group.is_verified() && group.has_write_capacity() && !progress_.is_rate_limited() &&
          (!is_storage_behind || progress_.is_needed_for_quorum());
 }
 
 void Joiner::send_fetch(NodeId donor, SequenceNumber first_sequence_number) {
-  fetches_.push_back({donor, {context_.group.get_promised_epoch(), first_sequence_number}});
-  context_.send(donor, fetches_.back().request);
+  fetches_.push_back({donor, {parts_.group.get_promised_epoch(), first_sequence_number}});
+  parts_.sender.send_message(donor, fetches_.back().request);
 }
 
 void Joiner::reset_fetch_deadline() {
-  fetch_deadline_ = context_.current_time + timeout_factor_ * context_.options.transfer_timeout;
+  fetch_deadline_ = parts_.thread.current_time + timeout_factor_ * parts_.options.transfer_timeout;
 }
 
 void Joiner::extend_fetches() {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   const OutstandingFetch& last_fetch = fetches_.back();
   const SequenceNumber next_sequence_number = last_fetch.last_sequence_number + 1;
   const SequenceNumber durable_sequence_number =
@@ -128,10 +127,10 @@ void Joiner::expire_fetches() {
   if (fetches_.empty()) {
     return;
   }
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   const OutstandingFetch& fetch = fetches_.front();
-  if (context_.current_time >= fetch_deadline_) {
-    histories_[fetch.donor].failure_time = context_.current_time;
+  if (parts_.thread.current_time >= fetch_deadline_) {
+    histories_[fetch.donor].failure_time = parts_.thread.current_time;
     ++histories_[fetch.donor].timeout_count;
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
     fetches_.clear();
@@ -144,7 +143,7 @@ void Joiner::expire_fetches() {
 }
 
 bool Joiner::has_range(NodeId node, const MemberStatus& status) {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   const LogPosition last_position = group.get_log().get_last_position();
   if (!group.is_verified()) {
     return status.base_position.epoch <= last_position.epoch &&
@@ -162,7 +161,7 @@ bool Joiner::has_range(NodeId node, const MemberStatus& status) {
 
 std::optional<NodeId> Joiner::select_donor(
     absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible) {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   std::optional<std::tuple<MonotonicTime, bool, bool, std::int64_t, bool, NodeId>> best_rank;
   for (const auto& [node, peer] : group.get_peers()) {
     const MemberStatus& status = peer.get_status();
@@ -186,7 +185,7 @@ void Joiner::handle_reply(NodeId donor, const FetchNotice& notice) {
 }
 
 void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
-  GroupMember& group = context_.group;
+  GroupMember& group = parts_.group;
   const auto fetch = std::ranges::find(fetches_, reply.request, &OutstandingFetch::request);
   if (fetch != fetches_.end() && fetch->donor == donor) {
     if (fetch == fetches_.begin()) {
@@ -203,7 +202,7 @@ void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
     histories_[donor].refused_sequence_number = reply.request.first_sequence_number;
   }
   if (reply.batches.empty()) {
-    next_fetch_time_ = context_.current_time + context_.options.tick_interval;
+    next_fetch_time_ = parts_.thread.current_time + parts_.options.tick_interval;
     return;
   }
   std::uint64_t entry_count = 0;

@@ -13,9 +13,11 @@ namespace quorate {
 // the nearest peer that has the range, or by a snapshot if no reachable peer has.
 class Joiner {
  public:
-  Joiner(ReplicaContext& context, Applier& applier, TransferProgress& progress,
+  using Dependencies = SnapshotReceiver::Dependencies;
+
+  Joiner(const Dependencies& dependencies, Applier& applier, TransferProgress& progress,
          absl::AnyInvocable<void()> request_data_discard)
-      : context_(context),
+      : parts_(dependencies),
         applier_(applier),
         progress_(progress),
         request_data_discard_(std::move(request_data_discard)) {}
@@ -61,7 +63,7 @@ class Joiner {
       absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible);
   [[nodiscard]] bool has_range(NodeId node, const MemberStatus& status);
 
-  ReplicaContext& context_;
+  Dependencies parts_;
   Applier& applier_;
   TransferProgress& progress_;
   absl::AnyInvocable<void()> request_data_discard_;
@@ -72,7 +74,7 @@ class Joiner {
   MonotonicTime fetch_deadline_;
   unsigned timeout_factor_ = 1;
   MonotonicTime next_fetch_time_;
-  // Since when no peer has had the range.
+  // When select_donor() first found no peer with the missing entries.
   std::optional<MonotonicTime> no_donor_time_;
   std::shared_ptr<SnapshotReceiver> snapshot_;
 };

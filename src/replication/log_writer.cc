@@ -1,7 +1,6 @@
 #include "replication/log_writer.h"
 
 #include "common/codec.h"
-#include "log/log.h"
 
 namespace quorate {
 namespace {
@@ -31,13 +30,13 @@ absl::Status perform_write(const LogWrite& write, Log& log) {
 }  // namespace
 
 void LogWriter::start_write(LogWrite write) {
-  context_.cache.record_write(write);
-  if (context_.group.get_log().get_stable_view().cluster_version >= ClusterVersion::v2) {
-    context_.environment.log.enable_recycling(context_.options.random_seed | 1U);
+  parts_.cache.record_write(write);
+  if (parts_.group.get_log().get_stable_view().cluster_version >= ClusterVersion::v2) {
+    parts_.log.enable_recycling(parts_.options.random_seed | 1U);
   }
   for (const Batch& batch : write.batches) {
-    ++context_.counters.appended_batch_count;
-    context_.counters.appended_byte_count += batch.get_bytes().size();
+    ++parts_.counters.appended_batch_count;
+    parts_.counters.appended_byte_count += batch.get_bytes().size();
   }
   truncation_sequence_number_ = write.truncation_sequence_number;
   waiting_write_ = std::move(write);
@@ -48,20 +47,20 @@ void LogWriter::dispatch_write() {
   if (!waiting_write_ || is_suspended_) {
     return;
   }
-  context_.run_async(
-      context_.environment.log_executor,
-      [&log = context_.environment.log, write = *std::exchange(waiting_write_, std::nullopt)] {
+  parts_.thread.run_async(
+      parts_.log_executor,
+      [&log = parts_.log, write = *std::exchange(waiting_write_, std::nullopt)] {
         return perform_write(write, log);
       },
-      [this, start_time = context_.current_time](absl::Status status) {
+      [this, start_time = parts_.thread.current_time](absl::Status status) {
         if (!status.ok()) {
-          context_.fail(std::move(status));
+          parts_.thread.stop_replica(std::move(status));
           return;
         }
         truncation_sequence_number_.reset();
-        ++context_.counters.log_sync_count;
-        context_.counters.log_sync_duration += context_.current_time - start_time;
-        context_.group.confirm_log_write();
+        ++parts_.counters.log_sync_count;
+        parts_.counters.log_sync_duration += parts_.thread.current_time - start_time;
+        parts_.group.confirm_log_write();
       });
 }
 

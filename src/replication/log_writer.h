@@ -2,14 +2,29 @@
 
 #include <optional>
 
-#include "replication/replica_context.h"
+#include "group/group_member.h"
+#include "log/log.h"
+#include "replication/batch_cache.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
+#include "replication/status.h"
 
 namespace quorate {
 
 // Performs the group's log writes.
 class LogWriter {
  public:
-  explicit LogWriter(ReplicaContext& context) : context_(context) {}
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    Log& log;
+    Executor& log_executor;
+    BatchCache& cache;
+    ReplicaCounters& counters;
+  };
+
+  explicit LogWriter(const Dependencies& dependencies) : parts_(dependencies) {}
 
   void start_write(LogWrite write);
   // A suspended write waits, so the group sees a stalled disk and goes on without this node.
@@ -22,7 +37,7 @@ class LogWriter {
  private:
   void dispatch_write();
 
-  ReplicaContext& context_;
+  Dependencies parts_;
   std::optional<LogWrite> waiting_write_;
   std::optional<SequenceNumber> truncation_sequence_number_;
   bool is_suspended_ = false;

@@ -20,19 +20,18 @@ NodeStateTracker::NodeStateTracker(Dependencies dependencies,
 // A paused process, or a protocol thread without a processor, cannot change state_ in time.
 NodeState NodeStateTracker::get_state() const {
   const NodeState state = state_;
-  return state == NodeState::synced &&
-                 parts_.context.environment.clock.get_monotonic_time() > synced_deadline_.load()
+  return state == NodeState::synced && parts_.clock.get_monotonic_time() > synced_deadline_.load()
              ? NodeState::non_primary
              : state;
 }
 
 bool NodeStateTracker::is_lagging() const {
   return parts_.applier.get_lag() >
-         parts_.context.options.max_lag / (state_ == NodeState::synced ? 1 : sync_lag_divisor);
+         parts_.options.max_lag / (state_ == NodeState::synced ? 1 : sync_lag_divisor);
 }
 
 NodeState NodeStateTracker::compute_state() {
-  const GroupMember& group = parts_.context.group;
+  const GroupMember& group = parts_.group;
   const GroupIdentity& identity = group.get_identity();
   const View& view = parts_.applier.get_view();
   const bool is_member = view.has_member(identity.node, identity.boot);
@@ -53,10 +52,9 @@ NodeState NodeStateTracker::compute_state() {
 
 void NodeStateTracker::update_state() {
   const NodeState state = compute_state();
-  const ReplicaOptions& options = parts_.context.options;
+  const ReplicaOptions& options = parts_.options;
   const MonotonicTime synced_deadline =
-      parts_.context.lag_meter.find_up_to_date_time(parts_.applier.get_sequence_number()) +
-      options.max_lag;
+      parts_.lag_meter.find_up_to_date_time(parts_.applier.get_sequence_number()) + options.max_lag;
   // Every transaction reads this cache line.
   if (synced_deadline != synced_deadline_.load()) {
     synced_deadline_ = synced_deadline;
@@ -66,17 +64,16 @@ void NodeStateTracker::update_state() {
     // A node that is only briefly behind still learns its outcomes.
     if (state != NodeState::catching_up) {
       parts_.origin.abandon_submissions(OutcomeKind::not_primary);
-    } else if (parts_.context.current_time - state_change_time_ >
+    } else if (parts_.thread.current_time - state_change_time_ >
                options.group.quorum_loss_timeout) {
       parts_.origin.abandon_submissions(OutcomeKind::not_synced);
     }
   }
-  parts_.context.group.set_service_status(
-      {.applied_sequence_number = parts_.applier.get_sequence_number(),
-       .is_synced = state == NodeState::synced,
-       .is_lagging = is_lagging(),
-       .is_leaving = is_leaving_,
-       .load = parts_.context.load});
+  parts_.group.set_service_status({.applied_sequence_number = parts_.applier.get_sequence_number(),
+                                   .is_synced = state == NodeState::synced,
+                                   .is_lagging = is_lagging(),
+                                   .is_leaving = is_leaving_,
+                                   .load = parts_.load});
   if (parts_.status_publisher.is_outdated()) {
     parts_.status_publisher.publish_status(state);
   }
@@ -95,7 +92,7 @@ void NodeStateTracker::set_state(NodeState state) {
   has_served_prefix_ = state == NodeState::synced ||
                        (previous_state == NodeState::synced && state == NodeState::non_primary);
   state_ = state;
-  state_change_time_ = parts_.context.current_time;
+  state_change_time_ = parts_.thread.current_time;
   spdlog::info("state changed: state={} previous_state={} applied_sequence_number={} lag={}",
                get_state_name(state), get_state_name(previous_state),
                parts_.applier.get_sequence_number(), parts_.applier.get_lag_entry_count());

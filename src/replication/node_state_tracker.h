@@ -2,8 +2,12 @@
 
 #include <atomic>
 
+#include "group/group_member.h"
 #include "replication/joiner.h"
+#include "replication/lag_meter.h"
+#include "replication/options.h"
 #include "replication/origin.h"
+#include "replication/protocol_thread.h"
 #include "replication/status_publisher.h"
 
 namespace quorate {
@@ -12,7 +16,12 @@ namespace quorate {
 class NodeStateTracker {
  public:
   struct Dependencies {
-    ReplicaContext& context;
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    const Clock& clock;
+    const LagMeter& lag_meter;
+    const NodeLoad& load;
     const Applier& applier;
     const Joiner& joiner;
     Origin& origin;

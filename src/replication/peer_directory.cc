@@ -6,8 +6,8 @@
 namespace quorate {
 
 void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
-  const View& view = context_.group.get_log().get_latest_view();
-  context_.environment.network.set_cluster_version(applied_view.cluster_version);
+  const View& view = parts_.group.get_log().get_latest_view();
+  parts_.network.set_cluster_version(applied_view.cluster_version);
   const bool is_first_call = peer_addresses_.empty();
   const auto enforced_configuration =
       is_current ? std::optional(applied_view.configuration_sequence_number) : std::nullopt;
@@ -19,7 +19,7 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
   const auto set_address = [&](const NodeDescriptor& descriptor) {
     const NodeId id = make_node_id(descriptor.name);
     peer_addresses_[id] = {id, descriptor.name, descriptor.site, descriptor.peer_address};
-    context_.group.add_peer(descriptor.name);
+    parts_.group.add_peer(descriptor.name);
   };
   // A node that replays old views must not go back to the addresses in them.
   for (const ViewNode& node : view.nodes) {
@@ -31,7 +31,7 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
     }
   }
   if (is_first_call) {
-    std::ranges::for_each(context_.options.nodes, set_address);
+    std::ranges::for_each(parts_.options.nodes, set_address);
   }
   addressed_view_ = view;
   enforced_configuration_ = enforced_configuration;
@@ -43,7 +43,7 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
       addresses.push_back(address);
     }
   }
-  context_.environment.network.set_peers(std::move(addresses));
+  parts_.network.set_peers(std::move(addresses));
 }
 
 }  // namespace quorate

@@ -3,7 +3,8 @@
 #include <map>
 #include <optional>
 
-#include "replication/replica_context.h"
+#include "group/group_member.h"
+#include "replication/options.h"
 #include "transport/network.h"
 
 namespace quorate {
@@ -13,13 +14,19 @@ namespace quorate {
 // that, an address changes when a view entry changes it.
 class PeerDirectory {
  public:
-  explicit PeerDirectory(ReplicaContext& context) : context_(context) {}
+  struct Dependencies {
+    const ReplicaOptions& options;
+    GroupMember& group;
+    Network& network;
+  };
+
+  explicit PeerDirectory(const Dependencies& dependencies) : parts_(dependencies) {}
 
   // `is_current` says whether the node is synced.
   void update_peers(const View& applied_view, bool is_current);
 
  private:
-  ReplicaContext& context_;
+  Dependencies parts_;
   std::map<NodeId, PeerAddress> peer_addresses_;
   // The view whose addresses peer_addresses_ reflects.
   View addressed_view_;

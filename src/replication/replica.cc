@@ -35,42 +35,29 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
                                         RecoveredNode recovered, const std::mt19937_64& random)
     : random_(random),
       hooks_(std::move(hooks)),
-      context_{.options = options,
-               .environment = environment,
-               .group = make_group(options, environment, std::move(recovered), random_),
-               .cache = BatchCache(options.batch_cache_byte_count),
-               .current_time = environment.clock.get_monotonic_time(),
-               .post_event =
-                   [this](Task task) {
-                     context_.environment.protocol_executor.post(
-                         [this, task = std::move(task)]() mutable { run_event([&] { task(); }); });
-                   },
-               .fail = [this](absl::Status status) { fail(std::move(status)); }},
-      origin_(context_.options, context_.group,
-              environment.storage.get_applied_state().position.epoch),
-      applier_(context_, origin_, tracer_, std::move(hooks_.handle_marker)),
-      log_writer_(context_),
-      donor_(context_),
-      transfer_progress_(context_),
-      joiner_(context_, applier_, transfer_progress_, std::move(hooks_.request_data_discard)),
-      status_publisher_(context_, applier_, transfer_progress_,
-                        std::move(hooks_.handle_cluster_load)),
-      node_state_({context_, applier_, joiner_, origin_, transfer_progress_, status_publisher_},
-                  std::move(hooks_.handle_state_change)),
-      administration_(context_, applier_, origin_, node_state_, status_publisher_) {}
+      options_(options),
+      environment_(environment),
+      thread_{.current_time = environment.clock.get_monotonic_time(),
+              .post_event =
+                  [this](Task task) {
+                    environment_.protocol_executor.post(
+                        [this, task = std::move(task)]() mutable { run_event([&] { task(); }); });
+                  },
+              .stop_replica = [this](absl::Status status) { stop_replica(std::move(status)); }},
+      group_(make_group(options, environment, std::move(recovered), random_)) {}
 
 void Replica::Implementation::start() {
   update_peers();
-  context_.environment.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
+  environment_.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
     run_event([&] { handle_message(sender, bytes); });
   });
   handle_tick();
 }
 
 void Replica::Implementation::read_clock() {
-  const Clock& clock = context_.environment.clock;
-  context_.current_time = clock.get_monotonic_time();
-  context_.group.advance_clock(context_.current_time, clock.get_wall_time());
+  const Clock& clock = environment_.clock;
+  thread_.current_time = clock.get_monotonic_time();
+  group_.advance_clock(thread_.current_time, clock.get_wall_time());
 }
 
 void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) {
@@ -81,81 +68,80 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
   read_clock();
   handle_event();
   if (!std::exchange(is_step_posted_, true)) {
-    context_.environment.protocol_executor.post([this] { run_step(); });
+    environment_.protocol_executor.post([this] { run_step(); });
   }
 }
 
 void Replica::Implementation::handle_tick() {
-  context_.group.set_sequencer_silent(
-      context_.environment.network.is_peer_silent(context_.group.get_sequencer()));
-  context_.group.handle_tick();
+  group_.set_sequencer_silent(environment_.network.is_peer_silent(group_.get_sequencer()));
+  group_.handle_tick();
   std::optional<SequenceNumber> pin = donor_.update_pins();
   if (archive_pin_) {
     pin = std::min(pin.value_or(archive_pin_), archive_pin_);
   }
   disk_maintenance_.start_pass_if_due(pin);
-  context_.environment.protocol_executor.post_after(
-      context_.options.tick_interval, [this] { run_event([this] { handle_tick(); }); });
+  environment_.protocol_executor.post_after(options_.tick_interval,
+                                            [this] { run_event([this] { handle_tick(); }); });
 }
 
 void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& bytes) {
-  GroupMember& group = context_.group;
   try {
     Envelope envelope = decode_message(bytes);
     if (const auto* group_message = std::get_if<GroupMessage>(&envelope.message)) {
-      group.handle_message(sender, envelope.sender_boot, *group_message);
+      group_.handle_message(sender, envelope.sender_boot, *group_message);
       return;
     }
-    const auto peer = group.get_peers().find(sender);
-    if (peer == group.get_peers().end() || peer->second.get_boot() != envelope.sender_boot) {
+    const auto peer = group_.get_peers().find(sender);
+    if (peer == group_.get_peers().end() || peer->second.get_boot() != envelope.sender_boot) {
       return;
     }
     // A removed node may neither write nor read. It is told so, because this node's view may be
     // the outdated one, and the sender then needs another donor.
-    const bool is_configured = group.get_log().get_latest_view().find_node(sender) != nullptr;
-    std::visit(Overloaded{
-                   [](GroupMessage&) {},
-                   [&](SubmissionBatch& batch) {
-                     update_sequencer();
-                     if (!sequencer_ || !is_configured) {
-                       return;
-                     }
-                     if (const auto gap = sequencer_->accept_batch(sender, envelope.sender_boot,
-                                                                   std::move(batch))) {
-                       context_.send(sender, *gap);
-                     }
-                   },
-                   [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
-                   [&](SubmissionGap& gap) { origin_.handle_gap(gap, context_.current_time); },
-                   [&](FetchRequest& request) {
-                     if (is_configured) {
-                       donor_.handle_request(sender, request);
-                     } else {
-                       context_.send(sender, FetchReply{.request = request, .is_refused = true});
-                     }
-                   },
-                   [&](ManifestRequest& request) {
-                     if (is_configured) {
-                       donor_.handle_request(sender, request, applier_.get_sequence_number());
-                     } else {
-                       context_.send(sender, ManifestReply{});
-                     }
-                   },
-                   [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
-                   [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
-               },
-               envelope.message);
+    const bool is_configured = group_.get_log().get_latest_view().find_node(sender) != nullptr;
+    std::visit(
+        Overloaded{
+            [](GroupMessage&) {},
+            [&](SubmissionBatch& batch) {
+              update_sequencer();
+              if (!sequencer_ || !is_configured) {
+                return;
+              }
+              if (const auto gap =
+                      sequencer_->accept_batch(sender, envelope.sender_boot, std::move(batch))) {
+                sender_.send_message(sender, *gap);
+              }
+            },
+            [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
+            [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
+            [&](FetchRequest& request) {
+              if (is_configured) {
+                donor_.handle_request(sender, request);
+              } else {
+                sender_.send_message(sender, FetchReply{.request = request, .is_refused = true});
+              }
+            },
+            [&](ManifestRequest& request) {
+              if (is_configured) {
+                donor_.handle_request(sender, request, applier_.get_sequence_number());
+              } else {
+                sender_.send_message(sender, ManifestReply{});
+              }
+            },
+            [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
+            [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
+        },
+        envelope.message);
   } catch (const DecodeError& error) {
     spdlog::error("dropping a malformed message: sender={} error=\"{}\"",
-                  context_.group.get_node_name(sender), error.what());
+                  group_.get_node_name(sender), error.what());
   }
 }
 
 void Replica::Implementation::handle_relayed_batch(const RelayedBatch& batch) {
-  context_.send(batch.destinations, RelayedBatch{batch.sequencer, {}, batch.message});
+  sender_.send_message(batch.destinations, RelayedBatch{batch.sequencer, {}, batch.message});
   const Envelope envelope = decode_message(decompress_message(batch.message));
   if (const auto* message = std::get_if<GroupMessage>(&envelope.message)) {
-    context_.group.handle_message(batch.sequencer, envelope.sender_boot, *message);
+    group_.handle_message(batch.sequencer, envelope.sender_boot, *message);
   }
 }
 
@@ -172,8 +158,8 @@ void Replica::Implementation::run_step() {
   if (inbox_time_) {
     // The sequencer paces its own batches.
     const MonotonicTime drain_time =
-        last_drain_time_ + context_.options.min_batch_interval / (sequencer_ ? 2 : 1);
-    if (context_.current_time >= drain_time) {
+        last_drain_time_ + options_.min_batch_interval / (sequencer_ ? 2 : 1);
+    if (thread_.current_time >= drain_time) {
       drain_inbox();
     } else {
       schedule_step_at(drain_time);
@@ -192,17 +178,16 @@ void Replica::Implementation::run_step() {
 }
 
 void Replica::Implementation::trace_commits() {
-  const GroupMember& group = context_.group;
   const auto gap =
-      tracer_.record_progress({.epoch = group.get_promised_epoch(),
-                               .received = group.get_log().get_last_position().sequence_number,
-                               .durable = group.get_durable_sequence_number(),
-                               .stable = group.get_stable_sequence_number(),
-                               .applied = group.get_service_status().applied_sequence_number,
+      tracer_.record_progress({.epoch = group_.get_promised_epoch(),
+                               .received = group_.get_log().get_last_position().sequence_number,
+                               .durable = group_.get_durable_sequence_number(),
+                               .stable = group_.get_stable_sequence_number(),
+                               .applied = group_.get_service_status().applied_sequence_number,
                                .has_pending_submissions = !origin_.is_idle()},
-                              context_.current_time);
+                              thread_.current_time);
   if (gap && node_state_.get_state() == NodeState::synced) {
-    gap_reporter_.report_gap(*gap, context_.current_time);
+    gap_reporter_.report_gap(*gap, thread_.current_time);
   }
 }
 
@@ -211,7 +196,7 @@ void Replica::Implementation::schedule_step_at(MonotonicTime time) {
     return;
   }
   scheduled_step_time_ = time;
-  context_.environment.protocol_executor.post_after(time - context_.current_time, [this, time] {
+  environment_.protocol_executor.post_after(time - thread_.current_time, [this, time] {
     if (scheduled_step_time_ == time) {
       scheduled_step_time_.reset();
       run_event([] {});
@@ -220,11 +205,12 @@ void Replica::Implementation::schedule_step_at(MonotonicTime time) {
 }
 
 void Replica::Implementation::update_sequencer() {
-  const GroupMember& group = context_.group;
-  if (group.get_role() != Role::sequencer) {
+  if (group_.get_role() != Role::sequencer) {
     sequencer_.reset();
-  } else if (!sequencer_ || sequencer_->get_epoch() != group.get_promised_epoch()) {
-    sequencer_.emplace(context_, handle_forwarded_requests_);
+  } else if (!sequencer_ || sequencer_->get_epoch() != group_.get_promised_epoch()) {
+    sequencer_.emplace(Sequencer::Dependencies{options_, thread_, group_, environment_.storage,
+                                               environment_.apply_executor, lag_meter_},
+                       handle_forwarded_requests_);
   }
 }
 
@@ -236,17 +222,17 @@ void Replica::Implementation::submit(Submission submission, OutcomeCallback call
   QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
                  submission.get_size());
   if (inbox_.push({std::move(submission), std::move(callback)})) {
-    context_.post_event(
-        [this, time = context_.environment.clock.get_monotonic_time()] { inbox_time_ = time; });
+    thread_.post_event(
+        [this, time = environment_.clock.get_monotonic_time()] { inbox_time_ = time; });
   }
 }
 
 void Replica::Implementation::drain_inbox() {
   std::vector<LocalSubmission> submissions = inbox_.take_all();
   if (const auto time = std::exchange(inbox_time_, std::nullopt); time && !has_failed_) {
-    tracer_.record_submission_wait(context_.current_time - *time);
+    tracer_.record_submission_wait(thread_.current_time - *time);
   }
-  last_drain_time_ = context_.current_time;
+  last_drain_time_ = thread_.current_time;
   const NodeState state = node_state_.get_state();
   if (state == NodeState::synced) {
     origin_.add_submissions(std::move(submissions));
@@ -259,36 +245,36 @@ void Replica::Implementation::drain_inbox() {
 }
 
 void Replica::Implementation::send_submissions() {
-  const GroupIdentity& identity = context_.group.get_identity();
-  while (std::optional<SubmissionBatch> batch = origin_.take_batch(context_.current_time)) {
+  const GroupIdentity& identity = group_.get_identity();
+  while (std::optional<SubmissionBatch> batch = origin_.take_batch(thread_.current_time)) {
     if (!sequencer_) {
-      context_.send(context_.group.get_sequencer(), *std::move(batch));
+      sender_.send_message(group_.get_sequencer(), *std::move(batch));
     } else if (const auto gap =
                    sequencer_->accept_batch(identity.node, identity.boot, *std::move(batch))) {
-      origin_.handle_gap(*gap, context_.current_time);
+      origin_.handle_gap(*gap, thread_.current_time);
     }
   }
 }
 
 void Replica::Implementation::perform_group_effects() {
-  GroupEffects effects = context_.group.take_effects();
+  GroupEffects effects = group_.take_effects();
   if (effects.log_write) {
     log_writer_.start_write(*std::move(effects.log_write));
   }
   for (OutboundGroupMessage& outbound : effects.messages) {
     if (auto* heartbeat = std::get_if<Heartbeat>(&outbound.message)) {
       heartbeat->has_extension |=
-          context_.environment.network.get_message_version(outbound.destinations.front()) >=
+          environment_.network.get_message_version(outbound.destinations.front()) >=
           heartbeat_extension_message_version;
     }
-    context_.send(outbound.destinations, std::move(outbound.message));
+    sender_.send_message(outbound.destinations, std::move(outbound.message));
   }
   for (const std::string& notice : effects.notices) {
     spdlog::info("{}", notice);
   }
 }
 
-void Replica::Implementation::fail(absl::Status status) {
+void Replica::Implementation::stop_replica(absl::Status status) {
   if (std::exchange(has_failed_, true)) {
     return;
   }
@@ -323,7 +309,7 @@ void Replica::set_forwarded_request_handler(ForwardedRequestHandler handler) {
 }
 
 void Replica::start() {
-  implementation_->context_.post_event([this] { implementation_->start(); });
+  implementation_->thread_.post_event([this] { implementation_->start(); });
 }
 
 NodeState Replica::get_state() const {
@@ -370,27 +356,27 @@ std::optional<OrderedTail> Replica::read_applied_commits(SequenceNumber after,
 }
 
 void Replica::initialize_cluster(StatusCallback callback) {
-  implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
+  implementation_->thread_.post_event([this, callback = std::move(callback)]() mutable {
     implementation_->administration_.initialize_cluster(
         generate_identifier<ClusterId>(implementation_->random_), std::move(callback));
   });
 }
 
 void Replica::change_configuration(ConfigurationEdit edit, StatusCallback callback) {
-  implementation_->context_.post_event(
+  implementation_->thread_.post_event(
       [this, edit = std::move(edit), callback = std::move(callback)]() mutable {
         implementation_->administration_.change_configuration(std::move(edit), std::move(callback));
       });
 }
 
 void Replica::leave_group(StatusCallback callback) {
-  implementation_->context_.post_event([this, callback = std::move(callback)]() mutable {
+  implementation_->thread_.post_event([this, callback = std::move(callback)]() mutable {
     implementation_->administration_.leave_group(std::move(callback));
   });
 }
 
 void Replica::pin_log(SequenceNumber first_sequence_number) {
-  implementation_->context_.post_event(
+  implementation_->thread_.post_event(
       [this, first_sequence_number] { implementation_->archive_pin_ = first_sequence_number; });
 }
 

@@ -14,6 +14,7 @@
 #include "replication/origin.h"
 #include "replication/peer_directory.h"
 #include "replication/recovery.h"
+#include "replication/replica.h"
 #include "replication/sequencer.h"
 #include "replication/submission_inbox.h"
 #include "transport/network.h"
@@ -45,25 +46,54 @@ class Replica::Implementation {
   void drain_inbox();
   void send_submissions();
   void perform_group_effects();
-  void fail(absl::Status status);
+  void stop_replica(absl::Status status);
 
   std::mt19937_64 random_;
   ReplicaHooks hooks_;
   ForwardedRequestHandler handle_forwarded_requests_;
-  ReplicaContext context_;
-  CommitTracer tracer_{context_.counters.stage_histograms};
-  GapReporter gap_reporter_{context_.group};
-  Origin origin_;
-  Applier applier_;
-  LogWriter log_writer_;
-  DiskMaintenance disk_maintenance_{context_, log_writer_};
-  Donor donor_;
-  TransferProgress transfer_progress_;
-  Joiner joiner_;
-  StatusPublisher status_publisher_;
-  NodeStateTracker node_state_;
-  Administration administration_;
-  PeerDirectory peer_directory_{context_};
+  const ReplicaOptions options_;
+  const ReplicaEnvironment environment_;
+  ProtocolThread thread_;
+  GroupMember group_;
+  MessageSender sender_{environment_.network, group_.get_identity().boot};
+  BatchCache cache_{options_.batch_cache_byte_count};
+  LagMeter lag_meter_{thread_.current_time, 2 * options_.max_lag};
+  ReplicaCounters counters_;
+  NodeLoad load_;
+
+  CommitTracer tracer_{counters_.stage_histograms};
+  GapReporter gap_reporter_{group_};
+  Origin origin_{options_, group_, environment_.storage.get_applied_state().position.epoch};
+  Applier applier_{{options_, thread_, group_, environment_.log, environment_.storage,
+                    environment_.apply_executor, cache_, lag_meter_, counters_},
+                   origin_,
+                   tracer_,
+                   std::move(hooks_.handle_marker)};
+  LogWriter log_writer_{
+      {options_, thread_, group_, environment_.log, environment_.log_executor, cache_, counters_}};
+  DiskMaintenance disk_maintenance_{
+      {options_, thread_, group_, environment_.log, environment_.storage,
+       environment_.maintenance_executor, counters_, load_},
+      log_writer_};
+  Donor donor_{{options_, thread_, group_, sender_, environment_.network, environment_.log,
+                environment_.storage, environment_.background_executor, cache_, counters_}};
+  TransferProgress transfer_progress_{{options_, thread_, group_}};
+  Joiner joiner_{
+      {options_, thread_, group_, sender_, environment_.storage, environment_.background_executor},
+      applier_,
+      transfer_progress_,
+      std::move(hooks_.request_data_discard)};
+  StatusPublisher status_publisher_{
+      {options_, thread_, group_, environment_.log, lag_meter_, counters_, load_},
+      applier_,
+      transfer_progress_,
+      std::move(hooks_.handle_cluster_load)};
+  NodeStateTracker node_state_{{options_, thread_, group_, environment_.clock, lag_meter_, load_,
+                                applier_, joiner_, origin_, transfer_progress_, status_publisher_},
+                               std::move(hooks_.handle_state_change)};
+  Administration administration_{
+      {options_, thread_, group_}, applier_, origin_, node_state_, status_publisher_};
+  PeerDirectory peer_directory_{{options_, group_, environment_.network}};
   std::optional<Sequencer> sequencer_;
 
   bool is_step_posted_ = false;

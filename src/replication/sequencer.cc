@@ -31,10 +31,11 @@ absl::StatusOr<StoredLocks> read_stored_locks(const Snapshot& snapshot) {
 
 }  // namespace
 
-Sequencer::Sequencer(ReplicaContext& context, ForwardedRequestHandler& handle_forwarded_requests)
-    : context_(context),
+Sequencer::Sequencer(const Dependencies& dependencies,
+                     ForwardedRequestHandler& handle_forwarded_requests)
+    : parts_(dependencies),
       handle_forwarded_requests_(handle_forwarded_requests),
-      opening_position_(find_opening_position(context.group)) {}
+      opening_position_(find_opening_position(parts_.group)) {}
 
 Sequencer::~Sequencer() {
   if (orderer_) {
@@ -60,8 +61,8 @@ std::optional<SubmissionGap> Sequencer::accept_batch(NodeId sender, BootId boot,
 }
 
 std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& applied_state) {
-  GroupMember& group = context_.group;
-  const ReplicaOptions& options = context_.options;
+  GroupMember& group = parts_.group;
+  const ReplicaOptions& options = parts_.options;
   if (!group.can_order()) {
     return std::nullopt;
   }
@@ -70,11 +71,11 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
       group.order_view_change();
       return std::nullopt;
     }
-    orderer_ = std::make_shared<EntryOrderer>(options, group, opening_position_.sequence_number,
-                                              applied_state.timestamp, stored_locks_->value(),
-                                              [&context = context_] { context.post_event([] {}); });
+    orderer_ = std::make_shared<EntryOrderer>(
+        options, group, opening_position_.sequence_number, applied_state.timestamp,
+        stored_locks_->value(), [&thread = parts_.thread] { thread.post_event([] {}); });
   }
-  const MonotonicTime current_time = context_.current_time;
+  const MonotonicTime current_time = parts_.thread.current_time;
   if (accepted_.empty() && current_time - last_batch_time_ >= options.idle_entry_interval) {
     accepted_.push_back({.submission = {.kind = SubmissionKind::barrier}});
   }
@@ -94,16 +95,14 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
 bool Sequencer::has_read_stored_locks() {
   if (!stored_locks_) {
     stored_locks_ = std::make_shared<std::optional<StoredLocks>>();
-    context_.run_async(
-        context_.environment.apply_executor,
-        [&storage = context_.environment.storage] {
-          return read_stored_locks(*storage.get_snapshot());
-        },
-        [&context = context_, stored_locks = stored_locks_](absl::StatusOr<StoredLocks> locks) {
+    parts_.thread.run_async(
+        parts_.apply_executor,
+        [&storage = parts_.storage] { return read_stored_locks(*storage.get_snapshot()); },
+        [&thread = parts_.thread, stored_locks = stored_locks_](absl::StatusOr<StoredLocks> locks) {
           if (locks.ok()) {
             *stored_locks = *std::move(locks);
           } else {
-            context.fail(locks.status());
+            thread.stop_replica(locks.status());
           }
         });
   }
@@ -111,17 +110,17 @@ bool Sequencer::has_read_stored_locks() {
 }
 
 bool Sequencer::has_capacity() {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   const SequenceNumber stable_sequence_number = group.get_stable_sequence_number();
   while (!unstable_flushes_.empty() &&
          unstable_flushes_.front().last_sequence_number <= stable_sequence_number) {
     unstable_byte_count_ -= unstable_flushes_.front().byte_count;
     unstable_flushes_.pop_front();
   }
-  return unstable_byte_count_ < context_.options.max_unstable_byte_count &&
+  return unstable_byte_count_ < parts_.options.max_unstable_byte_count &&
          group.has_write_capacity() &&
-         context_.compute_lag(group.get_quorum_applied_sequence_number()) <=
-             context_.options.max_lag / 2;
+         parts_.lag_meter.compute_lag(group.get_quorum_applied_sequence_number(),
+                                      parts_.thread.current_time) <= parts_.options.max_lag / 2;
 }
 
 void Sequencer::flush(bool may_admit) {
@@ -129,7 +128,7 @@ void Sequencer::flush(bool may_admit) {
   std::vector<ForwardedRequest> requests;
   for (std::size_t byte_count = 0;
        may_admit && !accepted_.empty() &&
-       byte_count < max_batches_per_flush * context_.options.target_batch_size;
+       byte_count < max_batches_per_flush * parts_.options.target_batch_size;
        accepted_.pop_front()) {
     AcceptedSubmission& accepted = accepted_.front();
     byte_count += accepted.submission.get_size();
@@ -141,13 +140,13 @@ void Sequencer::flush(bool may_admit) {
       orderer_->decline(accepted.id);
     }
   }
-  last_flush_time_ = context_.current_time;
+  last_flush_time_ = parts_.thread.current_time;
   if (const std::size_t byte_count =
-          orderer_->flush(submissions, context_.group, context_.current_time);
+          orderer_->flush(submissions, parts_.group, parts_.thread.current_time);
       byte_count > 0) {
-    last_batch_time_ = context_.current_time;
+    last_batch_time_ = parts_.thread.current_time;
     unstable_flushes_.push_back(
-        {context_.group.get_log().get_last_position().sequence_number, byte_count});
+        {parts_.group.get_log().get_last_position().sequence_number, byte_count});
     unstable_byte_count_ += byte_count;
   }
   if (!requests.empty()) {

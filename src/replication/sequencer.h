@@ -5,8 +5,12 @@
 #include <memory>
 #include <optional>
 
+#include "group/group_member.h"
 #include "replication/entry_orderer.h"
-#include "replication/replica_context.h"
+#include "replication/lag_meter.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
+#include "storage/storage.h"
 
 namespace quorate {
 
@@ -14,8 +18,17 @@ namespace quorate {
 // a quorum makes them stable and applies them. Exists while this node is the sequencer.
 class Sequencer {
  public:
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    Storage& storage;
+    Executor& apply_executor;
+    const LagMeter& lag_meter;
+  };
+
   // `handle_forwarded_requests` may be empty, and outlives the sequencer.
-  Sequencer(ReplicaContext& context, ForwardedRequestHandler& handle_forwarded_requests);
+  Sequencer(const Dependencies& dependencies, ForwardedRequestHandler& handle_forwarded_requests);
   ~Sequencer();
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
@@ -39,7 +52,7 @@ class Sequencer {
   [[nodiscard]] bool has_capacity();
   void flush(bool may_admit);
 
-  ReplicaContext& context_;
+  Dependencies parts_;
   ForwardedRequestHandler& handle_forwarded_requests_;
   LogPosition opening_position_;
   // Null until the opening entry is applied. No origin submits earlier, and from then on the

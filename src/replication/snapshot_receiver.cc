@@ -9,41 +9,42 @@ constexpr std::uint64_t max_request_size = std::uint64_t{128} << 10U;
 
 }  // namespace
 
-SnapshotReceiver::SnapshotReceiver(ReplicaContext& context, Applier& applier,
+SnapshotReceiver::SnapshotReceiver(const Dependencies& dependencies, Applier& applier,
                                    TransferProgress& progress, NodeId donor)
-    : context_(context),
+    : parts_(dependencies),
       applier_(applier),
       progress_(progress),
       donor_(donor),
-      request_size_(std::min<std::uint64_t>(context.options.transfer_chunk_size, max_request_size)),
-      window_size_(ChunkRequest::window_chunk_count * context.options.transfer_chunk_size),
-      last_reply_time_(context.current_time) {}
+      request_size_(std::min<std::uint64_t>(parts_.options.transfer_chunk_size, max_request_size)),
+      window_size_(ChunkRequest::window_chunk_count * parts_.options.transfer_chunk_size),
+      last_reply_time_(parts_.thread.current_time) {}
 
 void SnapshotReceiver::send_due_requests() {
   if (result_) {
     return;
   }
-  const ReplicaOptions& options = context_.options;
+  const ReplicaOptions& options = parts_.options;
   if (phase_ == Phase::preparing || phase_ == Phase::installing) {
     // Installing a large checkpoint may outlast pin_timeout, and the log after it is needed next.
-    if (context_.current_time >= resend_time_) {
-      resend_time_ = context_.current_time + options.transfer_timeout;
-      context_.send(donor_, ChunkRequest{manifest_.checkpoint_id, staged_offset_, 0});
+    if (parts_.thread.current_time >= resend_time_) {
+      resend_time_ = parts_.thread.current_time + options.transfer_timeout;
+      parts_.sender.send_message(donor_, ChunkRequest{manifest_.checkpoint_id, staged_offset_, 0});
     }
     return;
   }
   // A short outage is cheaper to wait out than a new checkpoint from another donor.
-  const bool is_reachable = context_.group.get_peers().at(donor_).is_reachable();
-  if (context_.current_time - last_reply_time_ >
+  const bool is_reachable = parts_.group.get_peers().at(donor_).is_reachable();
+  if (parts_.thread.current_time - last_reply_time_ >
       (is_reachable ? options.pin_timeout : 2 * options.transfer_timeout)) {
     finish_transfer(absl::UnavailableError("the donor stopped answering"));
     return;
   }
-  if (context_.current_time >= resend_time_) {
-    resend_time_ = context_.current_time + options.transfer_timeout;
+  if (parts_.thread.current_time >= resend_time_) {
+    resend_time_ = parts_.thread.current_time + options.transfer_timeout;
     requested_offset_ = received_offset_;
     if (phase_ == Phase::awaiting_manifest) {
-      context_.send(donor_, ManifestRequest{context_.group.get_stable_sequence_number()});
+      parts_.sender.send_message(donor_,
+                                 ManifestRequest{parts_.group.get_stable_sequence_number()});
     }
   }
   if (phase_ != Phase::receiving) {
@@ -66,7 +67,8 @@ void SnapshotReceiver::request_chunks() {
     if (requested_offset_ + size > end_offset) {
       break;
     }
-    context_.send(donor_, ChunkRequest{manifest_.checkpoint_id, requested_offset_, size});
+    parts_.sender.send_message(donor_,
+                               ChunkRequest{manifest_.checkpoint_id, requested_offset_, size});
     progress_.charge_rate_limit(size);
     requested_offset_ += size;
   }
@@ -83,18 +85,16 @@ void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
   phase_ = Phase::preparing;
   manifest_ = *reply.manifest;
   total_size_ = manifest_.get_total_size();
-  context_.run_async(
-      context_.environment.background_executor,
-      [&storage = context_.environment.storage, manifest = manifest_] {
-        return storage.begin_staging(manifest);
-      },
+  parts_.thread.run_async(
+      parts_.background_executor,
+      [&storage = parts_.storage, manifest = manifest_] { return storage.begin_staging(manifest); },
       [this, self = shared_from_this()](const absl::StatusOr<std::uint64_t>& offset) {
         if (!offset.ok()) {
           finish_transfer(offset.status());
           return;
         }
         phase_ = Phase::receiving;
-        last_reply_time_ = context_.current_time;
+        last_reply_time_ = parts_.thread.current_time;
         staged_offset_ = received_offset_ = requested_offset_ = *offset;
         progress_.record_received(TransferKind::snapshot, donor_, 0, 0, total_size_ - *offset);
       });
@@ -113,7 +113,7 @@ void SnapshotReceiver::handle_reply(const ChunkReply& reply) {
     finish_transfer(absl::UnavailableError("the donor no longer has the checkpoint"));
     return;
   }
-  last_reply_time_ = context_.current_time;
+  last_reply_time_ = parts_.thread.current_time;
   if (request.offset >= received_offset_ && early_chunks_.size() <= window_size_ / request_size_) {
     early_chunks_.try_emplace(request.offset, reply.bytes);
   }
@@ -129,18 +129,18 @@ void SnapshotReceiver::stage_received_chunks() {
     const std::uint64_t size = chunk.mapped().size();
     received_offset_ += size;
     requested_offset_ = std::max(requested_offset_, received_offset_);
-    resend_time_ = context_.current_time + context_.options.transfer_timeout;
+    resend_time_ = parts_.thread.current_time + parts_.options.transfer_timeout;
     progress_.record_received(TransferKind::snapshot, donor_, 0, size,
                               total_size_ - received_offset_);
-    context_.run_async(
-        context_.environment.background_executor,
-        [&storage = context_.environment.storage, offset = chunk.key(), bytes = chunk.mapped()] {
+    parts_.thread.run_async(
+        parts_.background_executor,
+        [&storage = parts_.storage, offset = chunk.key(), bytes = chunk.mapped()] {
           return storage.stage_chunk(offset, bytes.get_view());
         },
         [this, self = shared_from_this(), size](absl::Status status) {
           if (status.ok()) {
             staged_offset_ += size;
-            last_reply_time_ = context_.current_time;
+            last_reply_time_ = parts_.thread.current_time;
           } else {
             finish_transfer(std::move(status));
           }

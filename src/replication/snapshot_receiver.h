@@ -5,8 +5,13 @@
 #include <memory>
 #include <optional>
 
+#include "group/group_member.h"
 #include "replication/applier.h"
+#include "replication/message_sender.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/transfer_progress.h"
+#include "storage/storage.h"
 
 namespace quorate {
 
@@ -14,7 +19,16 @@ namespace quorate {
 // Held by shared_ptr, because its disk tasks may outlive an abandoned transfer.
 class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
  public:
-  SnapshotReceiver(ReplicaContext& context, Applier& applier, TransferProgress& progress,
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    const MessageSender& sender;
+    Storage& storage;
+    Executor& background_executor;
+  };
+
+  SnapshotReceiver(const Dependencies& dependencies, Applier& applier, TransferProgress& progress,
                    NodeId donor);
 
   void send_due_requests();
@@ -36,7 +50,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   void stage_received_chunks();
   void finish_transfer(absl::Status status);
 
-  ReplicaContext& context_;
+  Dependencies parts_;
   Applier& applier_;
   TransferProgress& progress_;
   NodeId donor_;

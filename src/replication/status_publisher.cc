@@ -1,7 +1,5 @@
 #include "replication/status_publisher.h"
 
-#include "log/log.h"
-
 namespace quorate {
 namespace {
 
@@ -10,12 +8,12 @@ constexpr int ticks_per_status = 4;
 }  // namespace
 
 void StatusPublisher::publish_status(NodeState state) {
-  next_status_time_ = context_.current_time + ticks_per_status * context_.options.tick_interval;
+  next_status_time_ = parts_.thread.current_time + ticks_per_status * parts_.options.tick_interval;
   // Writes that wait for admission when the node leaves `synced` must go on to be refused.
   if (handle_cluster_load_ && (state == NodeState::synced || status_.state == NodeState::synced)) {
     handle_cluster_load_(state == NodeState::synced ? collect_cluster_load() : ClusterLoad());
   }
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   const LogIndex& log = group.get_log();
   ReplicaStatus status{
       .state = state,
@@ -30,11 +28,11 @@ void StatusPublisher::publish_status(NodeState state) {
       .stable_sequence_number = group.get_stable_sequence_number(),
       .applied_sequence_number = applier_.get_sequence_number(),
       .lag = applier_.get_lag(),
-      .load = context_.load,
-      .log_byte_count = context_.environment.log.get_size(),
+      .load = parts_.load,
+      .log_byte_count = parts_.log.get_size(),
       .is_disk_stalled = group.is_disk_stalled(),
       .last_transfer = transfer_progress_.get_status(),
-      .counters = context_.counters};
+      .counters = parts_.counters};
   for (const auto& [node, peer] : group.get_peers()) {
     const MemberStatus& peer_status = peer.get_status();
     status.peers.push_back(
@@ -53,19 +51,20 @@ void StatusPublisher::publish_status(NodeState state) {
 }
 
 ClusterLoad StatusPublisher::collect_cluster_load() const {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   std::map<NodeId, MemberLoad> members;
   members[group.get_identity().node] = {
-      .load = context_.load, .lag = applier_.get_lag(), .is_synced = true};
+      .load = parts_.load, .lag = applier_.get_lag(), .is_synced = true};
   for (const auto& [node, peer] : group.get_peers()) {
     if (const MemberStatus& status = peer.get_status(); peer.is_reachable()) {
       members[node] = {.load = status.service.load,
-                       .lag = context_.compute_lag(status.service.applied_sequence_number),
+                       .lag = parts_.lag_meter.compute_lag(status.service.applied_sequence_number,
+                                                           parts_.thread.current_time),
                        .is_synced = status.service.is_synced,
                        .is_disk_stalled = status.is_disk_stalled};
     }
   }
-  return compute_cluster_load(group.get_log().get_latest_view(), members, context_.options.max_lag);
+  return compute_cluster_load(group.get_log().get_latest_view(), members, parts_.options.max_lag);
 }
 
 ReplicaStatus StatusPublisher::get_status() const {

@@ -2,7 +2,13 @@
 
 #include <mutex>
 
+#include "group/group_member.h"
+#include "log/log.h"
 #include "replication/applier.h"
+#include "replication/lag_meter.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
+#include "replication/status.h"
 #include "replication/transfer_progress.h"
 
 namespace quorate {
@@ -11,25 +17,35 @@ namespace quorate {
 // the cluster's load.
 class StatusPublisher {
  public:
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    const GroupMember& group;
+    const Log& log;
+    const LagMeter& lag_meter;
+    const ReplicaCounters& counters;
+    const NodeLoad& load;
+  };
+
   // `handle_cluster_load` may be empty.
-  StatusPublisher(const ReplicaContext& context, const Applier& applier,
+  StatusPublisher(const Dependencies& dependencies, const Applier& applier,
                   const TransferProgress& transfer_progress,
                   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load)
-      : context_(context),
+      : parts_(dependencies),
         applier_(applier),
         transfer_progress_(transfer_progress),
         handle_cluster_load_(std::move(handle_cluster_load)) {}
 
   void publish_status(NodeState state);
   // True once the published status is a few ticks old.
-  [[nodiscard]] bool is_outdated() const { return context_.current_time >= next_status_time_; }
+  [[nodiscard]] bool is_outdated() const { return parts_.thread.current_time >= next_status_time_; }
   // Thread-safe.
   [[nodiscard]] ReplicaStatus get_status() const;
 
  private:
   [[nodiscard]] ClusterLoad collect_cluster_load() const;
 
-  const ReplicaContext& context_;
+  Dependencies parts_;
   const Applier& applier_;
   const TransferProgress& transfer_progress_;
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load_;

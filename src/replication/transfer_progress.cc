@@ -10,7 +10,7 @@ void TransferProgress::set_synced(bool is_synced) {
   is_synced_ = is_synced;
   if (is_synced && status_ && !status_->is_complete) {
     status_->is_complete = true;
-    status_->duration = context_.current_time - start_time_;
+    status_->duration = parts_.thread.current_time - start_time_;
     status_->completed_fraction = 1;
     status_->remaining_duration.reset();
     spdlog::info(
@@ -26,7 +26,7 @@ void TransferProgress::record_received(TransferKind kind, NodeId donor,
   if (is_synced_) {
     return;
   }
-  const MonotonicTime current_time = context_.current_time;
+  const MonotonicTime current_time = parts_.thread.current_time;
   const bool is_new = !status_ || status_->is_complete;
   if (is_new) {
     status_ = TransferStatus{};
@@ -39,7 +39,7 @@ void TransferProgress::record_received(TransferKind kind, NodeId donor,
   }
   status_->kind = std::max(status_->kind, kind);
   if (kind == status_->kind) {
-    status_->donor = context_.group.get_node_name(donor);
+    status_->donor = parts_.group.get_node_name(donor);
   }
   status_->write_set_count += write_set_count;
   status_->byte_count += byte_count;
@@ -58,19 +58,19 @@ void TransferProgress::record_received(TransferKind kind, NodeId donor,
 void TransferProgress::charge_rate_limit(std::uint64_t byte_count) {
   // Requests start on ticks, so up to two ticks of unused time carry over.
   next_request_time_ =
-      std::max(next_request_time_, context_.current_time - 2 * context_.options.tick_interval) +
-      Duration(byte_count * Duration::period::den / context_.options.transfer_bytes_per_second);
+      std::max(next_request_time_, parts_.thread.current_time - 2 * parts_.options.tick_interval) +
+      Duration(byte_count * Duration::period::den / parts_.options.transfer_bytes_per_second);
   if (is_synced_ || is_needed_for_quorum()) {
-    next_request_time_ = context_.current_time;
+    next_request_time_ = parts_.thread.current_time;
   }
 }
 
 bool TransferProgress::is_rate_limited() const {
-  return context_.current_time < next_request_time_ && !is_needed_for_quorum();
+  return parts_.thread.current_time < next_request_time_ && !is_needed_for_quorum();
 }
 
 bool TransferProgress::is_needed_for_quorum() const {
-  const GroupMember& group = context_.group;
+  const GroupMember& group = parts_.group;
   const View& view = group.get_log().get_latest_view();
   const auto is_synced_peer = [&](const ViewNode& node) {
     const auto peer = group.get_peers().find(node.id);

@@ -50,20 +50,8 @@ struct RecordingNetwork final : Network {
 
 // Its log has entries 1 to 20. Nothing runs apply_executor, so an installation never ends.
 struct TestNode {
-  TestNode(const std::string& name, const std::string& peer_name)
-      : id(make_node_id(name)),
-        context{.options = {.transfer_chunk_size = 2000},
-                .environment = {clock, network, *log, *storage, executor, executor, apply_executor,
-                                executor, executor},
-                .group = {{.node = id},
-                          {},
-                          {.promised_epoch = {1}},
-                          LogIndex({}, {{{1}, {1}}}, {{1}, {20}}, {View{}}, {}),
-                          {},
-                          {}},
-                .cache = BatchCache(0),
-                .post_event = [this](Task task) { executor.post(std::move(task)); }} {
-    context.group.add_peer(peer_name);
+  TestNode(const std::string& name, const std::string& peer_name) : id(make_node_id(name)) {
+    group.add_peer(peer_name);
   }
 
   NodeId id;
@@ -74,7 +62,18 @@ struct TestNode {
   std::unique_ptr<Storage> storage = make_memory_storage();
   ManualExecutor executor;
   ManualExecutor apply_executor;
-  ReplicaContext context;
+  ReplicaOptions options{.transfer_chunk_size = 2000};
+  ProtocolThread thread{.post_event = [this](Task task) { executor.post(std::move(task)); }};
+  GroupMember group{{.node = id},
+                    {},
+                    {.promised_epoch = {1}},
+                    LogIndex({}, {{{1}, {1}}}, {{1}, {20}}, {View{}}, {}),
+                    {},
+                    {}};
+  MessageSender sender{network, {}};
+  BatchCache cache{0};
+  LagMeter lag_meter{{}, options.max_lag};
+  ReplicaCounters counters;
 };
 
 class SnapshotTransferTest : public testing::Test {
@@ -89,13 +88,16 @@ class SnapshotTransferTest : public testing::Test {
   }
 
   void restart_receiver() {
-    receiver =
-        std::make_shared<SnapshotReceiver>(joiner_node.context, applier, progress, donor_node.id);
+    receiver = std::make_shared<SnapshotReceiver>(
+        SnapshotReceiver::Dependencies{joiner_node.options, joiner_node.thread, joiner_node.group,
+                                       joiner_node.sender, *joiner_node.storage,
+                                       joiner_node.executor},
+        applier, progress, donor_node.id);
   }
   // Each round is one exchange of messages, and takes 100 ms.
   void run_rounds(std::int64_t round_count) {
     for (; round_count > 0; --round_count) {
-      joiner_node.context.current_time = donor_node.context.current_time += round_duration;
+      joiner_node.thread.current_time = donor_node.thread.current_time += round_duration;
       receiver->send_due_requests();
       for (const PeerMessage& message : std::exchange(joiner_node.network.messages, {})) {
         if (const auto* request = std::get_if<ManifestRequest>(&message)) {
@@ -128,18 +130,25 @@ class SnapshotTransferTest : public testing::Test {
 
   TestNode donor_node{"donor", "joiner"};
   TestNode joiner_node{"joiner", "donor"};
-  Donor donor{donor_node.context};
-  Origin origin{joiner_node.context.options, joiner_node.context.group, {}};
-  CommitTracer tracer{joiner_node.context.counters.stage_histograms};
-  Applier applier{joiner_node.context, origin, tracer, nullptr};
-  TransferProgress progress{joiner_node.context};
+  Donor donor{{donor_node.options, donor_node.thread, donor_node.group, donor_node.sender,
+               donor_node.network, *donor_node.log, *donor_node.storage, donor_node.executor,
+               donor_node.cache, donor_node.counters}};
+  Origin origin{joiner_node.options, joiner_node.group, {}};
+  CommitTracer tracer{joiner_node.counters.stage_histograms};
+  Applier applier{{joiner_node.options, joiner_node.thread, joiner_node.group, *joiner_node.log,
+                   *joiner_node.storage, joiner_node.apply_executor, joiner_node.cache,
+                   joiner_node.lag_meter, joiner_node.counters},
+                  origin,
+                  tracer,
+                  nullptr};
+  TransferProgress progress{{joiner_node.options, joiner_node.thread, joiner_node.group}};
   std::shared_ptr<SnapshotReceiver> receiver;
   CheckpointManifest manifest;
   std::optional<SequenceNumber> pinned_sequence_number;
 };
 
 TEST_F(SnapshotTransferTest, TheLogStaysPinnedDuringAnInstallationLongerThanThePinTimeout) {
-  run_rounds(3 * donor_node.context.options.pin_timeout / round_duration);
+  run_rounds(3 * donor_node.options.pin_timeout / round_duration);
   EXPECT_EQ(get_missing_size(), 0U);
   EXPECT_EQ(pinned_sequence_number, checkpoint_position.sequence_number + 1);
 }
@@ -147,7 +156,7 @@ TEST_F(SnapshotTransferTest, TheLogStaysPinnedDuringAnInstallationLongerThanTheP
 TEST_F(SnapshotTransferTest, ChunksAreCompressedForAJoinerThatCanDecompressThem) {
   run_rounds(8);
   EXPECT_GT(std::exchange(donor_node.network.sent_byte_count, 0),
-            donor_node.context.counters.donated_byte_count);
+            donor_node.counters.donated_byte_count);
   const std::uint64_t missing_size = get_missing_size();
   donor_node.network.peer_message_version = compressed_message_version;
   run_rounds(30);
@@ -159,11 +168,11 @@ TEST_F(SnapshotTransferTest, ARestartedJoinerResumesAfterTheReleasedBytes) {
   run_rounds(8);
   const std::uint64_t missing_size = get_missing_size();
   EXPECT_GT(missing_size, 0U);
-  const std::uint64_t donated_size = donor_node.context.counters.donated_byte_count;
+  const std::uint64_t donated_size = donor_node.counters.donated_byte_count;
   restart_receiver();
   run_rounds(30);
   EXPECT_EQ(get_missing_size(), 0U);
-  EXPECT_EQ(donor_node.context.counters.donated_byte_count, donated_size + missing_size);
+  EXPECT_EQ(donor_node.counters.donated_byte_count, donated_size + missing_size);
 }
 
 TEST_F(SnapshotTransferTest, AJoinerThatLostReleasedBytesGetsANewCheckpoint) {
@@ -179,10 +188,10 @@ TEST_F(SnapshotTransferTest, AJoinerThatLostReleasedBytesGetsANewCheckpoint) {
 
 TEST_F(SnapshotTransferTest, TheDonorEndsTheTransferOnceTheLogAfterTheCheckpointIsEvicted) {
   run_rounds(4);
-  donor_node.context.group.handle_log_eviction(checkpoint_position);
+  donor_node.group.handle_log_eviction(checkpoint_position);
   run_rounds(2);
   EXPECT_EQ(get_error(), absl::OkStatus());
-  donor_node.context.group.handle_log_eviction({{1}, checkpoint_position.sequence_number + 1});
+  donor_node.group.handle_log_eviction({{1}, checkpoint_position.sequence_number + 1});
   run_rounds(2);
   EXPECT_TRUE(absl::IsUnavailable(get_error()));
   EXPECT_EQ(pinned_sequence_number, std::nullopt);

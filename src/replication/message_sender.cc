@@ -1,7 +1,6 @@
-#include "replication/replica_context.h"
+#include "replication/message_sender.h"
 
 #include "replication/message_codec.h"
-#include "transport/network.h"
 
 namespace quorate {
 namespace {
@@ -23,13 +22,12 @@ Channel select_channel(const PeerMessage& message) {
 
 }  // namespace
 
-void ReplicaContext::send(std::span<const NodeId> destinations, PeerMessage message) const {
+void MessageSender::send_message(std::span<const NodeId> destinations, PeerMessage message) const {
   if (destinations.empty()) {
     return;
   }
   const Channel channel = select_channel(message);
-  environment.network.send(destinations, channel,
-                           encode_message(group.get_identity().boot, std::move(message)));
+  network_.send(destinations, channel, encode_message(boot_, std::move(message)));
 }
 
 }  // namespace quorate
