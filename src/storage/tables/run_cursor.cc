@@ -37,10 +37,11 @@ void RunCursor::open_next_extent() {
 
 std::optional<ChunkRead> RunCursor::prepare_block() {
   Section section = index_->locate_block(block_index_);
-  cached_chunk_ = nullptr;
-  if ((read_chunk_ != nullptr && read_chunk_->contains(section)) ||
-      (visited_block_count_ < max_cached_block_count &&
-       (cached_chunk_ = file_->find_cached_block(section)) != nullptr)) {
+  const bool is_read = read_chunk_ != nullptr && read_chunk_->contains(section);
+  cached_chunk_ = !is_read && visited_block_count_ < max_cached_block_count
+                      ? file_->find_cached_block(section)
+                      : nullptr;
+  if (is_read || cached_chunk_ != nullptr) {
     return std::nullopt;
   }
   const std::uint64_t max_size =

@@ -77,7 +77,7 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
   absl::StatusOr<std::vector<std::string>> write_checkpoint(const fs::path& directory) override {
     const std::shared_ptr<const tables::Layout> layout = store_->get_layout();
     std::vector<std::string> names;
-    const absl::Status status = tables::catch_error([&] {
+    absl::Status status = tables::catch_error([&] {
       const std::unique_ptr<FileSystem> destination = open_posix_file_system(directory).value();
       tables::ManifestFiles(*destination).store_manifest(make_manifest(*layout, get_state()));
       for (const tables::TableFile* file : layout->list_files()) {
@@ -100,7 +100,8 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
     const tables::TableStoreStatistics statistics = store_->get_statistics();
     return {.disk_byte_count = statistics.disk_byte_count,
             .memory_byte_count = statistics.memory_byte_count,
-            .pending_compaction_byte_count = statistics.pending_merge_byte_count};
+            .pending_compaction_byte_count = statistics.pending_merge_byte_count,
+            .compaction_debt = statistics.merge_debt};
   }
   std::size_t resize_caches(std::size_t cache_size) override {
     return store_->resize_caches(cache_size);
