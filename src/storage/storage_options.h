@@ -68,7 +68,7 @@ struct DiskStorageOptions {
   std::function<void()> handle_damage;
   // Table files need less CPU and I/O for data that exceeds the memory. They become the only engine
   // if they win the comparison in journal/table-files.md.
-  StorageEngine engine = StorageEngine::rocksdb;
+  StorageEngine engine = StorageEngine::table_files;
 };
 
 // The shares of DiskStorageOptions::memory_budget.
