@@ -35,9 +35,7 @@ std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
     ProbeHistory* history = histories_[number].data();
     for (ResidentFilter* filter : {&file->key_filter, &file->prefix_filter}) {
       const std::uint32_t counter = filter->futile_probe_count.load(std::memory_order_relaxed);
-      // A lost increment can make the counter fall.
-      const auto count = std::max(
-          static_cast<std::int32_t>(counter - std::exchange(history->last_counter, counter)), 0);
+      const std::uint32_t count = counter - std::exchange(history->last_counter, counter);
       history->own_count += count;
       new_probe_count += count;
       if (filter->planes.get_word_count() > 0) {
@@ -47,7 +45,7 @@ std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
     }
   }
   const auto filter_count = static_cast<double>(candidates.size());
-  const double window_size = 2000 * filter_count;
+  const double window_size = 400 * filter_count;
   for (Candidate& candidate : candidates) {
     ProbeHistory& history = *candidate.history;
     history.total_count += new_probe_count;

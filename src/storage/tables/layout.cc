@@ -19,6 +19,13 @@ std::string make_prefix_end(std::string prefix) {
   return prefix;
 }
 
+// Keys with different results are ordered as their results are.
+std::uint64_t abbreviate_key(std::string_view key) {
+  std::uint64_t bytes = 0;
+  key.copy(reinterpret_cast<char*>(&bytes), sizeof(bytes));
+  return __builtin_bswap64(bytes);
+}
+
 }  // namespace
 
 std::uint64_t Extent::measure_range(KeyRange range) const {
@@ -96,6 +103,8 @@ Layout::Layout(std::vector<Extent> extents, std::vector<std::string> boundaries)
     std::vector<Run>& runs = partitions_[index].runs;
     for (Extent& unsorted : extents_by_partition[index]) {
       const Extent& extent = extents_.emplace_back(std::move(unsorted));
+      compact_extents_.push_back(
+          {abbreviate_key(extent.begin), abbreviate_key(extent.end), extent.file.get()});
       if (runs.empty() || runs.back().back().run != extent.run) {
         runs.emplace_back(&extent, 1);
       } else {
@@ -110,6 +119,26 @@ Layout::Layout(std::vector<Extent> extents, std::vector<std::string> boundaries)
 const Partition& Layout::find_partition(std::string_view key) const {
   const auto next_boundary = std::ranges::upper_bound(boundaries_, key, is_key_less);
   return partitions_[next_boundary - boundaries_.begin() - 1];
+}
+
+Layout::FileList Layout::find_files(std::string_view key) const {
+  const std::uint64_t abbreviation = abbreviate_key(key);
+  const auto expand = [this](const CompactExtent& compact) -> const Extent& {
+    return extents_[&compact - compact_extents_.data()];
+  };
+  FileList files;
+  for (const Run run : find_partition(key).runs) {
+    const std::span extents(&compact_extents_[run.data() - extents_.data()], run.size());
+    const auto extent = std::ranges::partition_point(extents, [&](const CompactExtent& other) {
+      return other.end != abbreviation ? other.end < abbreviation : expand(other).end <= key;
+    });
+    if (extent != extents.end() && (extent->begin != abbreviation ? extent->begin < abbreviation
+                                                                  : expand(*extent).begin <= key)) {
+      __builtin_prefetch(&extent->file->key_filter);
+      files.push_back(extent->file);
+    }
+  }
+  return files;
 }
 
 std::span<const Partition> Layout::find_partitions(KeyRange range) const {

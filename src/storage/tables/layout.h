@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "storage/tables/table_file.h"
 
 namespace quorate::tables {
@@ -80,6 +82,8 @@ struct Partition {
 // Immutable.
 class Layout {
  public:
+  using FileList = absl::InlinedVector<const TableFile*, 24>;
+
   // `boundaries` are the ascending starts of the partitions, from the empty key on. Splits the
   // extents that cross one, which may read indexes.
   Layout(std::vector<Extent> extents, std::vector<std::string> boundaries);
@@ -90,6 +94,8 @@ class Layout {
   [[nodiscard]] const std::vector<std::string>& get_boundaries() const { return boundaries_; }
   [[nodiscard]] std::span<const Partition> get_partitions() const { return partitions_; }
   [[nodiscard]] const Partition& find_partition(std::string_view key) const;
+  // The files of the extents that contain `key`, newest first.
+  [[nodiscard]] FileList find_files(std::string_view key) const;
   [[nodiscard]] std::span<const Partition> find_partitions(KeyRange range) const;
   // The extents that overlap `region`: by partition, and newest first within each.
   [[nodiscard]] std::vector<Run> find_runs(const Region& region) const;
@@ -103,7 +109,15 @@ class Layout {
   [[nodiscard]] std::vector<const TableFile*> list_files() const;
 
  private:
+  // An extent with the first eight bytes of its bounds, so that a search misses the cache less.
+  struct CompactExtent {
+    std::uint64_t begin;
+    std::uint64_t end;
+    const TableFile* file;
+  };
+
   std::vector<Extent> extents_;
+  std::vector<CompactExtent> compact_extents_;
   std::vector<std::string> boundaries_;
   std::vector<Partition> partitions_;
 };

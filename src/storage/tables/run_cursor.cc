@@ -7,7 +7,7 @@ namespace {
 
 // A longer scan leaves the block cache to others.
 constexpr std::size_t max_cached_block_count = 128;
-constexpr std::uint64_t max_read_size = std::uint64_t{128} << 10U;
+constexpr std::uint64_t max_read_size = std::uint64_t{256} << 10U;
 
 }  // namespace
 

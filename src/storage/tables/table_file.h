@@ -34,10 +34,11 @@ struct TableContext {
 
 // The planes of a file's filter that are in memory.
 struct ResidentFilter {
-  // Reads that the file has, or would have, answered with nothing. Increments may be lost.
-  void count_futile_probe() const {
-    futile_probe_count.store(futile_probe_count.load(std::memory_order_relaxed) + 1,
-                             std::memory_order_relaxed);
+  // Counts a read that the file has, or would have, answered with nothing.
+  void count_futile_probe(bool is_counted) const {
+    if (is_counted) {
+      futile_probe_count.fetch_add(1, std::memory_order_relaxed);
+    }
   }
 
   RibbonFilter planes;
@@ -75,11 +76,9 @@ class TableFile {
     return prefix_filter.planes.may_contain(hash) ||
            (descriptor_.has_keys_equal_to_prefix && key_filter.planes.may_contain(hash));
   }
-  void count_futile_scan() const {
-    prefix_filter.count_futile_probe();
-    if (descriptor_.has_keys_equal_to_prefix) {
-      key_filter.count_futile_probe();
-    }
+  void count_futile_scan(bool is_counted) const {
+    prefix_filter.count_futile_probe(is_counted);
+    key_filter.count_futile_probe(is_counted && descriptor_.has_keys_equal_to_prefix);
   }
 
   [[nodiscard]] std::shared_ptr<const BlockIndex> load_index() const;

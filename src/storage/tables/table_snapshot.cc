@@ -7,6 +7,13 @@
 namespace quorate::tables {
 namespace {
 
+// One read in eight counts its probes, because all threads write the same counters.
+bool should_count_probes() {
+  constinit thread_local std::uint32_t random_state = 0;
+  random_state = random_state * 1'664'525 + 1'013'904'223;
+  return random_state >> 29U == 0;
+}
+
 class TableIterator final : public RowIterator {
  public:
   TableIterator(SnapshotSource& source, std::uint32_t prefix_rule_id,
@@ -71,6 +78,7 @@ class TableIterator final : public RowIterator {
   void open_partition(const Partition& partition) {
     absl::InlinedVector<Run, 24> runs;
     const std::optional<KeyHash> prefix_hash = hash_common_prefix();
+    const bool is_counted = should_count_probes();
     for (const Run run : partition.runs) {
       if (const Run extents = find_overlapping_extents(run, {begin_, end_}); !extents.empty()) {
         runs.push_back(extents);
@@ -87,7 +95,7 @@ class TableIterator final : public RowIterator {
             file.may_contain_prefix(*prefix_hash)) {
           return false;
         }
-        file.count_futile_scan();
+        file.count_futile_scan(is_counted);
         return true;
       };
       runs.erase(std::remove_if(runs.begin(), runs.end(), lacks_prefix), runs.end());
@@ -95,7 +103,7 @@ class TableIterator final : public RowIterator {
     cursor_.emplace(runs, KeyRange{begin_, end_}, direction_, ReadPurpose::query);
     for (std::size_t index = 0; prefix_hash && index < runs.size(); ++index) {
       if (!cursor_->has_rows(index)) {
-        runs[index].front().file->count_futile_scan();
+        runs[index].front().file->count_futile_scan(is_counted);
       }
     }
   }
@@ -161,23 +169,19 @@ class TableSnapshot final : public Snapshot {
  private:
   RowVersion find_row(std::string_view key, std::string* value) const {
     const std::shared_ptr<const Layout> layout = flushed_->get_layout();
+    Layout::FileList files = layout->find_files(key);
     const KeyHash hash(key);
-    absl::InlinedVector<const TableFile*, 24> files;
+    const bool is_counted = should_count_probes();
     {
-      // The first pass lets the cache misses of all filters overlap.
       const std::shared_lock lock(source_->get_context().filter_mutex);
-      for (const Run run : layout->find_partition(key).runs) {
-        const auto extent = std::ranges::upper_bound(run, key, is_key_less, &Extent::end);
-        if (extent != run.end() && !is_key_less(key, extent->begin)) {
-          extent->file->key_filter.planes.prefetch_planes(hash);
-          files.push_back(extent->file.get());
-        }
+      for (const TableFile* file : files) {
+        file->key_filter.planes.prefetch_planes(hash);
       }
-      const auto lacks_key = [hash](const TableFile* file) {
+      const auto lacks_key = [&](const TableFile* file) {
         if (file->key_filter.planes.may_contain(hash)) {
           return false;
         }
-        file->key_filter.count_futile_probe();
+        file->key_filter.count_futile_probe(is_counted);
         return true;
       };
       files.erase(std::remove_if(files.begin(), files.end(), lacks_key), files.end());
@@ -186,7 +190,7 @@ class TableSnapshot final : public Snapshot {
       if (const std::optional<RowVersion> version = file->find_row(key, value)) {
         return *version;
       }
-      file->key_filter.count_futile_probe();
+      file->key_filter.count_futile_probe(is_counted);
     }
     return {};
   }
