@@ -28,13 +28,10 @@ void set_assertion_context(std::string_view context) {
 // Here because every program links this file.
 #if defined(__has_feature)
 #if __has_feature(thread_sanitizer)
-// The atomics inside Debian's RocksDB and Abseil libraries are not instrumented, and a storage
-// spill maps identical bytes over those being read. A stack shows only the innermost uninstrumented
-// frame, which may be a standard template, so RocksDB is matched by its library as well.
+// The atomics inside Debian's Abseil library are not instrumented, and a storage spill maps
+// identical bytes over those being read.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:librocksdb.so\n"
-         "race:rocksdb::\n"
-         "race:Status::UnrefNonInlined\n"
+  return "race:Status::UnrefNonInlined\n"
          "race:absl/status/status.h\n"
          "race:MemoryRegion::spill_to_file\n";
 }

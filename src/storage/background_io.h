@@ -19,9 +19,7 @@ struct BackgroundIo {
       : remover(options.directory, 4 * options.reserved_disk_size) {}
 
   WritePacer flush_pacer;
-  WritePacer compaction_pacer;
-  // Checkpoints and compactions use direct I/O, where the file system supports it. Those of
-  // recently flushed files do not, because their rows are the most likely to be read.
+  // The database and its checkpoints use direct I/O, where the file system supports it.
   std::atomic<bool> bypasses_page_cache = false;
   FileRemover remover;
 };

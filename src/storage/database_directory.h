@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "storage/checkpoint_files.h"
-#include "storage/rocks/rocks_database.h"
+#include "storage/database.h"
 
 namespace quorate {
 

@@ -9,7 +9,6 @@
 #include "storage/database_directory.h"
 #include "storage/flusher.h"
 #include "storage/periodic_thread.h"
-#include "storage/rocks/rocks_engine.h"
 #include "storage/tables/table_engine.h"
 
 namespace quorate {
@@ -67,11 +66,7 @@ class DiskStorage final : public Storage {
   const DiskStorageOptions options_;
   const MemoryPlan memory_plan_{options_};
   const std::shared_ptr<BackgroundIo> io_ = std::make_shared<BackgroundIo>(options_);
-  DatabaseDirectory directory_{options_.directory,
-                               options_.engine == StorageEngine::table_files
-                                   ? make_table_engine(options_, io_)
-                                   : make_rocks_engine(options_, io_),
-                               io_};
+  DatabaseDirectory directory_{options_.directory, make_table_engine(options_, io_), io_};
   RetiredTables retired_{options_.directory, memory_plan_.recent_table_size, io_->flush_pacer};
   LayerStack layers_{options_, retired_, io_->flush_pacer};
   Flusher flusher_{layers_, retired_, io_->flush_pacer, memory_plan_.cache_size};
@@ -94,8 +89,6 @@ void DiskStorage::run_maintenance() {
   const std::shared_ptr<Database> database = flusher_.get_database();
   const StorageStatistics statistics = database->get_statistics();
   resize_caches(*database, statistics.memory_byte_count);
-  // A compaction of the last levels would then evict everything for pages that are seldom read.
-  io_->bypasses_page_cache = statistics.disk_byte_count / 4 > options_.page_cache_size;
   if (get_free_disk_size(options_.directory) < options_.reserved_disk_size) {
     directory_.release_outdated_checkpoints(*database);
   }

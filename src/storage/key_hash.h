@@ -7,7 +7,7 @@
 namespace quorate {
 
 // A key's position in hash tables, and in Bloom filters where all its bits share one 64-bit word,
-// so that a probe is one cache miss. Part of the file format: see prefix_filter.h.
+// so that a probe is one cache miss. Part of the file format: see tables/ribbon_filter.h.
 class KeyHash {
  public:
   KeyHash() = default;

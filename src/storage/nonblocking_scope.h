@@ -6,19 +6,17 @@
 
 namespace quorate {
 
-// While one exists on a thread, a snapshot read that would wait for the disk, or skip a long run of
-// removed or expired rows, fails with Unavailable instead. Repeat that same get() or read_next() on
-// a thread that may block. Scopes do not nest.
+// While one exists on a thread, a scan that skips a long run of removed or expired rows fails with
+// Unavailable instead. Repeat that same read_next() on a thread that may block. Scopes do not nest.
 class NonblockingScope {
  public:
   // Rows that one read_next() may skip within a scope.
   static constexpr int max_skipped_row_count = 1000;
 
-  // With `file_reader`, a read waits for the disk through that function instead.
+  // With `file_reader`, a read waits for the disk through that function.
   explicit NonblockingScope(FileReader file_reader = nullptr) {
     file_reader_on_thread = file_reader;
     is_active_on_thread = true;
-    has_disk_read_on_thread = false;
   }
   ~NonblockingScope() { is_active_on_thread = false; }
   NonblockingScope(const NonblockingScope&) = delete;
@@ -37,14 +35,9 @@ class NonblockingScope {
     is_active_on_thread = true;
     file_reader_on_thread = file_reader;
   }
-  static void record_disk_read() { has_disk_read_on_thread = true; }
-  // Whether the thread's latest scope has asked the kernel for pages that a read missed. Repeating
-  // that read in a new scope then gets further once they have arrived.
-  [[nodiscard]] static bool has_started_disk_read() { return has_disk_read_on_thread; }
 
  private:
   static constinit inline thread_local FileReader file_reader_on_thread = nullptr;
-  static constinit inline thread_local bool has_disk_read_on_thread = false;
   static constinit inline thread_local bool is_active_on_thread = false;
 };
 

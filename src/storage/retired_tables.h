@@ -22,7 +22,7 @@ class RetiredTables {
         spill_pacer_(spill_pacer) {}
 
   void add(std::shared_ptr<RecentTable> table) { tables_.push_back({std::move(table)}); }
-  // The same for a replaced snapshot of the database, whose release waits for RocksDB's mutex.
+  // The same for a replaced snapshot of the database, whose release may close that database.
   void add(std::shared_ptr<const Snapshot> snapshot) { snapshots_.push_back(std::move(snapshot)); }
   // Frees the tables without readers. Beyond the memory limit, spills the oldest others to files.
   void release_memory();

@@ -9,7 +9,7 @@ constexpr std::size_t mebibyte = std::size_t{1} << 20U;
 // Bounds the log that a restart replays to two tables, about two seconds each.
 constexpr std::size_t max_recent_table_size = 512 * mebibyte;
 
-// One compaction may need free space for 24 tables, which this keeps within a fifth of the disk.
+// The unflushed tables must fit a small disk's reserve.
 std::size_t choose_recent_table_size(const DiskStorageOptions& options) {
   std::error_code error;  // Makes the capacity the greatest integer.
   const std::size_t disk_limit = std::filesystem::space(options.directory, error).capacity / 128;

@@ -35,8 +35,6 @@ struct RetainedEntries {
   }
 };
 
-enum class StorageEngine : std::uint8_t { rocksdb, table_files };
-
 struct DiskStorageOptions {
   // Created if missing. Storage owns everything in it.
   std::filesystem::path directory;
@@ -54,10 +52,6 @@ struct DiskStorageOptions {
   // before the log runs out of space.
   std::uint64_t reserved_disk_size = std::uint64_t{384} << 20U;
   KeyPrefixRule key_prefix_rule;
-  // Gives each large table a column family with universal compaction and resident filters, which
-  // speeds up data that exceeds the memory. Off while it is compared with another engine, and
-  // because release 0.1 cannot open such a snapshot. See journal/rocksdb-per-table.md.
-  bool separates_large_tables = false;
   // Optional, and called from a thread of the storage: the bytes by which the process may still
   // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
   std::function<std::int64_t()> measure_free_memory;
@@ -66,9 +60,6 @@ struct DiskStorageOptions {
   // Optional, and called on the thread of every read that meets a damaged or unreadable block. The
   // next opening fails with DataLoss, unless the block has become readable.
   std::function<void()> handle_damage;
-  // Table files need less CPU and I/O for data that exceeds the memory. They become the only engine
-  // if they win the comparison in journal/table-files.md.
-  StorageEngine engine = StorageEngine::table_files;
 };
 
 // The shares of DiskStorageOptions::memory_budget.

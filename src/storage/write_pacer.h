@@ -8,7 +8,7 @@
 namespace quorate {
 
 // Limits the combined rate of some threads' file writes, because a burst delays the log's syncs on
-// the same disk. RocksDB's rate limiter can stop granting requests before 8.7. Thread-safe.
+// the same disk. Thread-safe.
 class WritePacer {
  public:
   // A rate that no disk reaches.

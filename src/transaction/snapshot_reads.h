@@ -1,7 +1,7 @@
 #pragma once
 
-// Reads that do not hold up the other fibers of a thread: one that would block is repeated on a
-// thread pool while its fiber is suspended.
+// Reads that do not hold up the other fibers of a thread. The fiber is suspended while it waits for
+// the disk, or while a thread pool skips a long run of removed rows.
 
 #include <string>
 #include <string_view>

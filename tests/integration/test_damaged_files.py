@@ -6,7 +6,7 @@ import psycopg
 from cluster import wait_until
 
 ROW_COUNT = 80_000
-TABLE_FILES = "storage/database-*/*.sst"
+TABLE_FILES = "storage/database-*/*.table"
 STORAGE_MANIFESTS = "storage/database-*/MANIFEST-*"
 
 

@@ -69,8 +69,6 @@ def test_full_disks_refuse_new_rows_and_allow_their_removal(start_small_cluster)
             assert node.execute_sql("SELECT count(*) FROM blobs") == [(row_count - key,)]
             node.execute_sql("DELETE FROM blobs WHERE id = %s", [key])
         connection.execute("TRUNCATE blobs")
-        for path in filler_paths:
-            path.unlink()
         wait_until(lambda: try_write_blob(connection, 0), "a row is accepted")
     cluster.verify_data()
 

@@ -142,7 +142,7 @@ def test_damaged_storage_is_quarantined_and_rebuilt(cluster):
     node = cluster.find_follower()
     node.execute_sql("SELECT k FROM t")
     node.stop_process()
-    for path in node.data_directory.glob("storage/**/*.sst"):
+    for path in node.data_directory.glob("storage/**/*.table"):
         path.write_bytes(b"damaged")
     cluster.start_nodes([node])
     assert len(list(node.data_directory.glob("quarantine-*-storage"))) == 1

@@ -10,8 +10,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <rocksdb/db.h>
-#include <rocksdb/table_properties.h>
 #include <sched.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
@@ -23,8 +21,7 @@
 #include "common/file_descriptor.h"
 #include "storage/checkpoint_files.h"
 #include "storage/nonblocking_scope.h"
-#include "storage/rocks/rocks_database.h"
-#include "storage/rocks/rocks_engine.h"
+#include "storage/tables/table_engine.h"
 #include "support/memory_storage.h"
 
 namespace quorate {
@@ -186,10 +183,8 @@ class DiskStorageTest : public testing::Test {
     }).join();
   }
   void wait_until_disk_usage_is_below(std::uint64_t byte_count) {
-    // Level 0 is compacted only once it has several files.
+    ASSERT_OK(storage->flush());
     while (storage->get_statistics().disk_byte_count >= byte_count) {
-      apply({{}});
-      ASSERT_OK(storage->flush());
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
   }
@@ -200,12 +195,6 @@ class DiskStorageTest : public testing::Test {
         close(descriptor);
       }
     }
-  }
-  [[nodiscard]] bool can_detect_page_cache_misses() const {
-    const FileDescriptor file(open((root / "node/database-1/CURRENT").c_str(), O_RDONLY));
-    char byte = 0;
-    const iovec buffer{&byte, 1};
-    return preadv2(file.get(), &buffer, 1, 0, RWF_NOWAIT) >= 0 || errno != EOPNOTSUPP;
   }
   void load_rows(WallTime expiry) {
     for (int index = 0; index < 20'000; ++index) {
@@ -271,7 +260,7 @@ TEST_F(DiskStorageTest, StagedCommitsMatchTheModelBeforeAndAfterTheirFlush) {
   expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
 }
 
-TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {
+TEST_F(DiskStorageTest, NonblockingScansResumeAfterLongSkips) {
   const auto write_rows = [&](int begin, int end, MutationKind kind, WallTime expiry) {
     std::string mutations;
     for (int index = begin; index < end; ++index) {
@@ -279,26 +268,22 @@ TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {
     }
     apply({mutations});
   };
-  load_rows(no_expiry);
-  auto snapshot_that_keeps_tombstones = storage->get_snapshot();
-  write_rows(100, 3000, MutationKind::remove, no_expiry);
-  write_rows(5000, 8000, MutationKind::put, state.timestamp);
-  ASSERT_OK(storage->flush());
-  write_rows(17'000, 19'900, MutationKind::remove, no_expiry);
-  const auto snapshot = storage->get_snapshot();
-
   for (const ScanDirection direction : {ScanDirection::forward, ScanDirection::reverse}) {
+    // A restart forgets the empty ranges, and the budget keeps merges from dropping the rows.
+    ASSERT_OK(storage->flush());
+    storage.reset();
+    storage = open_disk_storage({root / "node", std::size_t{64} << 20U}).value();
+    load_rows(no_expiry);
+    write_rows(100, 3000, MutationKind::remove, no_expiry);
+    write_rows(5000, 8000, MutationKind::put, state.timestamp);
+    write_rows(17'000, 19'900, MutationKind::remove, no_expiry);
+    const auto snapshot = storage->get_snapshot();
     const auto rows = snapshot->scan({}, direction);
     const auto expected_rows = model->get_snapshot()->scan({}, direction);
     int unavailable_count = 0;
-    for (int index = 0; const StoredRow* expected = expected_rows->read_next(); ++index) {
-      if (index % 50 == 0) {
-        drop_page_cache();
-      }
+    while (const StoredRow* expected = expected_rows->read_next()) {
       std::optional<NonblockingScope> scope(std::in_place);
       const StoredRow* row = rows->read_next();
-      const auto version = snapshot->get(fmt::format("a{:06}", 8000 + random() % 9000), nullptr);
-      ASSERT_TRUE(version.ok() ? version->is_present() : absl::IsUnavailable(version.status()));
       scope.reset();
       if (row == nullptr) {
         ASSERT_TRUE(absl::IsUnavailable(rows->get_status()));
@@ -314,9 +299,6 @@ TEST_F(DiskStorageTest, NonblockingReadsResumeAfterDiskMissesAndLongSkips) {
 }
 
 TEST_F(DiskStorageTest, BlockingScanReadsAheadInBothDirections) {
-  if (!can_detect_page_cache_misses()) {
-    GTEST_SKIP() << "the file system lacks RWF_NOWAIT, which starts the read-ahead";
-  }
   constexpr int row_count = 16'000;
   for (int index = 0; index < row_count; ++index) {
     std::string mutations;
@@ -480,67 +462,6 @@ TEST_F(DiskStorageTest, CheckpointTransferResumesAfterARestartAndKeepsOldSnapsho
   EXPECT_EQ(open_storage("joiner")->get_applied_state(), StorageState{});
 }
 
-TEST_F(DiskStorageTest, CompactionSeparatesLargeTablesAndCombinesSmallOnes) {
-  DiskStorageOptions options{.directory = root / "tables"};
-  options.key_prefix_rule.get_table_prefix_size = [](std::string_view key) -> std::size_t {
-    return is_valid_key(key) ? 1 : 0;
-  };
-  storage = open_disk_storage(options).value();
-  // Enough files for a compaction of level 0.
-  for (int flush_count = 0; flush_count < 5; ++flush_count) {
-    std::string mutations;
-    for (const char table : std::string_view("abcd")) {
-      for (int index = 0; index < (table == 'b' || table == 'c' ? 1 : 2000); ++index) {
-        append_mutation(mutations, {MutationKind::put, fmt::format("{}{:04}", table, index),
-                                    std::string(1000, 'v')});
-      }
-    }
-    apply({mutations});
-    ASSERT_OK(storage->flush());
-  }
-  // A flushed file holds both large tables, and has over 4 MB.
-  const auto count_files = [&] {
-    const auto checkpoint = storage->create_checkpoint().value();
-    return std::ranges::count_if(checkpoint->get_manifest().files, [](const CheckpointFile& file) {
-      return file.name.ends_with(".sst") && file.size < 3'000'000;
-    });
-  };
-  while (count_files() == 0) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-  EXPECT_EQ(count_files(), 2);
-  expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
-}
-
-TEST_F(DiskStorageTest, TablesInTheirOwnColumnFamiliesMatchTheModel) {
-  DiskStorageOptions options = make_options("families");
-  options.separates_large_tables = true;
-  options.key_prefix_rule.get_table_prefix_size = [](std::string_view key) -> std::size_t {
-    return key.starts_with('a') || key.starts_with('p') ? 1 : 0;
-  };
-  for (int round = 0; round < 4; ++round) {
-    storage.reset();
-    storage = open_disk_storage(options).value();
-    load_rows(no_expiry);
-    apply_random_batches(200);
-    const std::pair old_snapshots(storage->get_snapshot(), model->get_snapshot());
-    std::string discard;
-    append_mutation(discard, {MutationKind::discard_range, "a", round % 2 == 0 ? "a01" : "b"});
-    apply({discard});
-    apply_random_batches(20);
-    const auto checkpoint = storage->create_checkpoint().value();
-    const auto joiner = open_storage("joiner");
-    stage_until(*checkpoint, *joiner, checkpoint->get_manifest().get_total_size());
-    ASSERT_OK(joiner->install_staged_checkpoint());
-    expect_equal_snapshots(*joiner->get_snapshot(), *model->get_snapshot());
-    expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
-    expect_equal_snapshots(*old_snapshots.first, *old_snapshots.second);
-    std::vector<std::string> names;
-    ASSERT_TRUE(rocksdb::DB::ListColumnFamilies({}, root / "families/database-1", &names).ok());
-    EXPECT_EQ(std::ranges::count(names, "61"), round % 2 == 0 ? 1 : 0);
-  }
-}
-
 TEST_F(DiskStorageTest, DirectCompactionsAndCheckpointReadsMatchTheModel) {
   DiskStorageOptions options = make_options("direct");
   options.page_cache_size = 0;
@@ -554,6 +475,8 @@ TEST_F(DiskStorageTest, DirectCompactionsAndCheckpointReadsMatchTheModel) {
   }
   apply({mutations});
   ASSERT_OK(storage->flush());
+  state.timestamp += Duration(5);
+  apply({{}});
   wait_until_disk_usage_is_below(1'600'000);
   const auto checkpoint = storage->create_checkpoint().value();
   const auto joiner = open_storage("joiner");
@@ -587,17 +510,17 @@ TEST_F(DiskStorageTest, CheckpointReleasesWholeFilesOfAPrefix) {
 }
 
 TEST_F(DiskStorageTest, CheckpointStartsWithTheNewestTableFile) {
-  // Fewer files than level 0 is compacted at. The snapshot keeps the last level from being
-  // rewritten.
-  const auto old_snapshot = storage->get_snapshot();
+  // Too few and too small to be merged.
+  std::string mutations;
+  append_mutation(mutations, {MutationKind::put, "key", "value"});
   for (int file_count = 0; file_count < 3; ++file_count) {
-    apply_random_batches(1);
+    apply({mutations});
     ASSERT_OK(storage->flush());
   }
   const auto checkpoint = storage->create_checkpoint().value();
   std::vector<std::string> names;
   for (const CheckpointFile& file : checkpoint->get_manifest().files) {
-    if (file.name.ends_with(".sst")) {
+    if (file.name.ends_with(".table")) {
       names.push_back(file.name);
     }
   }
@@ -618,9 +541,12 @@ TEST_F(DiskStorageTest, FullDiskReleasesACheckpointOnceItRetainsReplacedFiles) {
   }
   EXPECT_EQ(checkpoint->read_chunk(0, 1).status(), absl::OkStatus());
 
+  std::string discard;
+  append_mutation(discard, {MutationKind::discard_range, std::string(1, '\0'), key_space_end});
+  apply({discard});
+  ASSERT_OK(storage->flush());
   while (checkpoint->read_chunk(0, 1).ok()) {
-    apply_random_batches(10);
-    ASSERT_OK(storage->flush());
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   EXPECT_TRUE(absl::IsNotFound(checkpoint->read_chunk(0, 1).status()));
   EXPECT_TRUE(fs::is_empty(root / "full/temporary-checkpoint-1"));
@@ -675,7 +601,7 @@ TEST_F(DiskStorageTest, VerificationDuringStagingReportsDamageInAnyTableFile) {
   const auto checkpoint = storage->create_checkpoint().value();
   const CheckpointManifest& manifest = checkpoint->get_manifest();
   const auto io = std::make_shared<BackgroundIo>(make_options("node"));
-  const auto engine = make_rocks_engine(make_options("node"), io);
+  const auto engine = make_table_engine(make_options("node"), io);
   StagingDirectory staging(root / "staging", *engine, io->remover, 1);
   const auto stage_with_damage = [&](std::string_view damaged_name) {
     std::uint64_t offset = staging.begin(manifest).value();
@@ -690,7 +616,7 @@ TEST_F(DiskStorageTest, VerificationDuringStagingReportsDamageInAnyTableFile) {
     return staging.finish().status();
   };
   for (const CheckpointFile& file : manifest.files) {
-    if (file.name.ends_with(".sst")) {
+    if (file.name.ends_with(".table")) {
       EXPECT_TRUE(absl::IsDataLoss(stage_with_damage(file.name))) << file.name;
       EXPECT_EQ(stage_with_damage(""), absl::OkStatus());
     }
@@ -728,7 +654,7 @@ TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
   });
 }
 
-TEST_F(DiskStorageTest, DamagedBlockFailsReadsThenFlushesThenTheNextStart) {
+TEST_F(DiskStorageTest, DamagedBlockFailsReadsAndThenTheNextStart) {
   std::string mutations;
   for (int index = 0; index < 1000; ++index) {
     append_mutation(mutations, {MutationKind::put, fmt::format("a{:06}", index), "value"});
@@ -737,15 +663,12 @@ TEST_F(DiskStorageTest, DamagedBlockFailsReadsThenFlushesThenTheNextStart) {
   ASSERT_OK(storage->flush());
   storage.reset();
   for (const fs::directory_entry& entry : fs::directory_iterator(root / "node/database-1")) {
-    if (entry.path().extension() == ".sst") {
+    if (entry.path().extension() == ".table") {
       std::fstream(entry.path()).seekp(6000).write("damage", 6);
     }
   }
   storage = open_storage("node");
   EXPECT_TRUE(absl::IsDataLoss(compute_checksum(*storage->get_snapshot()).status()));
-  do {
-    apply({mutations});
-  } while (storage->flush().ok());
   storage.reset();
   EXPECT_TRUE(absl::IsDataLoss(open_disk_storage(make_options("node")).status()));
 }
@@ -770,8 +693,7 @@ TEST_F(DiskStorageTest, ReadErrorIsReportedAsDamageAndVerifiedByTheNextStart) {
   while ((status = compute_checksum(*storage->get_snapshot()).status()).ok()) {
     for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
       const int descriptor = std::stoi(entry.path().filename());
-      if (std::error_code ignored; fs::read_symlink(entry, ignored).extension() == ".sst" &&
-                                   (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+      if (std::error_code ignored; fs::read_symlink(entry, ignored).extension() == ".table") {
         dup2(unreadable.get(), descriptor);
       }
     }
@@ -785,46 +707,11 @@ TEST_F(DiskStorageTest, ReadErrorIsReportedAsDamageAndVerifiedByTheNextStart) {
   expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
 }
 
-// RocksDB before 8.7 skips the rest of a level if a scan enters a file at a damaged block.
-TEST_F(DiskStorageTest, ScanFailsAtADamagedFirstOrLastBlockOfAFile) {
-  load_rows(no_expiry);
-  storage.reset();
-  DatabaseOptions options;
-  options.target_file_size_base = 100'000;
-  options.compression = rocksdb::kNoCompression;
-  std::unique_ptr<rocksdb::DB> database;
-  FamilyHandles handles;
-  ASSERT_TRUE(open_rocksdb(options, root / "node/database-1", database, handles).ok());
-  handles.clear();
-  rocksdb::CompactRangeOptions compaction;
-  compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  ASSERT_TRUE(database->CompactRange(compaction, nullptr, nullptr).ok());
-  std::vector<rocksdb::LiveFileMetaData> files;
-  database->GetLiveFilesMetaData(&files);
-  rocksdb::TablePropertiesCollection properties;
-  ASSERT_TRUE(database->GetPropertiesOfAllTables(&properties).ok());
-  database.reset();
-  ASSERT_GE(files.size(), 3U);
-  std::ranges::sort(files, {}, &rocksdb::LiveFileMetaData::smallestkey);
-  const std::string path = files[1].db_path + files[1].name;
-  std::fstream(path).seekp(10).write("damage", 6);
-  std::fstream(path)
-      .seekp(static_cast<off_t>(properties.at(path)->data_size) - 10)
-      .write("damage", 6);
-
-  storage = open_storage("node");
-  const auto snapshot = storage->get_snapshot();
-  for (const ScanDirection direction : {ScanDirection::forward, ScanDirection::reverse}) {
-    const auto rows = snapshot->scan({}, direction);
-    while (rows->read_next() != nullptr) {
-    }
-    EXPECT_TRUE(absl::IsDataLoss(rows->get_status())) << rows->get_status();
-  }
-}
-
 TEST_F(DiskStorageTest, MissingFileIsDataLoss) {
+  apply_random_batches(1);
+  ASSERT_OK(storage->flush());
   storage.reset();
-  fs::remove(root / "node/database-1/CURRENT");
+  ASSERT_TRUE(fs::remove(root / "node/database-1/000000001.table"));
   EXPECT_TRUE(absl::IsDataLoss(open_disk_storage(make_options("node")).status()));
 }
 

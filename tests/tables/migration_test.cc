@@ -59,8 +59,7 @@ class MigrationTest : public StoreFixture {
   [[nodiscard]] absl::StatusOr<std::unique_ptr<Storage>> open_storage() const {
     return open_disk_storage({.directory = root,
                               .memory_budget = std::size_t{16} << 20U,
-                              .retained_entries = {model.state.position.sequence_number},
-                              .engine = StorageEngine::table_files});
+                              .retained_entries = {model.state.position.sequence_number}});
   }
   void expect_converted_storage() const {
     const std::unique_ptr<Storage> storage = open_storage().value();

@@ -41,8 +41,7 @@ class DiskReadsTest : public testing::Test {
   const DiskStorageOptions options{
       .directory = fmt::format("{}/disk-reads-test-{}", testing::TempDir(), getpid()),
       .memory_budget = std::size_t{2} << 20U,
-      .page_cache_size = 0,
-      .engine = StorageEngine::table_files};
+      .page_cache_size = 0};
   std::unique_ptr<Storage> storage = open_disk_storage(options).value();
 };
 

@@ -128,7 +128,12 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
   }
   // A page cache that holds a small part of the data saves fewer reads than its eviction costs.
   void choose_io_mode() {
-    store_->set_direct_io(store_->get_statistics().disk_byte_count / 4 > options_.page_cache_size);
+    if (is_obsolete_) {
+      return;
+    }
+    io_->bypasses_page_cache =
+        store_->get_statistics().disk_byte_count / 4 > options_.page_cache_size;
+    store_->set_direct_io(io_->bypasses_page_cache);
   }
   void poll_backlog() {
     workers_->poll_backlog(get_free_disk_size(directory_) / 4 < options_.reserved_disk_size);
