@@ -192,6 +192,10 @@ void add_storage_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.storage.unflushed_byte_count);
   metrics.add_value("quorate_storage_pending_compaction_bytes", "Compaction backlog",
                     report.storage.pending_compaction_byte_count);
+  metrics.add_value("quorate_storage_reads_total", "Reads of table files",
+                    report.storage.read_count);
+  metrics.add_value("quorate_storage_written_bytes_total", "Bytes that flushes and merges wrote",
+                    report.storage.written_byte_count);
   metrics.add_value("quorate_storage_stall_seconds_total", "Time that applying waited for the disk",
                     report.storage.stall_duration);
   metrics.add_value("quorate_backup_timestamp_seconds",

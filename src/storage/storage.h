@@ -81,6 +81,9 @@ struct StorageStatistics {
   // Every node slows its bulk writes from about 0.25 on.
   double compaction_debt = 0;
   double flush_debt = 0;
+  // Of table files, since the database was opened or replaced.
+  std::uint64_t read_count = 0;
+  std::uint64_t written_byte_count = 0;
   // Total time that apply() waited for flushes or compactions.
   Duration stall_duration{0};
 };

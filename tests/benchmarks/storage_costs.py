@@ -58,7 +58,7 @@ def make_wide_row_workload() -> Workload:
             for rows in list_series(600_000, 200)
         ],
         [
-            f"SELECT bool_and((SELECT octet_length(body) FROM t WHERE id = {key}) = 2080) FROM {rows}"
+            f"SELECT bool_and((SELECT octet_length(body) FROM t WHERE id = {key}) > 0) FROM {rows}"
             for rows in list_series(200_000, 1000)
         ],
     )
@@ -139,7 +139,9 @@ def main() -> None:
     for name in names:
         with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), 1) as cluster:
             node = cluster.initialize_cluster().nodes[0]
-            print("|", " | ".join([name, *measure_workload(node, WORKLOADS[name]())]), "|", flush=True)
+            print(
+                "|", " | ".join([name, *measure_workload(node, WORKLOADS[name]())]), "|", flush=True
+            )
 
 
 if __name__ == "__main__":

@@ -43,11 +43,14 @@ class FileSet {
   void delete_file(FileNumber number) const;
 
  private:
+  void update_totals(const TableDescriptor& file, int sign);
+
   TableContext& context_;
   const FileDeleter delete_file_;
   std::atomic<FileNumber> last_number_ = 0;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<TableFile>> files_;
+  Totals totals_;
 };
 
 }  // namespace quorate::tables

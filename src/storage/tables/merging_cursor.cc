@@ -5,13 +5,13 @@
 namespace quorate::tables {
 
 MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDirection direction,
-                             ReadPurpose purpose)
+                             ReadPolicy policy)
     : is_forward_(direction == ScanDirection::forward) {
   cursors_.reserve(runs.size());
   absl::InlinedVector<ChunkRead, 16> reads;
   for (const Run run : runs) {
     if (const auto read =
-            cursors_.emplace_back(run, range, direction, purpose).prepare_first_read()) {
+            cursors_.emplace_back(run, range, direction, policy).prepare_first_read()) {
       reads.push_back(*read);
     }
   }
@@ -33,14 +33,14 @@ bool MergingCursor::has_rows(std::size_t run_index) const {
 void MergingCursor::restore_order(std::size_t position) {
   const std::span order(order_.data(), order_.size());
   RunCursor* cursor = order[position];
-  const std::string_view key = cursor->get_row().key;
-  const auto is_before = [this](std::string_view left, std::string_view right) {
-    return is_forward_ ? is_key_less(left, right) : is_key_less(right, left);
-  };
+  is_first_key_unique_ = false;
   for (; position + 1 < order.size(); ++position) {
     RunCursor* other = order[position + 1];
-    const std::string_view other_key = other->get_row().key;
-    if (!is_before(other_key, key) && !(other < cursor && other_key == key)) {
+    if (is_before(cursor, other)) {
+      is_first_key_unique_ = position == 0;
+      break;
+    }
+    if (cursor < other && !is_before(other, cursor)) {
       break;
     }
     order[position] = other;
@@ -53,12 +53,13 @@ void MergingCursor::advance_cursor(std::size_t position) {
     restore_order(position);
   } else {
     order_.erase(order_.begin() + position);
+    is_first_key_unique_ = false;
   }
 }
 
 const StoredRow* MergingCursor::read_next() {
   if (is_started_ && !order_.empty()) {
-    while (order_.size() > 1 && order_[1]->get_row().key == order_[0]->get_row().key) {
+    while (!is_first_key_unique_ && order_.size() > 1 && !is_before(order_[0], order_[1])) {
       advance_cursor(1);
     }
     advance_cursor(0);

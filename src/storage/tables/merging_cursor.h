@@ -16,7 +16,7 @@ class MergingCursor {
   // Of two runs that overlap, the newer comes first. See RunCursor for the other requirements.
   // Reads the first block of each run.
   MergingCursor(std::span<const Run> runs, KeyRange range, ScanDirection direction,
-                ReadPurpose purpose);
+                ReadPolicy policy);
   MergingCursor(const MergingCursor&) = delete;
   MergingCursor& operator=(const MergingCursor&) = delete;
 
@@ -26,6 +26,10 @@ class MergingCursor {
   [[nodiscard]] bool has_rows(std::size_t run_index) const;
 
  private:
+  [[nodiscard]] bool is_before(const RunCursor* left, const RunCursor* right) const {
+    return is_key_less((is_forward_ ? left : right)->get_row().key,
+                       (is_forward_ ? right : left)->get_row().key);
+  }
   void advance_cursor(std::size_t position);
   void restore_order(std::size_t position);
 
@@ -34,6 +38,8 @@ class MergingCursor {
   absl::InlinedVector<RunCursor*, 16> order_;
   bool is_forward_;
   bool is_started_ = false;
+  // Set if it is known that no other cursor has the first one's key.
+  bool is_first_key_unique_ = false;
 };
 
 }  // namespace quorate::tables

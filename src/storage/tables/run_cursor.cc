@@ -7,15 +7,15 @@ namespace {
 
 // A longer scan leaves the block cache to others.
 constexpr std::size_t max_cached_block_count = 128;
-constexpr std::uint64_t max_read_size = std::uint64_t{256} << 10U;
 
 }  // namespace
 
-RunCursor::RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadPurpose purpose)
+RunCursor::RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadPolicy policy)
     : remaining_extents_(extents),
       range_(range),
       is_forward_(direction == ScanDirection::forward),
-      visited_block_count_(purpose == ReadPurpose::merge ? max_cached_block_count : 0) {}
+      max_read_size_(policy.max_read_size),
+      visited_block_count_(policy.is_bulk_read ? max_cached_block_count : 0) {}
 
 std::optional<ChunkRead> RunCursor::prepare_first_read() {
   open_next_extent();
@@ -45,7 +45,7 @@ std::optional<ChunkRead> RunCursor::prepare_block() {
     return std::nullopt;
   }
   const std::uint64_t max_size =
-      std::min(2 * (visited_block_count_ + 1) * page_size, max_read_size);
+      std::min(2 * (visited_block_count_ + 1) * page_size, max_read_size_);
   for (std::size_t index = block_index_; index != last_block_index_;) {
     const Section next = index_->locate_block(is_forward_ ? ++index : --index);
     const Section extended{std::min(section.begin, next.begin), std::max(section.end, next.end)};

@@ -8,11 +8,11 @@
 
 namespace quorate::tables {
 
-enum class ReadPurpose : std::uint8_t {
-  // Starts with single blocks through the cache, and reads further ahead as it goes on.
-  query,
-  // Reads far ahead, past the cache.
-  merge,
+struct ReadPolicy {
+  // A cursor starts with single blocks through the cache, and reads further ahead as it goes on.
+  // This skips that phase.
+  bool is_bulk_read = false;
+  std::uint64_t max_read_size = std::uint64_t{256} << 10U;
 };
 
 // Reads the rows and removals of one run within a key range. Throws TableError.
@@ -20,7 +20,7 @@ class RunCursor {
  public:
   // `extents` is not empty, and each overlaps `range`. Both must outlive the cursor, which must not
   // be moved after its first use.
-  RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadPurpose purpose);
+  RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadPolicy policy);
 
   // Call once, first. Pass the result, if any, to read_chunks() before advance(). This lets the
   // cursors of several runs wait for the disk together.
@@ -50,7 +50,8 @@ class RunCursor {
   Run remaining_extents_;
   KeyRange range_;
   bool is_forward_;
-  // Counts from a high value for merges.
+  std::uint64_t max_read_size_;
+  // Counts from a high value for a bulk read.
   std::size_t visited_block_count_;
 
   // The current extent. Its blocks are first and last in the direction of the scan.

@@ -16,12 +16,18 @@ using tables::TableStore;
 
 constexpr Duration maintenance_interval = std::chrono::milliseconds(250);
 
-// Each merging thread needs this much memory, and up to twice as much disk space.
+// A merge step needs about this much memory, and up to twice as much disk space.
 std::uint64_t choose_max_file_size(const DiskStorageOptions& options) {
+  constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
   std::error_code error;  // Makes the capacity the greatest integer.
   const std::uint64_t disk_size = fs::space(options.directory, error).capacity;
-  return std::clamp(std::min(options.memory_budget / 16, disk_size / 256),
-                    std::uint64_t{256} << 10U, std::uint64_t{64} << 20U);
+  return std::min({std::clamp(options.memory_budget / 24, 8 * mebibyte, 64 * mebibyte),
+                   options.memory_budget / 8, std::max(disk_size / 256, mebibyte)});
+}
+
+int choose_thread_count(const DiskStorageOptions& options) {
+  const std::uint64_t affordable_count = options.memory_budget / 6 / choose_max_file_size(options);
+  return std::min(options.background_thread_count, std::max(static_cast<int>(affordable_count), 2));
 }
 
 class TableDatabase final : public Database, public std::enable_shared_from_this<TableDatabase> {
@@ -101,7 +107,9 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
     return {.disk_byte_count = statistics.disk_byte_count,
             .memory_byte_count = statistics.memory_byte_count,
             .pending_compaction_byte_count = statistics.pending_merge_byte_count,
-            .compaction_debt = statistics.merge_debt};
+            .compaction_debt = statistics.merge_debt,
+            .read_count = statistics.read_count,
+            .written_byte_count = statistics.written_byte_count};
   }
   std::size_t resize_caches(std::size_t cache_size) override {
     return store_->resize_caches(cache_size);
@@ -112,7 +120,7 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
  private:
   void start_threads() {
     choose_io_mode();
-    workers_.emplace(*store_, merge_pacer_, options_.background_thread_count);
+    workers_.emplace(*store_, merge_pacer_, choose_thread_count(options_));
     threads_.push_back(start_periodic_thread(
         "storage-filter", std::min(maintenance_interval, options_.reclamation_interval), [this] {
           choose_io_mode();

@@ -100,7 +100,7 @@ class TableIterator final : public RowIterator {
       };
       runs.erase(std::remove_if(runs.begin(), runs.end(), lacks_prefix), runs.end());
     }
-    cursor_.emplace(runs, KeyRange{begin_, end_}, direction_, ReadPurpose::query);
+    cursor_.emplace(runs, KeyRange{begin_, end_}, direction_, ReadPolicy());
     for (std::size_t index = 0; prefix_hash && index < runs.size(); ++index) {
       if (!cursor_->has_rows(index)) {
         runs[index].front().file->count_futile_scan(is_counted);

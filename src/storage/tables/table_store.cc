@@ -191,8 +191,10 @@ std::vector<Extent> TableStore::write_merged_run(const MergeStep& step) {
   RunWriter writer =
       make_writer(options_.merge_pacer, region.oldest_run, get_state().position.sequence_number,
                   step.plan.input_size / file_count + options_.max_file_size / 16);
-  MergingCursor rows(step.layout->find_runs(region), region.get_range(), ScanDirection::forward,
-                     ReadPurpose::merge);
+  MergingCursor rows(
+      step.layout->find_runs(region), region.get_range(), ScanDirection::forward,
+      {.is_bulk_read = true,
+       .max_read_size = std::min(options_.max_file_size / 64, ReadPolicy().max_read_size)});
   while (const StoredRow* row = rows.read_next()) {
     if (step.expiry.is_live(*row)) {
       writer.add_row(*row);
