@@ -26,6 +26,10 @@ Manifest ManifestFiles::load_manifest() {
   for (const std::string_view name : manifest_file_names) {
     const std::string path = file_system_.get_path(name);
     const auto file = file_system_.open_file(name, OpenMode::existing);
+    if (file.ok()) {
+      // After a failed sync, Linux keeps the unwritten pages in the cache and marks them clean.
+      (*file)->drop_cache(0, round_up_to_page((*file)->get_size().value()));
+    }
     const auto body = file.ok() ? read_record_body(**file, 0, path) : file.status();
     if (absl::IsNotFound(body.status()) || absl::IsDataLoss(body.status())) {
       errors.emplace_back(body.status().message());

@@ -99,7 +99,7 @@ class RocksdbReader final : public RowIterator {
       report_progress();
     }
     require_readable(iterator_->status());
-    if (!iterator_->Valid() || iterator_->key() == state_key) {
+    if (!iterator_->Valid() || iterator_->key().ToStringView() >= key_space_end) {
       return nullptr;
     }
     Decoder decoder(iterator_->value().ToStringView());
