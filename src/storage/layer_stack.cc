@@ -17,6 +17,8 @@ using SteadyClock = std::chrono::steady_clock;
 constexpr std::size_t max_sealed_table_count = 2;
 // A staged commit seals its table early. More of those may wait, within the memory of the above.
 constexpr std::size_t max_staged_table_count = 8;
+// Later commits wait about 10 ms for the insertion of this many rows.
+constexpr std::size_t max_copied_row_count = 25'000;
 // A table has address space for one apply() of this size beyond its nominal size.
 constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
 // About a second of commits at the highest rate.
@@ -84,8 +86,8 @@ void LayerStack::begin_active_table(std::size_t apply_size) {
 }
 
 void LayerStack::seal_if_due() {
-  if (is_applying_ || sealed_.size() >= max_sealed_table_count ||
-      !(is_flush_requested_ || active_.used_size >= flush_threshold_)) {
+  if (is_applying_ || !(is_flush_requested_ || active_.used_size >= flush_threshold_) ||
+      !can_seal_table()) {
     return;
   }
   is_flush_requested_ = false;
@@ -116,7 +118,7 @@ void LayerStack::seal_active_table() {
   begin_active_table(0);
 }
 
-bool LayerStack::can_seal_staged_table() const {
+bool LayerStack::can_seal_table() const {
   std::size_t used_size = active_.used_size;
   for (const UnflushedTable& table : sealed_) {
     used_size += table.used_size;
@@ -162,13 +164,14 @@ std::shared_ptr<const Snapshot> LayerStack::take_snapshot_without_staged_rows() 
 }
 
 // Readers find the rows in the fragments until the flush thread has copied them to the database.
-// A few megabytes are copied to the table instead, to spare the database a small file.
+// A small commit is copied to the table instead, to spare the database a small file.
 absl::Status LayerStack::apply_staged_mutations(StagedMutations staged, const StorageState& state) {
   const SequenceNumber sequence_number = state.position.sequence_number;
   const std::string discards = staged.encode_all_discards();
   auto rows = std::make_shared<StagedRows>(std::move(staged), take_snapshot_without_staged_rows(),
                                            sequence_number);
-  if (rows->estimate_size({}) > std::min(usual_apply_size, table_size_ / 8)) {
+  if (rows->estimate_size({}) > std::min(usual_apply_size, table_size_ / 8) ||
+      rows->has_more_rows_than(max_copied_row_count)) {
     return apply_commits({{{sequence_number, discards, state.timestamp}}}, std::move(rows), state);
   }
   const absl::StatusOr<std::string> mutations = rows->read_all_mutations();
@@ -192,10 +195,10 @@ absl::Status LayerStack::apply_commits(std::span<const CommittedMutations> commi
                  active_.state.position);
   while (failure_.ok() &&
          (active_.used_size >= flush_threshold_ || !active_.rows->has_room_for(apply_size) ||
-          (staged_rows != nullptr && !can_seal_staged_table()))) {
+          (staged_rows != nullptr && !can_seal_table()))) {
     if (!has_active_changes_ && !active_.rows->has_room_for(apply_size)) {
       begin_active_table(apply_size);
-    } else if (sealed_.size() < max_sealed_table_count) {
+    } else if (can_seal_table()) {
       is_flush_requested_ = true;
       seal_if_due();
     } else {
@@ -370,14 +373,13 @@ void LayerStack::add_statistics(StorageStatistics& statistics) const {
       statistics.unflushed_byte_count + retired_.get_memory_usage() + cache_->get_memory_usage();
   statistics.stall_duration = stall_duration_;
   // One table may be unflushed without debt. A staged commit needs a sealed table of its own.
-  const double table_count =
-      static_cast<double>(std::min(sealed_.size(), max_sealed_table_count)) +
-      static_cast<double>(active_.used_size) / static_cast<double>(flush_threshold_);
+  const double excess_table_count =
+      static_cast<double>(statistics.unflushed_byte_count) / static_cast<double>(table_size_) - 1;
+  const double excess_sealed_count = static_cast<double>(sealed_.size()) - 1;
   statistics.flush_debt =
-      !can_seal_staged_table()
-          ? 1
-          : std::max((table_count - 1) / max_sealed_table_count,
-                     static_cast<double>(sealed_.size()) / max_staged_table_count);
+      std::clamp(std::max(excess_table_count / (sealed_.size() < max_sealed_table_count ? 2 : 1),
+                          excess_sealed_count / (max_staged_table_count - 1)),
+                 0.0, 1.0);
   for (const UnflushedTable& table : sealed_) {
     statistics.unflushed_byte_count += table.staged_rows ? table.staged_rows->estimate_size({}) : 0;
   }

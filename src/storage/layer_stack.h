@@ -80,7 +80,7 @@ class LayerStack {
 
   // These require mutex_.
   void begin_active_table(std::size_t apply_size);
-  [[nodiscard]] bool can_seal_staged_table() const;
+  [[nodiscard]] bool can_seal_table() const;
   void seal_if_due();
   void adjust_flush_rate();
   void seal_active_table();

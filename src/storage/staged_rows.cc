@@ -4,7 +4,17 @@
 #include <utility>
 #include <vector>
 
+#include "storage/key_hash.h"
+
 namespace quorate {
+namespace {
+
+// Lets about one absent key in 200 pass.
+constexpr std::size_t keys_per_filter_word = 4;
+// 8 MiB for one commit. Further blocks have no filter.
+constexpr std::size_t max_filter_word_count = std::size_t{1} << 20U;
+
+}  // namespace
 
 class StagedRows::Iterator final : public RowIterator {
  public:
@@ -105,15 +115,43 @@ StoredRow StagedRows::make_row(const Mutation& mutation) const {
                                              : RowVersion{}};
 }
 
+// The next batch of a load checks the uniqueness of each of its keys against this commit.
+void StagedRows::build_filter(std::string_view block, BlockFilter& filter) const {
+  const std::unique_lock lock(filter_mutex_, std::try_to_lock);
+  if (!lock.owns_lock() || filter.is_built || filter_word_count_ >= max_filter_word_count) {
+    return;
+  }
+  std::vector<KeyHash> hashes;
+  for (const Mutation& mutation : MutationReader(block)) {
+    hashes.emplace_back(mutation.key);
+  }
+  filter.words.resize(hashes.size() / keys_per_filter_word + 1);
+  for (const KeyHash hash : hashes) {
+    filter.words[hash.get_index(filter.words.size())] |= hash.get_filter_mask();
+  }
+  filter_word_count_ += filter.words.size();
+  filter.is_built = true;
+}
+
 absl::StatusOr<std::optional<RowVersion>> StagedRows::find(std::string_view key,
                                                            std::string* value) const {
-  const BlockSpan blocks = find_blocks({key, std::string(key) + '\0'});
-  if (blocks.begin == blocks.end) {
+  const auto found =
+      std::ranges::lower_bound(staged_.blocks, key, is_key_less, &StagedMutations::Block::last_key);
+  if (found == staged_.blocks.end() || is_key_less(key, found->first_key)) {
+    return std::nullopt;
+  }
+  const auto index = static_cast<std::size_t>(found - staged_.blocks.begin());
+  BlockFilter& filter = filters_[index];
+  if (const KeyHash hash(key);
+      filter.is_built && !hash.passes_filter(filter.words[hash.get_index(filter.words.size())])) {
     return std::nullopt;
   }
   std::string block;
-  if (absl::Status status = read_block(blocks.begin, block); !status.ok()) {
+  if (absl::Status status = read_block(index, block); !status.ok()) {
     return status;
+  }
+  if (!filter.is_built) {
+    build_filter(block, filter);
   }
   for (const Mutation& mutation : MutationReader(block)) {
     if (is_key_less(mutation.key, key)) {
@@ -137,6 +175,16 @@ std::unique_ptr<RowIterator> StagedRows::scan(KeyRange range, ScanDirection dire
 std::uint64_t StagedRows::estimate_size(KeyRange range) const {
   const BlockSpan blocks = find_blocks(range);
   return get_block_offset(blocks.end) - get_block_offset(blocks.begin);
+}
+
+bool StagedRows::has_more_rows_than(std::size_t row_count) const {
+  Iterator rows(*this, {}, ScanDirection::forward);
+  for (std::size_t index = 0; index <= row_count; ++index) {
+    if (rows.read_next() == nullptr) {
+      return false;
+    }
+  }
+  return true;
 }
 
 absl::StatusOr<std::string> StagedRows::read_all_mutations() const {

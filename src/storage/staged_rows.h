@@ -1,9 +1,13 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -13,7 +17,7 @@
 namespace quorate {
 
 // The rows that a staged commit writes, read from its fragments on demand. A removal is a row whose
-// version is not present. Reads fail like those of a Snapshot. Immutable and thread-safe.
+// version is not present. Reads fail like those of a Snapshot. Thread-safe.
 class StagedRows {
  public:
   // `fragments` is a snapshot before the commit at `sequence_number`.
@@ -28,6 +32,8 @@ class StagedRows {
   [[nodiscard]] bool has_catalog_rows() const {
     return !staged_.blocks.empty() && staged_.blocks[0].first_key.starts_with(catalog_key_prefix);
   }
+  // False also if the rows cannot be read.
+  [[nodiscard]] bool has_more_rows_than(std::size_t row_count) const;
   // All mutations at once, with StagedMutations::encode_all_discards().
   [[nodiscard]] absl::StatusOr<std::string> read_all_mutations() const;
 
@@ -39,6 +45,13 @@ class StagedRows {
     std::size_t end = 0;
   };
 
+  // A Bloom filter of one block's keys, built by the first look-up that reads the block.
+  struct BlockFilter {
+    std::atomic<bool> is_built = false;
+    std::vector<std::uint64_t> words;
+  };
+
+  void build_filter(std::string_view block, BlockFilter& filter) const;
   [[nodiscard]] BlockSpan find_blocks(KeyRange range) const;
   [[nodiscard]] std::uint64_t get_block_offset(std::size_t index) const;
   absl::Status read_block(std::size_t index, std::string& bytes) const;
@@ -47,6 +60,10 @@ class StagedRows {
   StagedMutations staged_;
   std::shared_ptr<const Snapshot> fragments_;
   SequenceNumber sequence_number_;
+  mutable std::vector<BlockFilter> filters_{staged_.blocks.size()};
+  // Guards the building of filters, and the next member.
+  mutable std::mutex filter_mutex_;
+  mutable std::size_t filter_word_count_ = 0;
 };
 
 }  // namespace quorate

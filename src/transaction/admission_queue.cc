@@ -29,6 +29,7 @@ void AdmissionQueue::set_cluster_load(ClusterLoad load) {
   const std::scoped_lock lock(mutex_);
   new_data_capacity_ = load.new_data_capacity;
   pacer_.set_pressure(load.pressure, SystemClock().get_monotonic_time());
+  bulk_threshold_ = pacer_.get_bulk_threshold();
   statistics_.load = std::move(load);
 }
 
@@ -43,11 +44,9 @@ void AdmissionQueue::admit_waiters() {
   }
 }
 
-AdmissionPermit AdmissionQueue::wait_for_permit(std::size_t byte_count, TransactionClient* client) {
+AdmissionPermit AdmissionQueue::acquire_bulk_permit(std::size_t byte_count,
+                                                    TransactionClient* client) {
   std::unique_lock lock(mutex_);
-  if (byte_count < pacer_.get_bulk_threshold()) {
-    return nullptr;
-  }
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
   const WaitScope wait(WaitEvent::admission);
   Waiter waiter{.byte_count = byte_count};

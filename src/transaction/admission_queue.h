@@ -35,8 +35,13 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // Waits until a write-set of `byte_count` bytes may be submitted. Keep the permit until the
   // outcome. Throws the error of an interrupted `client`, which may be null.
   [[nodiscard]] AdmissionPermit acquire_permit(std::size_t byte_count, TransactionClient* client) {
-    return byte_count < BulkPacer::min_bulk_size ? nullptr : wait_for_permit(byte_count, client);
+    return byte_count < bulk_threshold_.load(std::memory_order_relaxed)
+               ? nullptr
+               : acquire_bulk_permit(byte_count, client);
   }
+  // The same for a part of a large transaction, however small it is.
+  [[nodiscard]] AdmissionPermit acquire_bulk_permit(std::size_t byte_count,
+                                                    TransactionClient* client);
   // Throws DiskFullError unless a transaction of `byte_count` bytes fits on the disks of a quorum.
   // Only one that adds no rows may use their reserve.
   void require_disk_space(std::size_t byte_count, bool adds_rows) {
@@ -53,13 +58,13 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // The log or the fragments, and the rows.
   static constexpr std::uint64_t disk_bytes_per_written_byte = 2;
 
-  [[nodiscard]] AdmissionPermit wait_for_permit(std::size_t byte_count, TransactionClient* client);
   void release_permit(std::size_t byte_count, MonotonicTime admission_time);
   void require_reserved_disk_space(std::size_t byte_count, bool adds_rows);
   // Requires mutex_.
   void admit_waiters();
 
-  // Every write reads it.
+  // Every write reads these.
+  std::atomic<std::size_t> bulk_threshold_ = BulkPacer().get_bulk_threshold();
   std::atomic<std::uint64_t> new_data_capacity_ = ClusterLoad().new_data_capacity;
 
   alignas(64) mutable std::mutex mutex_;

@@ -12,9 +12,9 @@ namespace quorate {
 // link, disk or thread that small commits share. Reads no clock. Not thread-safe.
 class BulkWindow {
  public:
-  static constexpr std::size_t min_size = std::size_t{640} << 10U;
+  static constexpr std::size_t min_size = std::size_t{384} << 10U;
   static constexpr std::size_t max_size = std::size_t{8} << 20U;
-  static constexpr Duration target_queue_delay = std::chrono::milliseconds(8);
+  static constexpr Duration target_queue_delay = std::chrono::milliseconds(5);
 
   // `undecided_byte_count` includes the `byte_count` bytes whose outcome took `latency`.
   void record_outcome(std::size_t byte_count, std::size_t undecided_byte_count, Duration latency,

@@ -12,7 +12,7 @@ struct FragmentPipeline::PendingOutcome {
 };
 
 void FragmentPipeline::submit_fragments(WriteSet write_set) {
-  AdmissionPermit permit = admission_.acquire_permit(write_set.mutations.size(), client_);
+  AdmissionPermit permit = admission_.acquire_bulk_permit(write_set.mutations.size(), client_);
   pending_.push_back(std::make_shared<PendingOutcome>());
   channel_.submit_write_set(
       std::move(write_set),

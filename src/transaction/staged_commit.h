@@ -18,9 +18,9 @@ struct StagingOptions {
   // Any entry that the origin has applied. The sequencer rejects fragments that name an old one.
   SequenceNumber recent_sequence_number;
   StagedMutationsBuilder::Sizes sizes;
-  // Other commits queue behind one write-set of fragments.
-  std::size_t write_set_size = std::size_t{256} << 10U;
-  std::size_t max_undecided_write_set_count = 16;
+  // Other commits queue behind one write-set of fragments, which this limits to two blocks.
+  std::size_t write_set_size = std::size_t{80} << 10U;
+  std::size_t max_undecided_write_set_count = 64;
   // The limit on the ranges that cover the written keys.
   std::size_t cover_size = max_read_set_size / 2;
 };
