@@ -61,14 +61,43 @@ class LastWriteFilter {
   std::vector<Line> lines_;
 };
 
-// Searches the generations that hold commits after one snapshot. Each method returns a key that
-// conflicts, or null.
-class ConflictSearch {
- public:
-  ConflictSearch(const std::deque<Generation>& generations, const LastWriteFilter& filter,
-                 SequenceNumber snapshot)
-      : generations_(generations), filter_(filter), snapshot_(snapshot) {}
+// See ConflictIndex::record_spans().
+struct SpanCommit {
+  SequenceNumber sequence_number;
+  KeyIntervalSet spans;
+  std::size_t memory_usage = 0;
+};
 
+// The indexed commits after one snapshot. The keys of the reads must outlive it.
+class IndexedHistory final : public CommitHistory {
+ public:
+  IndexedHistory(const std::deque<Generation>& generations,
+                 const std::deque<SpanCommit>& span_commits, const LastWriteFilter& filter,
+                 SequenceNumber snapshot)
+      : generations_(generations),
+        span_commits_(span_commits),
+        filter_(filter),
+        snapshot_(snapshot) {}
+
+  std::optional<Verdict> find_conflict(const CertifiedRead& read) override {
+    for (auto commit = span_commits_.rbegin();
+         commit != span_commits_.rend() && commit->sequence_number > snapshot_; ++commit) {
+      if (commit->spans.intersects(read)) {
+        return Verdict{.kind = VerdictKind::snapshot_too_old};
+      }
+    }
+    const RecordedKey* recorded =
+        read.kind == ReadKind::range ? find_range_conflict({read.key, read.range_end})
+        : read.kind == ReadKind::key ? find_key_conflict(read.key, &RecordedKey::last_write)
+                                     : find_key_conflict(read.key, &RecordedKey::last_removal);
+    if (recorded == nullptr) {
+      return std::nullopt;
+    }
+    return Verdict{VerdictKind::conflict, std::string(recorded->get_key()), recorded->last_write};
+  }
+
+ private:
+  // Each of these returns a key that conflicts, or null.
   const RecordedKey* find_key_conflict(std::string_view key, SequenceNumber RecordedKey::* change) {
     if (unwritten_range_.contains(key) || filter_.get_upper_bound(key) <= snapshot_) {
       return nullptr;
@@ -102,7 +131,6 @@ class ConflictSearch {
     });
   }
 
- private:
   [[nodiscard]] const RecordedKey* search_generations(const auto& search) const {
     for (auto generation = generations_.rbegin();
          generation != generations_.rend() && generation->get_last_sequence_number() > snapshot_;
@@ -115,36 +143,12 @@ class ConflictSearch {
   }
 
   const std::deque<Generation>& generations_;
+  const std::deque<SpanCommit>& span_commits_;
   const LastWriteFilter& filter_;
   SequenceNumber snapshot_;
   // Learned from the last search. It lets the consecutive keys of a bulk load skip theirs.
   KeyRange unwritten_range_{.end = {}};
 };
-
-struct SpanCommit {
-  SequenceNumber sequence_number;
-  KeyIntervalSet spans;
-  std::size_t memory_usage = 0;
-
-  // `reads` is a read-set without its header.
-  [[nodiscard]] bool overlaps_write_set(std::string_view reads, std::string_view mutations) const {
-    for (Decoder decoder(reads); !decoder.is_at_end();) {
-      if (spans.intersects(decode_read(decoder))) {
-        return true;
-      }
-    }
-    for (const Mutation& mutation : MutationReader(mutations)) {
-      if (mutation.kind != MutationKind::discard_range && spans.contains(mutation.key)) {
-        return true;
-      }
-    }
-    return false;
-  }
-};
-
-Verdict make_conflict_verdict(const RecordedKey& recorded) {
-  return {VerdictKind::conflict, std::string(recorded.get_key()), recorded.last_write};
-}
 
 // Such a commit would evict its own first keys, so recording the others would only take time.
 bool exceeds_memory_limit(std::string_view mutations, std::size_t memory_limit) {
@@ -219,41 +223,18 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
     return {.kind = VerdictKind::snapshot_too_old};
   }
 
-  for (auto commit = state_->span_commits.rbegin();
-       commit != state_->span_commits.rend() &&
-       commit->sequence_number > header.snapshot_sequence_number;
-       ++commit) {
-    if (commit->overlaps_write_set(reads.get_remaining(), mutations)) {
-      return {.kind = VerdictKind::snapshot_too_old};
-    }
-  }
-
-  ConflictSearch search(state_->generations, state_->filter, header.snapshot_sequence_number);
-  while (!reads.is_at_end()) {
-    const CertifiedRead read = decode_read(reads);
-    const RecordedKey* conflict = nullptr;
-    switch (read.kind) {
-      case ReadKind::key:
-        conflict = search.find_key_conflict(read.key, &RecordedKey::last_write);
-        break;
-      case ReadKind::existence:
-        conflict = search.find_key_conflict(read.key, &RecordedKey::last_removal);
-        break;
-      case ReadKind::range:
-        conflict = search.find_range_conflict({read.key, read.range_end});
-        break;
-    }
-    if (conflict != nullptr) {
-      return make_conflict_verdict(*conflict);
-    }
+  IndexedHistory history(state_->generations, state_->span_commits, state_->filter,
+                         header.snapshot_sequence_number);
+  if (std::optional<Verdict> verdict = history.find_first_conflict(reads.get_remaining())) {
+    return *std::move(verdict);
   }
   for (const Mutation& mutation : MutationReader(mutations)) {
     validate_mutation(mutation);
     if (mutation.kind == MutationKind::discard_range) {
       continue;
     }
-    if (const auto* conflict = search.find_key_conflict(mutation.key, &RecordedKey::last_write)) {
-      return make_conflict_verdict(*conflict);
+    if (std::optional<Verdict> verdict = history.find_conflict({.key = mutation.key})) {
+      return *std::move(verdict);
     }
   }
   return {};

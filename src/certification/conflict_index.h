@@ -7,30 +7,12 @@
 #include <string_view>
 #include <vector>
 
+#include "certification/commit_history.h"
 #include "certification/key_interval_set.h"
 #include "common/identifiers.h"
 #include "common/time.h"
 
 namespace quorate {
-
-enum class VerdictKind : std::uint8_t {
-  commit,
-  conflict,
-  // The index cannot decide. The origin validates its reads at a newer snapshot and resubmits.
-  snapshot_too_old,
-  // From the lock table: another owner holds conflicting_key or, if that is empty, the write-set's
-  // own request is still waiting.
-  locked,
-};
-
-struct Verdict {
-  VerdictKind kind = VerdictKind::commit;
-  // For a conflict: the key, and the commit that wrote it. Both are empty if a row expired.
-  std::string conflicting_key;
-  SequenceNumber winning_sequence_number;
-
-  void serialize(auto& archive) { archive(kind, conflicting_key, winning_sequence_number); }
-};
 
 // The keys written by the commits after a horizon. The horizon advances to keep memory within the
 // bound, in constant time. No verdict is wrong. Performs no I/O. Not thread-safe.

@@ -8,7 +8,7 @@
 #include "server/backup_source.h"
 #include "server/verifier.h"
 #include "sql/session/engine.h"
-#include "transaction/admission_queue.h"
+#include "transaction/admission/admission_queue.h"
 #include "transaction/transaction_manager.h"
 #include "transport/peer_network.h"
 

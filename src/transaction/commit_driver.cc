@@ -4,11 +4,11 @@
 #include <utility>
 
 #include "common/random.h"
-#include "transaction/commit_protocol.h"
-#include "transaction/fragment_pipeline.h"
+#include "transaction/commit/commit_protocol.h"
+#include "transaction/commit/fragment_pipeline.h"
+#include "transaction/commit/revalidator.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
-#include "transaction/revalidator.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/options.h"
-#include "transaction/transaction_locks.h"
 
 namespace quorate {
 

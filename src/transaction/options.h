@@ -92,7 +92,7 @@ struct TransactionOptions {
   bool is_replayable = false;
   ConfirmationScope confirmation_scope = ConfirmationScope::transaction;
   // Set by the sequencer for a replay.
-  bool is_forwarded = false;
+  bool is_replay = false;
 };
 
 // Numbers the replayable commands of one transaction, from 1.

@@ -3,8 +3,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "transaction/commit/snapshot_comparison.h"
 #include "transaction/interruptible_wait.h"
-#include "transaction/revalidation.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -16,12 +16,12 @@ RunningTransaction::RunningTransaction(TransactionServices& node_services,
       services(node_services),
       client(options.client),
       isolation_level(options.isolation_level),
-      is_forwarded(options.is_forwarded) {
+      is_replay(options.is_replay) {
   allows_revalidation = options.allows_revalidation;
 }
 
 SequenceNumber RunningTransaction::wait_for_barrier() const {
-  if (is_forwarded) {
+  if (is_replay) {
     throw std::runtime_error("a replay cannot wait for a barrier");
   }
   const Outcome outcome = wait_for_auxiliary_outcome(client, [this](OutcomeCallback callback) {
@@ -48,7 +48,7 @@ bool RunningTransaction::try_advance_snapshot(AdvancePoint point, SequenceNumber
   if (latest->get_timestamp() >= all_reads.get_earliest_expiry()) {
     throw ConflictError({}, {}, snapshot->get_sequence_number());
   }
-  revalidate(all_reads, writes, *snapshot, *latest, ignored_entry);
+  SnapshotComparison(*snapshot, *latest, ignored_entry).validate_transaction(all_reads, writes);
   snapshot = std::move(latest);
   return true;
 }

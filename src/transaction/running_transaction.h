@@ -6,7 +6,7 @@
 
 #include "transaction/options.h"
 #include "transaction/transaction_services.h"
-#include "transaction/workspace.h"
+#include "transaction/workspace/workspace.h"
 
 namespace quorate {
 
@@ -40,7 +40,7 @@ struct RunningTransaction : Workspace {
   TransactionClient* client;
   WritePosition statement_start;
   IsolationLevel isolation_level;
-  bool is_forwarded;
+  bool is_replay;
   bool requires_certification = false;
   // The snapshot may lack the commit of an earlier holder of one of the transaction's locks.
   bool certifies_queries = false;

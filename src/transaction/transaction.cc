@@ -5,10 +5,10 @@
 #include "common/assert.h"
 #include "runtime/fiber.h"
 #include "storage/overlay_iterator.h"
+#include "transaction/commit/revalidator.h"
 #include "transaction/commit_driver.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
-#include "transaction/revalidator.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
@@ -300,7 +300,7 @@ void Transaction::end_traced_command(bool is_replayable) {
 }
 
 void Transaction::require_certification() {
-  if (!state_->is_forwarded && state_->services.channel->get_state() == NodeState::non_primary) {
+  if (!state_->is_replay && state_->services.channel->get_state() == NodeState::non_primary) {
     throw NotPrimaryError();
   }
   state_->requires_certification = state_->is_command_writing = true;
@@ -323,7 +323,7 @@ void Transaction::waive_certification() {
 
 void Transaction::confirm_reads() {
   // A forwarded transaction's outcome is certified and ordered even when it is an error.
-  if (state_->is_forwarded) {
+  if (state_->is_replay) {
     return;
   }
   const SequenceNumber barrier_sequence_number = state_->wait_for_barrier();
@@ -347,9 +347,8 @@ void Transaction::confirm_reads() {
 
 CommitResult Transaction::commit(const CommitOptions& options) {
   State& state = *state_;
-  QUORATE_ASSERT(!state.is_finished && !state.is_forwarded,
-                 "commit() with is_finished={}, is_forwarded={}", state.is_finished,
-                 state.is_forwarded);
+  QUORATE_ASSERT(!state.is_finished && !state.is_replay,
+                 "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
   state.is_finished = true;
   if (state.writes.is_empty() && !state.requires_certification) {
     state.locks.wait_for_grants();
@@ -396,8 +395,8 @@ std::size_t Transaction::get_written_byte_count() const {
   return state_->writes.get_encoded_size();
 }
 
-bool Transaction::is_forwarded() const {
-  return state_->is_forwarded;
+bool Transaction::is_replay() const {
+  return state_->is_replay;
 }
 
 }  // namespace quorate

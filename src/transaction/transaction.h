@@ -161,7 +161,7 @@ class Transaction {
   [[nodiscard]] bool requires_certification() const;
   [[nodiscard]] std::size_t get_written_byte_count() const;
   // True within ReplayExecutor::execute_commands().
-  [[nodiscard]] bool is_forwarded() const;
+  [[nodiscard]] bool is_replay() const;
 
  private:
   std::unique_ptr<State> state_;

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "transaction/interruptible_wait.h"
-#include "transaction/replay_worker.h"
+#include "transaction/replay/replay_worker.h"
 #include "transaction/transaction_services.h"
 
 namespace quorate {

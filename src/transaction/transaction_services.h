@@ -5,12 +5,12 @@
 #include "common/random.h"
 #include "replication/lock_wiring.h"
 #include "storage/storage.h"
-#include "transaction/admission_queue.h"
+#include "transaction/admission/admission_queue.h"
 #include "transaction/commit_channel.h"
 #include "transaction/conflict_history.h"
 #include "transaction/hot_key_table.h"
 #include "transaction/statistics.h"
-#include "transaction/write_memory.h"
+#include "transaction/workspace/write_memory.h"
 
 namespace quorate {
 

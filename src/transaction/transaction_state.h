@@ -10,8 +10,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "storage/expiry_history.h"
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction.h"
-#include "transaction/transaction_locks.h"
 
 namespace quorate {
 

@@ -55,7 +55,7 @@ TEST(GeneratorTest, ArrivalsHaveTheSpecifiedRateAndMix) {
       busiest_depot_rate += 0.1;
     }
   }
-  const std::array<double, 7> expected_rates = {55'242, 558, 3'000, 1'200, 5'400, 600, 0};
+  const std::array<double, 8> expected_rates = {55'242, 0, 558, 3'000, 1'200, 5'400, 600, 0};
   for (std::size_t index = 0; index < rates.size(); ++index) {
     EXPECT_NEAR(rates[index], expected_rates[index], 0.05 * expected_rates[index]) << index;
   }

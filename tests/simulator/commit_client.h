@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "simulated_node.h"
-#include "transaction/commit_protocol.h"
-#include "transaction/revalidator.h"
+#include "transaction/commit/commit_protocol.h"
+#include "transaction/commit/revalidator.h"
 #include "transactions.h"
 
 namespace quorate::simulation {

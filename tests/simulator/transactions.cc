@@ -1,7 +1,7 @@
 #include "transactions.h"
 
 #include "model.h"
-#include "transaction/replay_request.h"
+#include "transaction/commit/replay_request.h"
 
 namespace quorate::simulation {
 namespace {

@@ -10,7 +10,7 @@
 #include "common/executor.h"
 #include "replication/submission.h"
 #include "storage/storage.h"
-#include "transaction/workspace.h"
+#include "transaction/workspace/workspace.h"
 
 namespace quorate::simulation {
 

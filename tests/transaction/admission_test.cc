@@ -5,7 +5,7 @@
 
 #include "runtime/fiber.h"
 #include "support/local_database.h"
-#include "transaction/admission_queue.h"
+#include "transaction/admission/admission_queue.h"
 #include "transaction/limits.h"
 
 namespace quorate {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/local_database.h"
-#include "transaction/transaction_locks.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate {
 namespace {

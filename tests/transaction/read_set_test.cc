@@ -1,4 +1,4 @@
-#include "transaction/read_set.h"
+#include "transaction/workspace/read_set.h"
 
 #include <random>
 #include <set>

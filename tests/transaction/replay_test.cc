@@ -8,7 +8,7 @@
 #include "key_incrementer.h"
 #include "runtime/one_shot_event.h"
 #include "support/local_database.h"
-#include "transaction/replay_executor.h"
+#include "transaction/replay/replay_executor.h"
 
 namespace quorate {
 namespace {

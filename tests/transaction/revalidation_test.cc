@@ -1,8 +1,7 @@
-#include "transaction/revalidation.h"
-
 #include <gtest/gtest.h>
 
 #include "support/memory_storage.h"
+#include "transaction/commit/snapshot_comparison.h"
 
 namespace quorate {
 namespace {
@@ -56,7 +55,7 @@ TEST(RevalidationTest, CostOfABulkLoadDoesNotDependOnConcurrentLoads) {
   }
   const auto latest = storage->get_snapshot();
   const CountingSnapshot counted(*original, *latest);
-  revalidate(ReadSet(writes), writes, counted, *latest);
+  SnapshotComparison(counted, *latest).validate_transaction(ReadSet(writes), writes);
   EXPECT_LT(counted.read_count, 1500U);
 }
 

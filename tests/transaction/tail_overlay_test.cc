@@ -1,4 +1,4 @@
-#include "transaction/tail_overlay.h"
+#include "transaction/replay/tail_overlay.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transaction/write_buffer.h"
+#include "transaction/workspace/write_buffer.h"
 
 #include <map>
 #include <random>

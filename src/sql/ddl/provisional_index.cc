@@ -9,7 +9,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
-#include "transaction/transaction_locks.h"
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {

@@ -5,7 +5,7 @@
 
 #include "sql/executor/plan_instance.h"
 #include "sql/table/row_codec.h"
-#include "transaction/transaction_locks.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {

@@ -7,7 +7,7 @@
 #include "sql/executor/explain.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/table/row_writer.h"
-#include "transaction/transaction_locks.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {

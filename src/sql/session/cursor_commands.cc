@@ -31,7 +31,7 @@ Portal& resolve_cursor(SessionState& session, std::string_view name) {
 
 void open_execution(SessionState& session, Portal& cursor) {
   cursor.has_failed = true;
-  session.transaction.open_snapshot({.is_for_write = cursor.statement->is_writing});
+  session.transaction.open_attempt({.is_for_write = cursor.statement->is_writing});
   session.transaction.has_used_snapshot = true;
   session.environment.revalidate_statement(cursor.statement);
   cursor.execution.emplace(cursor.statement->plan, cursor.parameters,
@@ -146,7 +146,7 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
   if (!cursor.is_started) {
     open_execution(session, cursor);
   } else if (cursor.execution) {
-    session.transaction.open_snapshot({});
+    session.transaction.open_attempt({});
   }
   StatementContext& context = session.environment.get_context();
   const std::shared_ptr<const Plan> plan = find_cursor_plan(cursor);

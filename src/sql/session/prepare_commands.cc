@@ -35,7 +35,7 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
   query.node = command.query;
   const std::string text = get_prepared_text(std::string(parsed.text));
   StatementPointer statement;
-  run_with_catalog(session, {.is_fresh = environment.get_settings().is_linearizable}, [&] {
+  run_with_catalog(session, {.is_linearizable = environment.get_settings().is_linearizable}, [&] {
     std::vector<Type> type_hints;
     for (const Node* type_name : QUORATE_NODES(command, argtypes)) {
       type_hints.push_back(

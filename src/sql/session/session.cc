@@ -116,12 +116,12 @@ void Session::State::forbid_rerun() {
 
 // A restart costs the same barrier as a confirmation, and cannot fail on rows that keep changing.
 void Session::State::begin_irreversible_effect() {
-  Transaction& snapshot = *environment.get_context().transaction;
+  Transaction& attempt = *environment.get_context().transaction;
   if (!restart_point.is_attempt_linearizable()) {
     if (restart_point.can_restart()) {
-      throw ConflictError({}, {}, snapshot.get_snapshot_sequence_number());
+      throw ConflictError({}, {}, attempt.get_snapshot_sequence_number());
     }
-    snapshot.confirm_reads();
+    attempt.confirm_reads();
   }
   forbid_rerun();
 }
@@ -178,16 +178,17 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
     }
     check_block_state(session, *prepared.statement);
     if (prepared.statement->needs_plan() && (!name.empty() || !prepared.statement->plan)) {
-      run_with_catalog(session,
-                       {.is_for_write = prepared.statement->is_writing,
-                        .is_fresh = !name.empty() && environment.get_settings().is_linearizable},
-                       [&] {
-                         if (name.empty()) {
-                           environment.plan_statement(prepared.statement);
-                         } else {
-                           environment.plan_named_statement(prepared.statement);
-                         }
-                       });
+      run_with_catalog(
+          session,
+          {.is_for_write = prepared.statement->is_writing,
+           .is_linearizable = !name.empty() && environment.get_settings().is_linearizable},
+          [&] {
+            if (name.empty()) {
+              environment.plan_statement(prepared.statement);
+            } else {
+              environment.plan_named_statement(prepared.statement);
+            }
+          });
     }
   } catch (...) {
     if (name.empty()) {
@@ -201,8 +202,7 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
   session.prepared_statements.check_new_statement(name, text);
   session.replace_prepared_statement(name, std::move(prepared));
   const auto& statements = session.prepared_statements.get_statements();
-  // The table's control bytes precede its first entry.
-  statement_table_ = reinterpret_cast<const char*>(&*statements.begin()) - cache_line_size;
+  statement_table_ = &*statements.begin();
   statement_table_size_ =
       std::min(statements.capacity() * sizeof(*statements.begin()), max_prefetched_size);
   session.monitor.end_work();
@@ -309,12 +309,12 @@ void Session::report_current_exception() {
   const SqlError error = convert_current_exception(session.environment.get_catalog());
   if (session.transaction.is_in_block()) {
     const bool ends_snapshot =
-        session.transaction.find_snapshot() != nullptr && is_current_exception_transaction_error();
+        session.transaction.find_attempt() != nullptr && is_current_exception_transaction_error();
     session.portals.close_portals_if([ends_snapshot](const Portal& portal) {
       return portal.has_failed || (ends_snapshot && portal.execution);
     });
     if (ends_snapshot) {
-      session.transaction.invalidate_snapshot(std::current_exception());
+      session.transaction.invalidate_attempt(std::current_exception());
     }
     session.transaction.fail_block();
   } else {
@@ -355,7 +355,7 @@ bool Session::is_in_transaction() const {
 
 IdleTimeout Session::get_idle_timeout() const {
   const Settings& settings = state_->environment.get_settings();
-  if (state_->transaction.is_in_block() || state_->transaction.find_snapshot() != nullptr) {
+  if (state_->transaction.is_in_block() || state_->transaction.find_attempt() != nullptr) {
     return {settings.idle_in_transaction_timeout, SqlState::idle_in_transaction_session_timeout};
   }
   return {settings.idle_session_timeout, SqlState::idle_session_timeout};

@@ -28,7 +28,7 @@ void SessionTransaction::restore_checkpoint(const SessionCheckpoint& checkpoint)
 void SessionTransaction::fail_block() {
   status_ = TransactionStatus::failed;
   if (savepoints_.empty()) {
-    discard_snapshot();
+    discard_attempt();
   }
   if (initial_settings_) {
     environment_.use_settings(savepoints_.empty() ? initial_settings_
@@ -37,7 +37,7 @@ void SessionTransaction::fail_block() {
 }
 
 void SessionTransaction::finish_transaction(bool is_committed) {
-  discard_snapshot();
+  discard_attempt();
   if (initial_settings_) {
     environment_.use_settings(is_committed ? lasting_settings_ : initial_settings_);
     initial_settings_ = lasting_settings_ = nullptr;
@@ -45,7 +45,7 @@ void SessionTransaction::finish_transaction(bool is_committed) {
   if (savepoints_.capacity() > 0) {
     savepoints_ = std::vector<Savepoint>();
   }
-  snapshot_error_ = nullptr;
+  attempt_error_ = nullptr;
   rerun_barrier_.reset();
   status_ = TransactionStatus::idle;
   is_active_ = false;
@@ -55,12 +55,12 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
                                               std::optional<AttemptKind> attempt_kind) {
   const Settings& settings = environment_.get_settings();
   const bool is_serializable = settings.is_serializable_now();
-  request.is_fresh = request.is_fresh || rerun_barrier_;
+  request.is_linearizable = request.is_linearizable || rerun_barrier_;
   Transaction snapshot = environment_.get_engine().transaction_manager.begin(
       {.isolation_level = is_serializable ? IsolationLevel::serializable : IsolationLevel::snapshot,
-       .is_linearizable = request.is_fresh,
+       .is_linearizable = request.is_linearizable,
        .barrier_sequence_number = rerun_barrier_.value_or(SequenceNumber()),
-       .allows_stale_reads = settings.allows_stale_reads && !request.is_fresh,
+       .allows_stale_reads = settings.allows_stale_reads && !request.is_linearizable,
        .starts_with_write = request.is_for_write,
        .client = &client_,
        .session_locks = attempt_kind ? &locks_ : nullptr,
@@ -76,41 +76,41 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
   return snapshot;
 }
 
-void SessionTransaction::open_snapshot(SnapshotRequest request) {
-  if (snapshot_error_) {
-    std::rethrow_exception(snapshot_error_);
+void SessionTransaction::open_attempt(SnapshotRequest request) {
+  if (attempt_error_) {
+    std::rethrow_exception(attempt_error_);
   }
-  request.is_fresh =
-      request.is_fresh || rerun_barrier_ || environment_.get_settings().is_linearizable;
-  if (snapshot_ && request.is_fresh && !is_snapshot_fresh_) {
+  request.is_linearizable =
+      request.is_linearizable || rerun_barrier_ || environment_.get_settings().is_linearizable;
+  if (attempt_ && request.is_linearizable && !is_snapshot_linearizable_) {
     if (has_used_snapshot) {
       throw SqlError(SqlState::active_sql_transaction,
                      "quorate.read_consistency must be set before the transaction's first query");
     }
-    discard_snapshot();
+    discard_attempt();
   }
-  if (!snapshot_) {
+  if (!attempt_) {
     const bool may_client_retry =
         !is_read_only() &&
         (is_in_block() ||
          (request.is_for_write && !environment_.get_settings().retries_implicit_transactions));
-    snapshot_.emplace(take_snapshot(request, may_client_retry ? AttemptKind::client_retriable
-                                             : rerun_barrier_ ? AttemptKind::server_rerun
-                                                              : AttemptKind::first));
-    is_snapshot_fresh_ = request.is_fresh;
+    attempt_.emplace(take_snapshot(request, may_client_retry ? AttemptKind::client_retriable
+                                            : rerun_barrier_ ? AttemptKind::server_rerun
+                                                             : AttemptKind::first));
+    is_snapshot_linearizable_ = request.is_linearizable;
     has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
   }
   record_statement(request.is_for_write);
-  snapshot_->begin_command();
+  attempt_->begin_command();
   environment_.get_context().is_in_block = is_in_block();
   environment_.get_context().has_savepoints = has_savepoints();
-  environment_.get_context().is_snapshot_current = is_snapshot_fresh_ && !is_in_block();
+  environment_.get_context().is_snapshot_current = is_snapshot_linearizable_ && !is_in_block();
   environment_.get_context().is_read_only = is_read_only();
-  environment_.attach_transaction(*snapshot_);
+  environment_.attach_transaction(*attempt_);
 }
 
 void SessionTransaction::confirm_error(const SqlError& error) {
-  if (snapshot_ && (has_write_statement_ || snapshot_->requires_certification()) &&
+  if (attempt_ && (has_write_statement_ || attempt_->requires_certification()) &&
       may_depend_on_snapshot(error) && !std::exchange(is_error_confirmed_, true)) {
     environment_.get_context().has_unconfirmed_answer = true;
     confirm_answers();
@@ -119,17 +119,17 @@ void SessionTransaction::confirm_error(const SqlError& error) {
 
 void SessionTransaction::confirm_answers() {
   StatementContext& context = environment_.get_context();
-  if (snapshot_ && std::exchange(context.has_unconfirmed_answer, false) &&
+  if (attempt_ && std::exchange(context.has_unconfirmed_answer, false) &&
       !context.is_snapshot_current) {
-    snapshot_->confirm_reads();
+    attempt_->confirm_reads();
   }
 }
 
-std::optional<std::string> SessionTransaction::commit_snapshot(const CommitOptions& options) {
-  if (snapshot_error_) {
-    std::rethrow_exception(snapshot_error_);
+std::optional<std::string> SessionTransaction::commit_attempt(const CommitOptions& options) {
+  if (attempt_error_) {
+    std::rethrow_exception(attempt_error_);
   }
-  if (!snapshot_) {
+  if (!attempt_) {
     return std::nullopt;
   }
   try {
@@ -138,18 +138,18 @@ std::optional<std::string> SessionTransaction::commit_snapshot(const CommitOptio
     confirm_error(error);
     throw;
   }
-  CommitResult result = snapshot_->commit(options);
+  CommitResult result = attempt_->commit(options);
   environment_.detach_transaction();
-  snapshot_.reset();
+  attempt_.reset();
   has_used_snapshot = false;
   return std::move(result.replay_result);
 }
 
-void SessionTransaction::discard_snapshot() {
-  if (snapshot_) {
+void SessionTransaction::discard_attempt() {
+  if (attempt_) {
     environment_.get_schema().finish_rollback();
     environment_.detach_transaction();
-    snapshot_.reset();
+    attempt_.reset();
   }
   has_used_snapshot = false;
 }
@@ -158,14 +158,14 @@ void SessionTransaction::confirm_releases() {
   if (locks_.take_unconfirmed_release()) {
     environment_.get_engine().transaction_manager.wait_for_submissions();
   }
-  if (!snapshot_) {
+  if (!attempt_) {
     environment_.get_schema().run_cleanup_tasks();
   }
 }
 
-void SessionTransaction::invalidate_snapshot(std::exception_ptr error) {
-  discard_snapshot();
-  snapshot_error_ = std::move(error);
+void SessionTransaction::invalidate_attempt(std::exception_ptr error) {
+  discard_attempt();
+  attempt_error_ = std::move(error);
 }
 
 void SessionTransaction::create_savepoint(std::string_view name, std::uint64_t portal_count) {
@@ -175,8 +175,8 @@ void SessionTransaction::create_savepoint(std::string_view name, std::uint64_t p
   }
   savepoints_.push_back(
       {.name = std::string(name),
-       .write_position = snapshot_ ? snapshot_->create_savepoint() : WritePosition(),
-       .lock_position = snapshot_ ? snapshot_->get_locks().get_position() : 0,
+       .write_position = attempt_ ? attempt_->create_savepoint() : WritePosition(),
+       .lock_position = attempt_ ? attempt_->get_locks().get_position() : 0,
        .settings = environment_.share_settings(),
        .lasting_settings = lasting_settings_ ? lasting_settings_ : environment_.share_settings(),
        .portal_count = portal_count,
@@ -201,10 +201,10 @@ void SessionTransaction::release_savepoint(std::string_view name) {
 std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) {
   savepoints_.erase(find_savepoint(name) + 1, savepoints_.end());
   const Savepoint& savepoint = savepoints_.back();
-  if (snapshot_) {
-    snapshot_->roll_back_to(savepoint.write_position);
-    snapshot_->get_locks().release_locks_after(savepoint.lock_position);
-    environment_.attach_transaction(*snapshot_);
+  if (attempt_) {
+    attempt_->roll_back_to(savepoint.write_position);
+    attempt_->get_locks().release_locks_after(savepoint.lock_position);
+    environment_.attach_transaction(*attempt_);
   }
   if (initial_settings_) {
     environment_.use_settings(savepoint.settings);

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "sql/session/statement_environment.h"
-#include "transaction/transaction_locks.h"
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -18,8 +18,8 @@ inline constexpr std::size_t max_savepoint_count = 1'000'000;
 
 struct SnapshotRequest {
   bool is_for_write = false;
-  // Linearizable, whatever quorate.read_consistency says.
-  bool is_fresh = false;
+  // Whatever quorate.read_consistency says.
+  bool is_linearizable = false;
 };
 
 // What statements can change in a session, apart from its prepared statements and portals.
@@ -30,8 +30,9 @@ struct SessionCheckpoint {
   SessionVariables variables;
 };
 
-// A session's transaction as SQL sees it: its status, savepoints and transactional settings. The
-// snapshot is taken at the first statement that reads data. Not thread-safe.
+// A session's transaction as SQL sees it: its status, savepoints and transactional settings. Its
+// attempt is the Transaction that holds its snapshot and its writes, from the first statement that
+// reads data. Not thread-safe.
 class SessionTransaction {
  public:
   SessionTransaction(StatementEnvironment& environment, TransactionClient& client)
@@ -53,11 +54,11 @@ class SessionTransaction {
   void begin_block() { status_ = TransactionStatus::in_block; }
   // Until a rollback, the block accepts no further statement.
   void fail_block();
-  // Ends the transaction. With `is_committed`, commit_snapshot() has succeeded or had no work.
+  // Ends the transaction. With `is_committed`, commit_attempt() has succeeded or had no work.
   void finish_transaction(bool is_committed);
 
-  // Takes the snapshot if there is none, and prepares the environment for a statement.
-  void open_snapshot(SnapshotRequest request);
+  // Begins the attempt if there is none, and prepares the environment for a statement.
+  void open_attempt(SnapshotRequest request);
   // Returns a snapshot that is not the transaction's, for catalog look-ups.
   [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
                                           std::optional<AttemptKind> attempt_kind = std::nullopt);
@@ -71,14 +72,14 @@ class SessionTransaction {
   // an implicit transaction ahead of its commit.
   void confirm_error(const SqlError& error);
   void confirm_answers();
-  // Certifies and commits the writes. The snapshot is gone afterwards, also after an exception.
+  // Certifies and commits the writes. The attempt is gone afterwards, also after an exception.
   // Returns CommitResult::replay_result.
-  std::optional<std::string> commit_snapshot(const CommitOptions& options);
+  std::optional<std::string> commit_attempt(const CommitOptions& options);
   // Drops the snapshot and the writes.
-  void discard_snapshot();
-  // As discard_snapshot(), but every later use of the transaction's data throws `error`, even after
+  void discard_attempt();
+  // As discard_attempt(), but every later use of the transaction's data throws `error`, even after
   // a rollback to a savepoint.
-  void invalidate_snapshot(std::exception_ptr error);
+  void invalidate_attempt(std::exception_ptr error);
 
   // `portal_count` is the number of portals that the session has ever created.
   void create_savepoint(std::string_view name, std::uint64_t portal_count);
@@ -102,9 +103,11 @@ class SessionTransaction {
     return settings.is_read_only.value_or(settings.is_read_only_by_default);
   }
   [[nodiscard]] bool has_savepoints() const { return !savepoints_.empty(); }
-  // Null without a snapshot.
-  [[nodiscard]] Transaction* find_snapshot() { return snapshot_ ? &*snapshot_ : nullptr; }
-  [[nodiscard]] bool is_snapshot_fresh() const { return snapshot_ && is_snapshot_fresh_; }
+  // Null before the first query.
+  [[nodiscard]] Transaction* find_attempt() { return attempt_ ? &*attempt_ : nullptr; }
+  [[nodiscard]] bool is_snapshot_linearizable() const {
+    return attempt_ && is_snapshot_linearizable_;
+  }
 
   // Whether a statement has read or written through the snapshot.
   bool has_used_snapshot = false;
@@ -126,16 +129,16 @@ class SessionTransaction {
   TransactionClient& client_;
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_active_ = false;
-  bool is_snapshot_fresh_ = false;
-  // A write statement has been planned or run on snapshot_.
+  bool is_snapshot_linearizable_ = false;
+  // A write statement has been planned or run on attempt_.
   bool has_write_statement_ = false;
-  // No statement has used snapshot_ since the last confirm_error().
+  // No statement has used attempt_ since the last confirm_error().
   bool is_error_confirmed_ = false;
   // Set in a rerun. Zero until a barrier is known.
   std::optional<SequenceNumber> rerun_barrier_;
   SessionLocks locks_;
-  std::optional<Transaction> snapshot_;
-  std::exception_ptr snapshot_error_;
+  std::optional<Transaction> attempt_;
+  std::exception_ptr attempt_error_;
   // Both are null until the transaction changes a setting. The second applies after a commit.
   std::shared_ptr<const Settings> initial_settings_;
   std::shared_ptr<const Settings> lasting_settings_;

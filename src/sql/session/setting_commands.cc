@@ -64,7 +64,7 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
                        ? "transaction read-write mode must be set before any query"
                        : "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
   }
-  transaction.discard_snapshot();
+  transaction.discard_attempt();
 }
 
 std::string format_constant(const Node& node) {

@@ -80,7 +80,7 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
     if (statement->kind != StatementKind::query) {
       return nullptr;
     }
-    session.transaction.open_snapshot({.is_for_write = statement->is_writing});
+    session.transaction.open_attempt({.is_for_write = statement->is_writing});
     environment.plan_statement(statement);
     return reads_only_plain_tables(*statement->plan, environment.get_catalog()) ? statement
                                                                                 : nullptr;

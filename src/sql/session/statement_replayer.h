@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "sql/session/statement_environment.h"
-#include "transaction/replay_executor.h"
+#include "transaction/replay/replay_executor.h"
 
 namespace quorate::sql {
 

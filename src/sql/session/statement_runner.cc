@@ -115,7 +115,7 @@ void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_ro
   }
   session.forbid_rerun();
   if (portal.execution) {
-    session.transaction.open_snapshot({});
+    session.transaction.open_attempt({});
   }
   send_rows(session, portal, max_row_count);
 }
@@ -150,9 +150,9 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
 void run_with_catalog(SessionState& session, SnapshotRequest request,
                       absl::FunctionRef<void()> action) {
   StatementEnvironment& environment = session.environment;
-  if (Transaction* snapshot = session.transaction.find_snapshot()) {
+  if (Transaction* attempt = session.transaction.find_attempt()) {
     session.transaction.record_statement(request.is_for_write);
-    environment.attach_transaction(*snapshot);
+    environment.attach_transaction(*attempt);
     action();
     return;
   }
@@ -162,12 +162,12 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
     environment.attach_transaction(snapshot);
     action();
   } catch (const SqlError& error) {
-    if (request.is_fresh || !may_depend_on_snapshot(error)) {
+    if (request.is_linearizable || !may_depend_on_snapshot(error)) {
       throw;
     }
     try {
       snapshot = session.transaction.take_snapshot(
-          {.is_for_write = request.is_for_write, .is_fresh = true});
+          {.is_for_write = request.is_for_write, .is_linearizable = true});
     } catch (const TransactionError&) {
       if (request.is_for_write) {
         throw;
@@ -181,8 +181,9 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
 
 void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
   SessionTransaction& transaction = session.transaction;
-  transaction.open_snapshot({.is_for_write = is_for_write});
-  const bool can_replace = !transaction.has_used_snapshot && !transaction.is_snapshot_fresh();
+  transaction.open_attempt({.is_for_write = is_for_write});
+  const bool can_replace =
+      !transaction.has_used_snapshot && !transaction.is_snapshot_linearizable();
   const std::uint64_t output_position = session.channel.get_output_position();
   const std::uint32_t effect_count = session.irreversible_effect_count;
   const SessionCheckpoint checkpoint =
@@ -195,10 +196,10 @@ void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionR
         output_position < session.channel.get_flushed_position()) {
       throw;
     }
-    transaction.discard_snapshot();
+    transaction.discard_attempt();
     transaction.restore_checkpoint(checkpoint);
     try {
-      transaction.open_snapshot({.is_for_write = is_for_write, .is_fresh = true});
+      transaction.open_attempt({.is_for_write = is_for_write, .is_linearizable = true});
     } catch (const TransactionError&) {
       if (is_for_write) {
         throw;

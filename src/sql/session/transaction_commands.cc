@@ -71,13 +71,13 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
 
 void commit_transaction(SessionState& session) {
   try {
-    if (Transaction* snapshot = session.transaction.find_snapshot();
-        snapshot != nullptr && session.restart_point.is_attempt_linearizable()) {
-      snapshot->waive_certification();
+    if (Transaction* attempt = session.transaction.find_attempt();
+        attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
+      attempt->waive_certification();
     }
     if (const std::optional<std::string> replay_result =
-            session.transaction.commit_snapshot({choose_replay_policy(session), &session.replay_log,
-                                                 session.monitor.get_remaining_time()})) {
+            session.transaction.commit_attempt({choose_replay_policy(session), &session.replay_log,
+                                                session.monitor.get_remaining_time()})) {
       session.replay_log.replace_output(*replay_result);
     }
   } catch (...) {

@@ -81,8 +81,7 @@ std::shared_ptr<const CachedStatistics> StatisticsService::get_statistics(const 
   StatisticsPointer statistics = find_statistics(table);
   if (is_outdated(statistics.get(), table_size, current_time)) {
     // A transaction's own writes distort its sizes, and a forwarded one delays others.
-    const bool can_sample =
-        !context.transaction->has_writes() && !context.transaction->is_forwarded();
+    const bool can_sample = !context.transaction->has_writes() && !context.transaction->is_replay();
     if (can_sample && table_size <= max_tiny_table_size) {
       return replace_statistics(table, context, SampleQuality::thorough);
     }

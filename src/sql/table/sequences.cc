@@ -100,7 +100,7 @@ void commit_separately(TransactionManager& transaction_manager, const Relation& 
 }
 
 void require_local_execution(const StatementContext& context) {
-  if (context.transaction->is_forwarded()) {
+  if (context.transaction->is_replay()) {
     throw std::runtime_error("a forwarded request cannot wait for the commit of a sequence");
   }
 }

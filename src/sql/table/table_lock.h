@@ -3,7 +3,7 @@
 #include <string>
 
 #include "sql/table/row_codec.h"
-#include "transaction/transaction_locks.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 

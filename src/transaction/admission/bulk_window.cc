@@ -1,0 +1,43 @@
+#include "transaction/admission/bulk_window.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace quorate {
+namespace {
+
+// The round trip changes when the sequencer moves.
+constexpr Duration base_latency_period = std::chrono::seconds(60);
+// The greatest change of the window within one round trip, as a fraction of it.
+constexpr double gain = 0.25;
+
+}  // namespace
+
+void BulkWindow::record_outcome(std::size_t byte_count, std::size_t undecided_byte_count,
+                                Duration latency, MonotonicTime current_time) {
+  if (current_time - period_start_time_ >= base_latency_period) {
+    period_start_time_ = current_time;
+    min_latencies_ = {latency, min_latencies_[0]};
+  }
+  min_latencies_[0] = std::min(min_latencies_[0], latency);
+  *std::shift_left(recent_latencies_.begin(), recent_latencies_.end(), 1) = latency;
+  const Duration queue_delay = std::ranges::min(recent_latencies_) - get_base_latency();
+  // A window that is mostly unused has not shown that it can be larger.
+  const double max_change = 2 * undecided_byte_count >= get_size() ? 1 : 0;
+  const double change =
+      std::clamp(1 - to_seconds(queue_delay) / to_seconds(target_queue_delay), -1.0, max_change);
+  size_ = std::clamp<double>(size_ + gain * change * static_cast<double>(byte_count), min_size,
+                             max_size);
+}
+
+Duration BulkWindow::get_base_latency() const {
+  return std::max(std::ranges::min(min_latencies_), Duration(1));
+}
+
+double BulkWindow::get_bytes_per_second() const {
+  const Duration latency = get_base_latency();
+  return latency == Duration::max() ? std::numeric_limits<double>::max()
+                                    : size_ / to_seconds(latency);
+}
+
+}  // namespace quorate

@@ -1,0 +1,276 @@
+#include "transaction/commit/commit_protocol.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/assert.h"
+#include "transaction/commit/replay_request.h"
+#include "transaction/limits.h"
+
+namespace quorate {
+namespace {
+
+// A staged commit that the sequencer rejects this often for writes between its keys locks them.
+constexpr int max_staged_rejection_count = 3;
+constexpr std::size_t max_contended_key_count = 8;
+
+using Access = CommandTrace::Access;
+using AccessKind = CommandTrace::AccessKind;
+
+}  // namespace
+
+CommitProtocol::CommitProtocol(const Workspace& workspace, HotKeyTable& hot_keys,
+                               const CommitOptions& options,
+                               const std::optional<StagingOptions>& staging)
+    : workspace_(workspace),
+      hot_keys_(hot_keys),
+      options_(options),
+      valid_sequence_number_(workspace.snapshot->get_sequence_number()),
+      retained_sequence_number_(valid_sequence_number_),
+      staged_(staging ? std::make_unique<StagedCommit>(workspace, *staging) : nullptr) {
+  if (staging || !workspace.trace.is_enabled() ||
+      workspace.writes.get_encoded_size() > max_replay_size) {
+    options_.replay_policy = ReplayPolicy::never;
+  }
+}
+
+CommitProtocol::Action CommitProtocol::take_action() {
+  if (awaited_lock_) {
+    return *awaited_lock_;
+  }
+  if (phase_ == Phase::starting) {
+    phase_ = choose_first_phase();
+  }
+  if (phase_ == Phase::staging) {
+    if (SubmitFragments action = take_unsubmitted_fragments(); !fragments_.empty()) {
+      return action;
+    }
+    phase_ = Phase::submitting;
+  }
+  switch (phase_) {
+    case Phase::submitting: {
+      SubmitCommit action{staged_ ? staged_->make_write_set(valid_sequence_number_)
+                                  : workspace_.make_write_set(valid_sequence_number_)};
+      may_have_committed_ = true;
+      return action;
+    }
+    case Phase::revalidating:
+      return Revalidate{};
+    case Phase::locking:
+      return LockKeys{staged_->get_certified_keys()};
+    case Phase::replaying:
+      return SubmitReplay{encode_replay_request()};
+    case Phase::revalidating_retained:
+      return Revalidate{workspace_.encode_dependencies([this](CommandId command) {
+        return !std::ranges::binary_search(replayed_commands_, command);
+      })};
+    default:
+      return std::move(finish_);
+  }
+}
+
+void CommitProtocol::handle_outcome(Outcome outcome) {
+  if (std::exchange(awaited_lock_, std::nullopt)) {
+    return;
+  }
+  if (outcome.kind == OutcomeKind::locked) {
+    awaited_lock_ = {std::move(outcome.verdict.conflicting_key)};
+    outcome.kind = OutcomeKind::snapshot_too_old;
+  }
+  if (phase_ == Phase::staging || phase_ == Phase::submitting || phase_ == Phase::replaying) {
+    last_entry_ = std::max(last_entry_, outcome.sequence_number);
+  }
+  switch (phase_) {
+    case Phase::staging:
+      handle_fragment_outcome(outcome.kind);
+      break;
+    case Phase::submitting:
+      handle_commit_outcome(std::move(outcome));
+      break;
+    case Phase::revalidating:
+      if (outcome.kind == OutcomeKind::conflict) {
+        handle_conflict(std::move(outcome.verdict));
+      } else {
+        valid_sequence_number_ = outcome.sequence_number;
+        phase_ = std::exchange(is_lock_due_, false) ? Phase::locking : Phase::submitting;
+      }
+      break;
+    case Phase::locking:
+      phase_ = Phase::revalidating;
+      break;
+    case Phase::replaying:
+      handle_replay_outcome(std::move(outcome));
+      break;
+    case Phase::revalidating_retained:
+      if (outcome.kind == OutcomeKind::conflict) {
+        handle_retained_conflict(std::move(outcome.verdict));
+      } else {
+        retained_sequence_number_ = outcome.sequence_number;
+        phase_ = Phase::replaying;
+      }
+      break;
+    default:
+      QUORATE_ASSERT(false, "an outcome arrived in phase={}", static_cast<int>(phase_));
+  }
+}
+
+CommitProtocol::Phase CommitProtocol::choose_first_phase() {
+  if (staged_) {
+    return Phase::staging;
+  }
+  if (options_.replay_policy == ReplayPolicy::never) {
+    return Phase::submitting;
+  }
+  if (options_.replay_policy == ReplayPolicy::always) {
+    return select_commands(false) || select_commands(true) ? Phase::replaying : Phase::submitting;
+  }
+  const bool is_likely_to_lose = workspace_.trace.find_access([this](const Access& access) {
+    return access.kind != AccessKind::uncertified_read && is_contended(access);
+  });
+  return is_likely_to_lose && select_commands(false) ? Phase::replaying : Phase::submitting;
+}
+
+bool CommitProtocol::is_contended(const Access& access) const {
+  if (!last_conflict_.conflicting_key.empty() &&
+      access.keys.conflicts_with({.key = last_conflict_.conflicting_key})) {
+    return true;
+  }
+  const WallTime time = workspace_.snapshot->get_timestamp();
+  return access.kind == AccessKind::write
+             ? hot_keys_.renew_if_hot(access.keys.key, time)
+             : access.keys.kind == ReadKind::key && hot_keys_.is_hot(access.keys.key, time);
+}
+
+bool CommitProtocol::select_commands(bool includes_uncontended) {
+  CommandList commands = workspace_.trace.find_replayable_commands(
+      [&](const Access& access) { return includes_uncontended || is_contended(access); });
+  if (commands.size() <= replayed_commands_.size()) {
+    return false;
+  }
+  std::optional<std::string> encoded = options_.command_encoder->encode_commands(commands);
+  if (!encoded || encoded->size() > max_replay_size) {
+    return false;
+  }
+  replayed_commands_ = std::move(commands);
+  encoded_commands_ = *std::move(encoded);
+  return true;
+}
+
+std::string CommitProtocol::encode_replay_request() const {
+  ReplayRequest request{.timeout = std::min(options_.replay_timeout, max_replay_delay),
+                        .retained = make_retained_write_set(workspace_, replayed_commands_,
+                                                            retained_sequence_number_),
+                        .commands = encoded_commands_};
+  request.contended_keys.reserve(max_contended_key_count);
+  workspace_.trace.find_access([&](const Access& access) {
+    if (access.kind == AccessKind::write && is_contended(access)) {
+      request.contended_keys.push_back(access.keys.key);
+    }
+    return request.contended_keys.size() == max_contended_key_count;
+  });
+  return encode(request);
+}
+
+WriteSet CommitProtocol::make_fragment_write_set(std::string mutations) const {
+  return {begin_read_set({std::max({staged_->get_options().recent_sequence_number,
+                                    valid_sequence_number_, last_entry_})}),
+          std::move(mutations)};
+}
+
+CommitProtocol::SubmitFragments CommitProtocol::take_unsubmitted_fragments() {
+  while (fragments_.size() < staged_->get_options().max_undecided_write_set_count) {
+    std::string mutations = staged_->take_fragments();
+    if (mutations.empty()) {
+      break;
+    }
+    fragments_.push_back(std::move(mutations));
+  }
+  SubmitFragments action;
+  while (undecided_fragment_count_ < fragments_.size()) {
+    action.write_sets.push_back(make_fragment_write_set(fragments_[undecided_fragment_count_++]));
+  }
+  return action;
+}
+
+// Whether a fragment committed does not matter without the entry that names it.
+void CommitProtocol::handle_fragment_outcome(OutcomeKind kind) {
+  --undecided_fragment_count_;
+  std::ranges::rotate(fragments_, fragments_.begin() + 1);
+  if (kind == OutcomeKind::committed) {
+    fragments_.pop_back();
+  } else if (kind != OutcomeKind::snapshot_too_old) {
+    finish_commit({.kind = kind == OutcomeKind::unknown ? OutcomeKind::not_primary : kind});
+  }
+}
+
+void CommitProtocol::handle_commit_outcome(Outcome outcome) {
+  may_have_committed_ =
+      outcome.kind == OutcomeKind::committed || outcome.kind == OutcomeKind::unknown;
+  if (outcome.kind == OutcomeKind::snapshot_too_old) {
+    phase_ = Phase::revalidating;
+  } else if (outcome.kind != OutcomeKind::conflict) {
+    finish_commit(std::move(outcome));
+  } else if (!staged_) {
+    handle_conflict(std::move(outcome.verdict));
+  } else if (outcome.verdict.conflicting_key.empty()) {
+    staged_->throw_if_fragments_expire_first();
+    handle_conflict(std::move(outcome.verdict));
+  } else {
+    // The sequencer certified ranges that are wider than the keys.
+    is_lock_due_ = ++staged_rejection_count_ >= max_staged_rejection_count;
+    phase_ = Phase::revalidating;
+  }
+}
+
+// If the replay fails, the first execution may still be valid: a hot key need not have changed, and
+// a replay depends on more reads than the weaker isolation levels certify.
+void CommitProtocol::handle_replay_outcome(Outcome outcome) {
+  if (outcome.kind == OutcomeKind::conflict) {
+    handle_retained_conflict(std::move(outcome.verdict));
+  } else if (outcome.kind == OutcomeKind::snapshot_too_old) {
+    phase_ = Phase::revalidating_retained;
+  } else if (outcome.kind == OutcomeKind::declined) {
+    phase_ = Phase::revalidating;
+  } else {
+    finish_commit(std::move(outcome));
+    finish_.is_replayed = true;
+  }
+}
+
+void CommitProtocol::handle_conflict(Verdict verdict) {
+  record_conflict(std::move(verdict));
+  if (options_.replay_policy == ReplayPolicy::if_hot_or_conflicting && replayed_commands_.empty() &&
+      select_commands(false)) {
+    phase_ = Phase::replaying;
+  } else {
+    finish_commit({OutcomeKind::conflict, last_entry_, last_conflict_});
+  }
+}
+
+void CommitProtocol::handle_retained_conflict(Verdict verdict) {
+  record_conflict(std::move(verdict));
+  phase_ = is_row_key(last_conflict_.conflicting_key) && select_commands(true)
+               ? Phase::replaying
+               : Phase::revalidating;
+}
+
+void CommitProtocol::record_conflict(Verdict verdict) {
+  const WallTime time = workspace_.snapshot->get_timestamp();
+  was_conflicting_key_hot_ = hot_keys_.is_hot(verdict.conflicting_key, time);
+  hot_keys_.record_conflict(verdict.conflicting_key, time);
+  last_conflict_ = std::move(verdict);
+}
+
+void CommitProtocol::finish_commit(Outcome outcome) {
+  finish_.outcome = std::move(outcome);
+  phase_ = Phase::finished;
+}
+
+std::optional<WriteSet> CommitProtocol::make_fragment_cleanup() const {
+  if (!staged_ || may_have_committed_) {
+    return std::nullopt;
+  }
+  return make_fragment_write_set(staged_->encode_fragment_discard());
+}
+
+}  // namespace quorate

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "transaction/admission/admission_queue.h"
+#include "transaction/commit_channel.h"
+
+namespace quorate {
+
+// The undecided write-sets of one staged commit's fragments. Both methods wait, and throw the error
+// of an interrupted client. Not thread-safe.
+class FragmentPipeline {
+ public:
+  // `client` may be null.
+  FragmentPipeline(CommitChannel& channel, AdmissionQueue& admission, TransactionClient* client)
+      : channel_(channel), admission_(admission), client_(client) {}
+
+  // Returns once `write_set` is admitted.
+  void submit_fragments(WriteSet write_set);
+  // Precondition: fewer outcomes were returned than write-sets submitted.
+  [[nodiscard]] Outcome await_oldest_outcome();
+
+ private:
+  struct PendingOutcome;
+
+  CommitChannel& channel_;
+  AdmissionQueue& admission_;
+  TransactionClient* client_;
+  // Shared with the callbacks, which may outlive the pipeline.
+  std::deque<std::shared_ptr<PendingOutcome>> pending_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,58 @@
+#pragma once
+
+// A replay runs some commands of a transaction again, on the sequencer. The others are retained:
+// they keep their writes, and are certified from the origin's snapshot. See
+// docs/formats/forwarding.md and journal/replay.md.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replication/submission.h"
+#include "transaction/workspace/workspace.h"
+
+namespace quorate {
+
+struct ReplayRequest {
+  static constexpr std::uint8_t current_format_version = 3;
+
+  std::uint8_t format_version = current_format_version;
+  // Counted from the arrival at the sequencer.
+  Duration timeout{0};
+  // Keys that the commands will probably write. Replays that share one run one at a time.
+  std::vector<std::string_view> contended_keys;
+  // The dependencies and the writes of the retained commands.
+  WriteSet retained;
+  // From CommandEncoder, for ReplayExecutor.
+  std::string_view commands;
+
+  void serialize(auto& archive) {
+    archive(format_version);
+    if (format_version != current_format_version) {
+      throw DecodeError(fmt::format("replay request has format version {}", format_version));
+    }
+    archive(timeout, contended_keys, retained.read_set, retained.mutations, commands);
+  }
+};
+
+// Returns the write-set of all commands but `replayed_commands`. It claims that their dependencies
+// hold at `valid_sequence_number`.
+[[nodiscard]] WriteSet make_retained_write_set(const Workspace& workspace,
+                                               const CommandList& replayed_commands,
+                                               SequenceNumber valid_sequence_number);
+
+// Returns the reads of `replayed` with the mutations of both, or nullopt if either depends on a
+// write of the other: neither has seen the other's writes.
+[[nodiscard]] std::optional<WriteSet> combine_write_sets(WriteSet replayed,
+                                                         const WriteSet& retained);
+
+// Ends the request `id`, whose commands produced `replayed` and `result`: orders, rejects or
+// declines it. Returns false instead if the commands lost to a commit that was ordered while they
+// ran, and should run again.
+[[nodiscard]] bool try_finish_replay(OrderingService& service, SubmissionId id,
+                                     const ReplayRequest& request, WriteSet replayed,
+                                     std::string_view result);
+
+}  // namespace quorate

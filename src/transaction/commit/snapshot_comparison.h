@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "certification/commit_history.h"
+#include "storage/snapshot.h"
+#include "transaction/workspace/read_set.h"
+#include "transaction/workspace/write_buffer.h"
+
+namespace quorate {
+
+// The commits between two snapshots, as their row versions show them. Ignores expiry. Yields to
+// other fibers.
+class SnapshotComparison final : public CommitHistory {
+ public:
+  // The single keys that `ignored_entry` has put count as unchanged.
+  SnapshotComparison(const Snapshot& original, const Snapshot& later,
+                     SequenceNumber ignored_entry = {})
+      : original_(original), later_(later), ignored_entry_(ignored_entry) {}
+
+  std::optional<Verdict> find_conflict(const CertifiedRead& read) override;
+
+  // Throws ConflictError unless the transaction might as well have run on `later`.
+  void validate_transaction(const ReadSet& reads, const WriteBuffer& writes);
+  // The same for encoded reads.
+  void validate_reads(std::string_view reads) { throw_if_conflict(find_first_conflict(reads)); }
+  // The keys and rows compared so far.
+  [[nodiscard]] std::uint64_t get_compared_count() const { return compared_count_; }
+
+ private:
+  void throw_if_conflict(const std::optional<Verdict>& verdict) const;
+  [[nodiscard]] std::optional<Verdict> find_range_conflict(KeyRange range);
+  void validate_keys(std::span<const std::string_view> keys);
+  void validate_key_group(std::span<const std::string_view> keys);
+
+  const Snapshot& original_;
+  const Snapshot& later_;
+  SequenceNumber ignored_entry_;
+  std::uint64_t compared_count_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "certification/key_interval_set.h"
+#include "storage/staged_mutations.h"
+#include "transaction/limits.h"
+#include "transaction/workspace/workspace.h"
+
+namespace quorate {
+
+struct StagingOptions {
+  // Random.
+  std::uint64_t stage_id = 0;
+  // When the fragments expire. The commit is ordered before that, or not at all.
+  WallTime expiry;
+  // Any entry that the origin has applied. The sequencer rejects fragments that name an old one.
+  SequenceNumber recent_sequence_number;
+  StagedMutationsBuilder::Sizes sizes;
+  // Other commits queue behind one write-set of fragments, which this limits to two blocks.
+  std::size_t write_set_size = std::size_t{80} << 10U;
+  std::size_t max_undecided_write_set_count = 64;
+  // The limit on the ranges that cover the written keys.
+  std::size_t cover_size = max_read_set_size / 2;
+};
+
+// Turns a transaction's writes into fragments (storage/staged_mutations.h), and into the write-set
+// that names them. Reading the writes may block if they were spilled to files.
+class StagedCommit {
+ public:
+  // `workspace` must not change while this exists.
+  StagedCommit(const Workspace& workspace, const StagingOptions& options);
+
+  [[nodiscard]] const StagingOptions& get_options() const { return options_; }
+  // Returns the mutations that store the next fragments, or nothing after the last.
+  [[nodiscard]] std::string take_fragments();
+  // Returns a mutation that removes every fragment.
+  [[nodiscard]] std::string encode_fragment_discard() const;
+
+  // The following require that take_fragments() has returned nothing.
+
+  // The sequencer does not see the written keys, so the read-set covers them, by ranges if need be.
+  // Throws TransactionLimitError.
+  [[nodiscard]] WriteSet make_write_set(SequenceNumber valid_sequence_number) const;
+  // The keys whose update makes the sequencer reject the write-set.
+  [[nodiscard]] KeyIntervalSet get_certified_keys() const;
+  // Throws TransactionLimitError unless a certified row expires before the fragments.
+  void throw_if_fragments_expire_first() const;
+
+ private:
+  const Workspace& workspace_;
+  StagingOptions options_;
+  StagedMutationsBuilder builder_;
+  KeyIntervalSet written_keys_;
+  WriteIndex::Reader reader_;
+  bool has_read_all_writes_ = false;
+};
+
+}  // namespace quorate

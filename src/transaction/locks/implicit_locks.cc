@@ -1,0 +1,257 @@
+#include "transaction/locks/implicit_locks.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "transaction/snapshot_reads.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+// From this many aborts on, a retry locks the keys that it has lost on.
+constexpr int min_locking_abort_count = 2;
+// From this many on, it locks all that it has certified, before its first read.
+constexpr int min_covering_abort_count = 4;
+constexpr std::size_t min_large_key_count = 1024;
+// Every node's applier indexes the intervals of a request in one step.
+constexpr std::size_t max_cover_size = std::size_t{64} << 10U;
+// A client that pauses between statements delays other writers by at most this much.
+constexpr Duration max_client_lifetime = 10s;
+constexpr Duration max_rerun_lifetime = 60s;
+
+// Time for the grant to arrive, and for an attempt that is slower than the last one.
+Duration get_lifetime(Duration attempt_duration) {
+  return 100ms + 3 * attempt_duration;
+}
+
+bool overlaps_range(const ConflictHistory& history, KeyRange range) {
+  return std::ranges::any_of(history.intervals, [&](const KeyInterval& interval) {
+    return range.begin < interval.end &&
+           (interval.begin <= range.begin || interval.begin < range.end);
+  });
+}
+
+}  // namespace
+
+std::vector<KeyInterval> cover_rows(std::vector<KeyInterval> intervals) {
+  std::erase_if(intervals, [](const KeyInterval& interval) { return !is_row_key(interval.begin); });
+  return KeyIntervalSet(std::move(intervals), max_cover_size).get_intervals();
+}
+
+void ImplicitLocks::begin_attempt(AttemptKind kind) {
+  kind_ = kind;
+  start_time_ = SystemClock().get_monotonic_time();
+  SessionLocks* session = requester_.find_session();
+  if (session == nullptr) {
+    return;
+  }
+  if (kind == AttemptKind::server_rerun) {
+    write_turn_ = std::move(session->write_turn_);
+  } else {
+    session->write_turn_.reset();
+    session->blocked_commit_count_ = 0;
+  }
+  if (session->history_ && session->history_->is_expired(start_time_)) {
+    session->history_.reset();
+  }
+  const ConflictHistory* history = session->history_.get();
+  if (history == nullptr || kind == AttemptKind::first ||
+      (kind == AttemptKind::client_retriable && history->abort_count < min_covering_abort_count)) {
+    is_watching_reads_ = kind == AttemptKind::client_retriable;
+    return;
+  }
+  history_ = std::move(session->history_);
+  if (history_->is_large || history_->abort_count >= min_covering_abort_count) {
+    transaction_.services.conflict_histories.remove_history(*history_);
+    lock_history(AdvancePoint::between_commands);
+  }
+}
+
+void ImplicitLocks::adopt_matching_history(KeyRange range) {
+  SharedConflictHistories& shared_histories = transaction_.services.conflict_histories;
+  std::unique_ptr<ConflictHistory>& own_history = requester_.get_session().history_;
+  if (own_history && overlaps_range(*own_history, range)) {
+    history_ = std::move(own_history);
+    shared_histories.remove_history(*history_);
+  } else if (std::optional<ConflictHistory> shared = shared_histories.take_history(range.begin)) {
+    history_ = std::make_unique<ConflictHistory>(*std::move(shared));
+  } else {
+    return;
+  }
+  is_watching_reads_ = false;
+  // Behind a queue, an attempt without a lock cannot win.
+  const KeyInterval& last = history_->intervals.back();
+  if (history_->is_large || history_->abort_count >= min_locking_abort_count ||
+      transaction_.services.lock_client.is_blocked({last.begin, last.end}, LockMode::exclusive,
+                                                   requester_.get_owner())) {
+    lock_history(AdvancePoint::within_command);
+  }
+}
+
+void ImplicitLocks::lock_history(AdvancePoint point) {
+  const Duration max_lifetime =
+      kind_ == AttemptKind::server_rerun ? max_rerun_lifetime : max_client_lifetime;
+  if (history_->attempt_duration > max_lifetime) {
+    return;
+  }
+  lock_intervals(history_->intervals,
+                 std::min(get_lifetime(history_->attempt_duration), max_lifetime));
+  try {
+    std::ignore = transaction_.try_advance_snapshot(point);
+  } catch (const ConflictError&) {
+    // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
+    retry_lock_.reset();
+  }
+}
+
+void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime) {
+  if (intervals.empty() || !requester_.can_lock()) {
+    return;
+  }
+  ++transaction_.services.counters.implicit_lock_count;
+  std::unique_ptr<LockHandle> handle = requester_.submit_request(
+      {{.kind = LockKind::retry, .intervals = std::move(intervals), .lifetime = lifetime}});
+  if (requester_.wait_for_decision(*handle) == LockState::granted) {
+    retry_lock_ = std::move(handle);
+  }
+}
+
+// Usually the holder changes the key, and this transaction has lost anyway. So the first wait takes
+// no turn in the queue, which would cost everybody behind it a round trip.
+void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) {
+  const WriteBuffer& writes = transaction_.writes;
+  was_blocked_ = true;
+  write_turn_.reset();
+  const bool is_probe = requester_.get_session().blocked_commit_count_++ == 0;
+  const BufferedWrite* write = is_staged ? nullptr : writes.find(key, writes.get_position());
+  std::vector<KeyInterval> intervals;
+  if (!is_probe) {
+    intervals = cover_keys(/*includes_reads=*/false);
+  }
+  intervals.push_back(KeyInterval::from_read({.key = key}));
+  std::unique_ptr<LockHandle> handle = requester_.submit_request(
+      {{.kind = is_probe ? LockKind::probe : LockKind::write,
+        .mode = get_write_lock_mode(write != nullptr ? write->mutation.kind : MutationKind::put),
+        .intervals = std::move(intervals),
+        .lifetime = std::min(get_lifetime(get_attempt_duration()), max_client_lifetime)}});
+  const LockState state = requester_.wait_for_decision(*handle);
+  if (state == LockState::granted) {
+    write_turn_ = std::move(handle);
+  } else if (state != LockState::lost) {
+    throw_if_lock_failed(state);
+  }
+}
+
+std::vector<KeyInterval> ImplicitLocks::cover_keys(bool includes_reads) const {
+  KeyIntervalSet cover;
+  const WriteIndex& index = transaction_.writes.get_index();
+  const auto cover_writes = [&] {
+    for (WriteIndex::Reader reader = index.read_entries(); const auto entry = reader.read_next();) {
+      cover.append_key(entry->key, max_cover_size);
+    }
+  };
+  // Many writes may have been spilled to files.
+  if (index.estimate_key_count() >= min_large_key_count) {
+    run_on_reader_thread(cover_writes);
+  } else {
+    cover_writes();
+  }
+  std::vector<KeyInterval> intervals = cover.get_intervals();
+  if (includes_reads) {
+    transaction_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+      if (read.kind != ReadKind::existence) {
+        intervals.push_back(KeyInterval::from_read(read));
+      }
+    });
+  }
+  return cover_rows(std::move(intervals));
+}
+
+// A scanned range that contains the key, or else the key alone.
+KeyInterval ImplicitLocks::find_read_interval(std::string_view key) const {
+  std::optional<CertifiedRead> found;
+  for (const ReadSet* reads : {&transaction_.reads, &transaction_.query_reads}) {
+    reads->visit_recorded_reads([&](const CertifiedRead& read) {
+      if (!found && read.kind == ReadKind::range &&
+          KeyRange{read.key, read.range_end}.contains(key)) {
+        found = read;
+      }
+    });
+  }
+  return KeyInterval::from_read(found.value_or(CertifiedRead{.key = key}));
+}
+
+void ImplicitLocks::record_conflict(const ConflictError& conflict) {
+  SessionLocks* session = requester_.find_session();
+  const bool is_client_retriable = kind_ == AttemptKind::client_retriable;
+  // No lock prevents the expiry of a row, which has no key.
+  if (session == nullptr || conflict.key.empty() || conflict.key == lost_lock_key) {
+    return;
+  }
+  const bool is_large = transaction_.writes.get_index().estimate_key_count() >= min_large_key_count;
+  // Exclusive locks would turn the autocommit writers of a hot row into a queue that never ends.
+  if (was_blocked_ && !is_client_retriable && !is_large && !retry_lock_) {
+    session->write_turn_ = std::move(write_turn_);
+    session->history_ = std::move(history_);
+    return;
+  }
+  // After an attempt that has outlasted its lock, other writers get their turn.
+  if (!history_ || (retry_lock_ && !retry_lock_->is_granted())) {
+    history_ = std::make_unique<ConflictHistory>();
+  }
+  transaction_.record_cursor_ranges();
+  ConflictHistory& history = *history_;
+  if (++history.abort_count >= min_covering_abort_count || is_large) {
+    history.intervals = cover_keys(/*includes_reads=*/true);
+  }
+  KeyInterval interval = find_read_interval(conflict.key);
+  std::erase(history.intervals, interval);
+  history.intervals.push_back(std::move(interval));
+  history.is_large = is_large && is_row_key(conflict.key);
+  history.has_read_conflict = !transaction_.writes.contains_key(conflict.key);
+  history.attempt_duration = get_attempt_duration();
+  history.abort_time = SystemClock().get_monotonic_time();
+  history.owner_number = requester_.get_owner().number;
+  if (is_client_retriable) {
+    transaction_.services.conflict_histories.add_history(history);
+  }
+  session->history_ = std::move(history_);
+}
+
+void ImplicitLocks::finish_commit(bool has_claim) {
+  if (has_claim) {
+    for (LockHandle* handle : get_handles()) {
+      handle->mark_released();
+    }
+  }
+  if (kind_ == AttemptKind::client_retriable) {
+    requester_.get_session().history_.reset();
+  }
+}
+
+Duration ImplicitLocks::get_attempt_duration() const {
+  return SystemClock().get_monotonic_time() - start_time_ - requester_.get_wait_duration();
+}
+
+const ConflictHistory* ImplicitLocks::find_history() const {
+  return is_watching_reads_ ? requester_.get_session().history_.get() : history_.get();
+}
+
+bool ImplicitLocks::holds_key(std::string_view key) const {
+  return holds_intervals() && history_ && overlaps_range(*history_, {key, {}});
+}
+
+std::vector<LockHandle*> ImplicitLocks::get_handles() const {
+  std::vector<LockHandle*> handles;
+  for (LockHandle* handle : {retry_lock_.get(), write_turn_.get()}) {
+    if (handle != nullptr) {
+      handles.push_back(handle);
+    }
+  }
+  return handles;
+}
+
+}  // namespace quorate

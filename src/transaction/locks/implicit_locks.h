@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "transaction/errors.h"
+#include "transaction/locks/lock_requester.h"
+
+namespace quorate {
+
+// Few enough intervals for one request that contain the rows of `intervals`. Omits the catalog,
+// which many unrelated transactions read.
+[[nodiscard]] std::vector<KeyInterval> cover_rows(std::vector<KeyInterval> intervals);
+
+// The locks that give a transaction its turn without its asking: after it has lost repeatedly, and
+// when its commit meets another's lock. They expire, and no commit depends on them. Not
+// thread-safe.
+class ImplicitLocks {
+ public:
+  ImplicitLocks(RunningTransaction& transaction, LockRequester& requester)
+      : transaction_(transaction), requester_(requester) {}
+
+  // Before the first read. May wait, and advance the snapshot.
+  void begin_attempt(AttemptKind kind);
+  // Call before each read. A client's retry is recognized by its reading what the last attempt lost
+  // on, and may then wait and advance its snapshot. An empty `range.end` selects one key.
+  void observe_read(KeyRange range) {
+    if (is_watching_reads_) {
+      adopt_matching_history(range);
+    }
+  }
+  // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
+  void wait_for_writers_turn(std::string_view key, bool is_staged);
+  // Keeps other commits away from the intervals until this attempt ends. Waits.
+  void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime);
+
+  // Tells the next attempt what to lock.
+  void record_conflict(const ConflictError& conflict);
+  void finish_commit(bool has_claim);
+
+  // The history that this attempt continues, or that it may yet turn out to continue.
+  [[nodiscard]] const ConflictHistory* find_history() const;
+  [[nodiscard]] bool holds_key(std::string_view key) const;
+  [[nodiscard]] bool holds_intervals() const { return retry_lock_ && retry_lock_->is_granted(); }
+  [[nodiscard]] std::vector<LockHandle*> get_handles() const;
+
+ private:
+  // A bounded number of intervals that cover the written keys, and optionally the rows read.
+  [[nodiscard]] std::vector<KeyInterval> cover_keys(bool includes_reads) const;
+  void adopt_matching_history(KeyRange range);
+  void lock_history(AdvancePoint point);
+  [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
+  [[nodiscard]] Duration get_attempt_duration() const;
+
+  RunningTransaction& transaction_;
+  LockRequester& requester_;
+  AttemptKind kind_ = AttemptKind::first;
+  bool is_watching_reads_ = false;
+  bool was_blocked_ = false;
+  MonotonicTime start_time_;
+  std::unique_ptr<ConflictHistory> history_;
+  std::unique_ptr<LockHandle> retry_lock_;
+  std::unique_ptr<LockHandle> write_turn_;
+};
+
+}  // namespace quorate

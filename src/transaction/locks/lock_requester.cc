@@ -1,0 +1,53 @@
+#include "transaction/locks/lock_requester.h"
+
+#include <stdexcept>
+#include <utility>
+
+#include "transaction/errors.h"
+
+namespace quorate {
+
+SessionLocks& LockRequester::get_session() {
+  if (session_ == nullptr) {
+    own_session_ = std::make_unique<SessionLocks>();
+    session_ = own_session_.get();
+  }
+  return *session_;
+}
+
+LockId LockRequester::get_owner() {
+  LockId& owner = get_session().owner_;
+  if (owner == LockId{}) {
+    owner = transaction_.services.lock_client.create_owner();
+  }
+  return owner;
+}
+
+bool LockRequester::can_lock() const {
+  if (transaction_.is_replay) {
+    throw std::runtime_error("a replay cannot take a lock");
+  }
+  return transaction_.services.channel->get_cluster_version() >= ClusterVersion::v2;
+}
+
+std::unique_ptr<LockHandle> LockRequester::submit_request(LockAcquisition acquisition) {
+  TransactionClient* client = transaction_.client;
+  acquisition.request.owner_number = get_owner().number;
+  acquisition.request.process_id = client != nullptr ? client->get_process_id() : 0;
+  return std::make_unique<LockHandle>(transaction_.services.lock_client, std::move(acquisition),
+                                      client);
+}
+
+LockState LockRequester::wait_for_decision(LockHandle& handle) {
+  const MonotonicTime start_time = SystemClock().get_monotonic_time();
+  const LockState state = handle.wait_for_decision();
+  wait_duration_ += SystemClock().get_monotonic_time() - start_time;
+  transaction_.services.counters.deadlock_count += state == LockState::deadlocked ? 1 : 0;
+  if (state == LockState::lost &&
+      transaction_.services.channel->get_state() == NodeState::non_primary) {
+    throw NotPrimaryError();
+  }
+  return state;
+}
+
+}  // namespace quorate

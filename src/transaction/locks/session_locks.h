@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "transaction/conflict_history.h"
+#include "transaction/locks/lock_handle.h"
+
+namespace quorate {
+
+// What the locks of one session keep from one transaction to the next. Destruction releases them.
+// Not thread-safe.
+class SessionLocks {
+ public:
+  // Reverses one TransactionLocks::lock_advisory_key() of the session's scope. Returns false if
+  // there is none.
+  bool unlock_advisory_key(const std::string& key, LockMode mode) {
+    const auto found = advisory_locks_.find({key, mode});
+    if (found == advisory_locks_.end()) {
+      return false;
+    }
+    if (--found->second.acquisition_count == 0) {
+      advisory_locks_.erase(found);
+      has_unconfirmed_release_ = true;
+    }
+    return true;
+  }
+  void unlock_advisory_keys() {
+    has_unconfirmed_release_ |= !advisory_locks_.empty();
+    advisory_locks_.clear();
+  }
+  // Whether an explicit lock has been released since the last call, other than by a commit. Other
+  // nodes find it free once a barrier has been applied.
+  [[nodiscard]] bool take_unconfirmed_release() {
+    return std::exchange(has_unconfirmed_release_, false);
+  }
+
+ private:
+  friend class ImplicitLocks;
+  friend class LockRequester;
+  friend class TransactionLocks;
+
+  struct AdvisoryLock {
+    std::unique_ptr<LockHandle> handle;
+    std::size_t acquisition_count = 0;
+  };
+
+  // Assigned at the first request.
+  LockId owner_;
+  std::map<std::pair<std::string, LockMode>, AdvisoryLock> advisory_locks_;
+  bool has_unconfirmed_release_ = false;
+  // Null unless the last transaction that wrote has lost.
+  std::unique_ptr<ConflictHistory> history_;
+  // These pass from an attempt to its rerun by the server.
+  int blocked_commit_count_ = 0;
+  std::unique_ptr<LockHandle> write_turn_;
+};
+
+}  // namespace quorate

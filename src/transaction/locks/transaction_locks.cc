@@ -1,0 +1,315 @@
+#include "transaction/locks/transaction_locks.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace quorate {
+namespace {
+
+// The statement then gets ConflictError.
+constexpr int max_restart_count = 64;
+
+std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
+  std::vector<KeyInterval> intervals;
+  intervals.reserve(keys.size());
+  for (const std::string& key : keys) {
+    intervals.push_back(KeyInterval::from_read({.key = key}));
+  }
+  return intervals;
+}
+
+}  // namespace
+
+bool TransactionLocks::needs_claim() const {
+  const SessionLocks* session = requester_.find_session();
+  return !locks_.empty() || implicit_locks_.holds_intervals() ||
+         (session != nullptr && !session->advisory_locks_.empty());
+}
+
+std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acquisition) {
+  // A worker whose row has gone must not hold up the workers behind it while it waits for the next
+  // row. With several requests, the later ones are probably still to be used.
+  if (locks_.size() < 2 || std::next(locks_.rbegin())->first <= statement_position_) {
+    release_unused_locks();
+  }
+  std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
+  const LockState state = requester_.wait_for_decision(*handle);
+  throw_if_lock_failed(state);
+  if (state != LockState::granted) {
+    return nullptr;
+  }
+  transaction_.certifies_queries = true;
+  pending_advance_ = PendingAdvance::required;
+  return handle;
+}
+
+void TransactionLocks::add_lock(HeldLock lock) {
+  const std::uint64_t number = lock.handle->get_number();
+  HeldLock& added = locks_[number] = std::move(lock);
+  for (const std::string& key : added.keys) {
+    locks_by_key_.try_emplace({added.mode, key}, &added);
+  }
+}
+
+auto TransactionLocks::erase_lock(std::map<std::uint64_t, HeldLock>::iterator lock)
+    -> std::map<std::uint64_t, HeldLock>::iterator {
+  for (const std::string& key : lock->second.keys) {
+    const auto entry = locks_by_key_.find({lock->second.mode, key});
+    if (entry != locks_by_key_.end() && entry->second == &lock->second) {
+      locks_by_key_.erase(entry);
+    }
+  }
+  return locks_.erase(lock);
+}
+
+bool TransactionLocks::use_held_lock(std::string_view key, LockMode mode) {
+  const auto next = locks_by_key_.upper_bound({mode, key});
+  if (next == locks_by_key_.begin()) {
+    return false;
+  }
+  const auto& [start, lock] = *std::prev(next);
+  const bool is_held = start.first == mode && (start.second == key || key <= lock->last_key);
+  lock->is_used |= is_held;
+  return is_held;
+}
+
+void TransactionLocks::release_locks_after(std::uint64_t position) {
+  for (auto lock = locks_.upper_bound(position); lock != locks_.end(); lock = erase_lock(lock)) {
+    requester_.get_session().has_unconfirmed_release_ = true;
+  }
+}
+
+void TransactionLocks::release_unused_locks() {
+  if (restart_count_ == 0) {
+    return;
+  }
+  for (auto lock = locks_.upper_bound(statement_position_); lock != locks_.end();) {
+    lock = lock->second.is_used ? std::next(lock) : erase_lock(lock);
+  }
+}
+
+bool TransactionLocks::is_locked_by_other(std::string_view key, LockMode mode) {
+  return !locks_by_key_.contains({mode, key}) && !implicit_locks_.holds_key(key) &&
+         transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
+}
+
+bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
+  return !implicit_locks_.holds_key(key) &&
+         (implicit_locks_.find_history() != nullptr || is_locked_by_other(key, mode) ||
+          transaction_.services.hot_keys.renew_if_hot(key,
+                                                      transaction_.snapshot->get_timestamp()) ||
+          transaction_.has_row_changed(key));
+}
+
+bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mode,
+                                 LockWaitPolicy policy) {
+  HeldLock lock{.mode = mode};
+  std::ranges::copy_if(keys, std::back_inserter(lock.keys),
+                       [&](const std::string& key) { return !use_held_lock(key, mode); });
+  transaction_.certifies_queries |= !lock.keys.empty();
+  if (lock.keys.empty() || !requester_.can_lock()) {
+    return true;
+  }
+  const bool awaits_grant =
+      policy == LockWaitPolicy::no_wait || restart_count_ > 0 ||
+      std::ranges::any_of(lock.keys, [&](const auto& key) { return is_contended(key, mode); });
+  LockAcquisition acquisition{{.mode = mode, .intervals = make_intervals(lock.keys)}, policy};
+  if (locks_by_key_.size() >= max_locked_row_count) {
+    lock.last_key = std::ranges::max(lock.keys);
+    lock.keys = {std::ranges::min(lock.keys)};
+    acquisition.request.intervals = {KeyInterval::from_keys(lock.keys.front(), lock.last_key)};
+  }
+  lock.handle = awaits_grant ? acquire_lock(std::move(acquisition))
+                             : requester_.submit_request(std::move(acquisition));
+  if (!lock.handle) {
+    throw LockError("55P03", "could not obtain lock on row");
+  }
+  add_lock(std::move(lock));
+  if (transaction_.isolation_level != IsolationLevel::serializable) {
+    pending_advance_ = std::max(pending_advance_, PendingAdvance::optional);
+  }
+  return !awaits_grant || std::ranges::none_of(keys, [&](const std::string& key) {
+    return transaction_.has_row_changed(key);
+  });
+}
+
+std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::string> keys,
+                                                          std::size_t group_size,
+                                                          std::size_t max_group_count,
+                                                          LockMode mode) {
+  const std::size_t group_count = keys.size() / group_size;
+  std::vector<std::size_t> indexes;
+  if (!requester_.can_lock()) {
+    transaction_.certifies_queries = true;
+    indexes.resize(std::min(group_count, max_group_count));
+    std::iota(indexes.begin(), indexes.end(), 0);
+    return indexes;
+  }
+  if (locks_by_key_.size() > max_locked_row_count) {
+    throw LockError("54000",
+                    fmt::format("SKIP LOCKED cannot lock more than {} rows in one transaction",
+                                max_locked_row_count));
+  }
+  HeldLock lock{acquire_lock({{.mode = mode, .intervals = make_intervals(keys)},
+                              LockWaitPolicy::skip_locked,
+                              static_cast<std::uint32_t>(group_size),
+                              static_cast<std::uint32_t>(max_group_count),
+                              transaction_.snapshot->get_sequence_number()}),
+                mode};
+  if (!lock.handle) {
+    return indexes;
+  }
+  std::span selected(lock.handle->get_ticket().selected_intervals);
+  for (std::size_t index = 0; index < group_count && !selected.empty(); ++index) {
+    const auto group = keys.subspan(index * group_size, group_size);
+    if (!std::ranges::equal(group, selected.first(group_size), {}, {}, &KeyInterval::begin)) {
+      continue;
+    }
+    selected = selected.subspan(group_size);
+    if (std::ranges::none_of(group,
+                             [&](const auto& key) { return transaction_.has_row_changed(key); })) {
+      indexes.push_back(index);
+      lock.keys.insert(lock.keys.end(), group.begin(), group.end());
+    }
+  }
+  if (!indexes.empty()) {
+    add_lock(std::move(lock));
+  }
+  return indexes;
+}
+
+void TransactionLocks::lock_range(KeyRange range, LockMode mode, LockWaitPolicy policy) {
+  if (!requester_.can_lock()) {
+    transaction_.certifies_queries = true;
+    transaction_.reads.add({ReadKind::range, range.begin, range.end});
+    return;
+  }
+  std::unique_ptr<LockHandle> handle = acquire_lock(
+      {{.mode = mode, .intervals = {{std::string(range.begin), std::string(range.end)}}}, policy});
+  if (!handle) {
+    throw LockError("55P03", "could not obtain lock on relation");
+  }
+  add_lock({std::move(handle), mode});
+  advance_past_grants(AdvancePoint::within_command);
+}
+
+bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
+                                         LockWaitPolicy policy) {
+  if (!requester_.can_lock()) {
+    throw LockError("0A000", "advisory locks are not supported until every node has been upgraded");
+  }
+  auto& session_locks = requester_.get_session().advisory_locks_;
+  if (scope == AdvisoryScope::transaction ? !use_held_lock(key, mode)
+                                          : !session_locks.contains({key, mode})) {
+    std::unique_ptr<LockHandle> handle = acquire_lock(
+        {{.kind = LockKind::advisory, .mode = mode, .intervals = make_intervals({&key, 1})},
+         policy});
+    if (!handle) {
+      return false;
+    }
+    if (scope == AdvisoryScope::transaction) {
+      add_lock({std::move(handle), mode, {key}});
+    } else {
+      session_locks[{key, mode}].handle = std::move(handle);
+    }
+  }
+  if (scope == AdvisoryScope::session) {
+    ++session_locks[{key, mode}].acquisition_count;
+    // Another run of the statement would count again.
+    restart_count_ = max_restart_count;
+  }
+  return true;
+}
+
+// A lock that was not awaited lets the transaction continue on its snapshot if that cannot move.
+void TransactionLocks::advance_past_grants(AdvancePoint point) {
+  const bool are_all_granted = std::ranges::all_of(
+      locks_, [](const auto& entry) { return entry.second.handle->is_granted(); });
+  const bool is_required = pending_advance_ == PendingAdvance::required;
+  if (!are_all_granted && !is_required) {
+    return;
+  }
+  try {
+    if (transaction_.try_advance_snapshot(point)) {
+      transaction_.certifies_queries = !are_all_granted;
+      pending_advance_ = are_all_granted ? PendingAdvance::none : PendingAdvance::optional;
+    } else if (point == AdvancePoint::between_commands) {
+      transaction_.requires_certification = true;
+    }
+  } catch (const ConflictError& conflict) {
+    pending_advance_ = PendingAdvance::none;
+    if (is_required) {
+      ++transaction_.services.counters.conflict_count;
+      implicit_locks_.record_conflict(conflict);
+      throw;
+    }
+  }
+}
+
+void TransactionLocks::restart_statement() {
+  for (auto lock = locks_.upper_bound(statement_position_); lock != locks_.end(); ++lock) {
+    lock->second.is_used = false;
+  }
+  transaction_.writes.roll_back_to(transaction_.statement_start);
+  transaction_.reads.remove_statement_reads();
+  transaction_.query_reads.remove_statement_reads();
+  pending_advance_ = PendingAdvance::required;
+  advance_past_grants(AdvancePoint::within_command);
+  if (pending_advance_ == PendingAdvance::required || ++restart_count_ > max_restart_count) {
+    throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
+  }
+}
+
+bool TransactionLocks::try_refresh_snapshot() {
+  const ConflictHistory* history = implicit_locks_.find_history();
+  if (history == nullptr || !history->has_read_conflict ||
+      transaction_.isolation_level == IsolationLevel::serializable) {
+    return false;
+  }
+  std::ignore = transaction_.wait_for_barrier();
+  try {
+    return transaction_.try_advance_snapshot(AdvancePoint::within_command);
+  } catch (const ConflictError&) {
+    return false;
+  }
+}
+
+void TransactionLocks::attach_claim(std::string& read_set) {
+  if (!needs_claim() && implicit_locks_.get_handles().empty()) {
+    return;
+  }
+  LockClaim claim{requester_.get_owner()};
+  for (const auto& [number, lock] : locks_) {
+    claim.required_numbers.push_back(number);
+    lock.handle->stop_reporting_loss();
+  }
+  claim.released_numbers = claim.required_numbers;
+  for (const auto& [key, lock] : requester_.get_session().advisory_locks_) {
+    claim.required_numbers.push_back(lock.handle->get_number());
+  }
+  for (const auto& handle : implicit_locks_.get_handles()) {
+    claim.released_numbers.push_back(handle->get_number());
+  }
+  attach_lock_claim(read_set, claim);
+}
+
+void TransactionLocks::wait_for_grants() {
+  // A request that has failed makes every wait pointless.
+  for (const bool may_wait : {false, true}) {
+    for (const auto& [number, lock] : locks_) {
+      if (may_wait || lock.handle->get_ticket().state > LockState::granted) {
+        throw_if_lock_failed(requester_.wait_for_decision(*lock.handle));
+      }
+    }
+  }
+}
+
+void TransactionLocks::finish_commit(bool has_claim) {
+  for (auto lock = locks_.begin(); lock != locks_.end(); lock = erase_lock(lock)) {
+    lock->second.handle->mark_released();
+  }
+  implicit_locks_.finish_commit(has_claim);
+}
+
+}  // namespace quorate

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "transaction/locks/implicit_locks.h"
+
+namespace quorate {
+
+// The sequencer releases a transaction's locks in one step, which delays every commit.
+inline constexpr std::size_t max_locked_row_count = 16'384;
+
+enum class AdvisoryScope : std::uint8_t { transaction, session };
+
+// The locks that one transaction's statements ask for. Until the snapshot is known to include the
+// commits of all earlier holders, every read is certified. Methods that lock may wait, and throw
+// LockError, ConflictError or the client's interruption. Not thread-safe.
+class TransactionLocks {
+ public:
+  // `session` may be null.
+  TransactionLocks(RunningTransaction& transaction, SessionLocks* session)
+      : transaction_(transaction), requester_(transaction, session) {}
+  ~TransactionLocks() { release_locks_after(0); }
+  TransactionLocks(const TransactionLocks&) = delete;
+  TransactionLocks& operator=(const TransactionLocks&) = delete;
+
+  // Locks rows of one table that the statement has read. With `wait`, the grant is awaited only if
+  // a row is contended. Returns false if one has changed meanwhile: call restart_statement().
+  [[nodiscard]] bool lock_rows(std::span<const std::string> keys, LockMode mode,
+                               LockWaitPolicy policy);
+  // Each group_size keys are one candidate. Locks at most max_group_count of those that are free
+  // and unchanged, and returns their ascending indexes.
+  [[nodiscard]] std::vector<std::size_t> lock_free_rows(std::span<const std::string> keys,
+                                                        std::size_t group_size,
+                                                        std::size_t max_group_count, LockMode mode);
+  // Whether this node knows of another session's request that prevents the lock.
+  [[nodiscard]] bool is_locked_by_other(std::string_view key, LockMode mode);
+  // Always awaits the grant, and then advances the snapshot.
+  void lock_range(KeyRange range, LockMode mode, LockWaitPolicy policy);
+  // Returns false if the lock is unavailable under no_wait.
+  bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
+                         LockWaitPolicy policy);
+
+  // Undoes the reads and writes of the statement, which has no open cursor, and advances the
+  // snapshot. Its row locks end unless the next run asks for them again.
+  void restart_statement();
+  // Call when a restarted statement is complete.
+  void release_unused_locks();
+  // Advances the snapshot beyond every commit acknowledged so far, if an earlier attempt has lost
+  // on a read and the isolation level allows ReadIntent::search. Returns whether it has.
+  [[nodiscard]] bool try_refresh_snapshot();
+
+  // For savepoints.
+  [[nodiscard]] std::uint64_t get_position() const {
+    return locks_.empty() ? 0 : locks_.rbegin()->first;
+  }
+  void release_locks_after(std::uint64_t position);
+
+  // The rest is for this module.
+  [[nodiscard]] ImplicitLocks& get_implicit_locks() { return implicit_locks_; }
+  void begin_command() {
+    if (pending_advance_ != PendingAdvance::none) [[unlikely]] {
+      advance_past_grants(AdvancePoint::between_commands);
+    }
+  }
+  void begin_statement() {
+    statement_position_ = get_position();
+    restart_count_ = 0;
+  }
+  // Whether a commit depends on a lock, or could be blocked by one, of its own session.
+  [[nodiscard]] bool needs_claim() const;
+  // Names the locks in the read-set of a write-set that may commit the transaction.
+  void attach_claim(std::string& read_set);
+  // Throws unless every lock that was asked for is granted and still held.
+  void wait_for_grants();
+  void finish_commit(bool has_claim);
+
+ private:
+  enum class PendingAdvance : std::uint8_t { none, optional, required };
+  struct HeldLock {
+    std::unique_ptr<LockHandle> handle;
+    LockMode mode = LockMode::exclusive;
+    // Empty for a table. With `last_key`, the first key of a range of rows.
+    std::vector<std::string> keys;
+    std::string last_key;
+    bool is_used = true;
+  };
+
+  // Whether a request of this transaction covers the key. Marks that request as used.
+  [[nodiscard]] bool use_held_lock(std::string_view key, LockMode mode);
+  void add_lock(HeldLock lock);
+  std::map<std::uint64_t, HeldLock>::iterator erase_lock(
+      std::map<std::uint64_t, HeldLock>::iterator lock);
+  // Returns null if the lock is unavailable.
+  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition acquisition);
+  [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
+  void advance_past_grants(AdvancePoint point);
+
+  RunningTransaction& transaction_;
+  LockRequester requester_;
+  ImplicitLocks implicit_locks_{transaction_, requester_};
+  // By request number.
+  std::map<std::uint64_t, HeldLock> locks_;
+  absl::btree_map<std::pair<LockMode, std::string_view>, HeldLock*> locks_by_key_;
+  PendingAdvance pending_advance_ = PendingAdvance::none;
+  std::uint64_t statement_position_ = 0;
+  int restart_count_ = 0;
+};
+
+}  // namespace quorate

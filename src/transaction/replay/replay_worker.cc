@@ -1,0 +1,172 @@
+#include "transaction/replay/replay_worker.h"
+
+#include <algorithm>
+#include <ctime>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/fiber.h"
+#include "transaction/limits.h"
+
+namespace quorate {
+namespace {
+
+// An execution loses only to a write-set that is ordered while it runs.
+constexpr int max_execution_count = 8;
+// Each has a fiber and the executor's state.
+constexpr std::size_t max_running_count = 128;
+// The queue holds at most 16,384 requests and 64 MiB.
+constexpr std::size_t min_request_cost = 4096;
+constexpr std::size_t max_queued_cost = std::size_t{64} << 20U;
+// The storage applies a staged commit about a round trip after it is ordered.
+constexpr Duration storage_poll_interval = std::chrono::milliseconds(1);
+
+std::size_t get_cost(const ForwardedRequest& request) {
+  return std::max(request.payload.size(), min_request_cost);
+}
+
+std::chrono::nanoseconds get_thread_processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+ReplayWorker::ReplayWorker(TransactionServices& services)
+    : services_(services), overlay_(services.storage) {}
+
+void ReplayWorker::set_executor(ReplayExecutor* executor) {
+  executor_ = nullptr;
+  while (running_count_ > 0) {
+    sleep_for(storage_poll_interval);
+  }
+  executor_ = executor;
+}
+
+void ReplayWorker::stop_thread() {
+  set_executor(nullptr);
+  thread_.stop();
+}
+
+void ReplayWorker::enqueue_requests(std::shared_ptr<OrderingService> service,
+                                    std::vector<ForwardedRequest> requests) {
+  std::erase_if(requests, [&](const ForwardedRequest& request) {
+    if (queued_cost_ >= max_queued_cost) {
+      service->decline(request.id);
+      return true;
+    }
+    queued_cost_ += get_cost(request);
+    return false;
+  });
+  thread_.post([this, service = std::move(service), requests = std::move(requests),
+                arrival_time = SystemClock().get_monotonic_time()]() mutable {
+    for (ForwardedRequest& forwarded : requests) {
+      auto replay = std::make_unique<Replay>(Replay{service, std::move(forwarded)});
+      try {
+        replay->request = decode<ReplayRequest>(replay->forwarded.payload);
+        replay->deadline =
+            arrival_time + std::clamp(replay->request.timeout, Duration::zero(), max_replay_delay);
+      } catch (const DecodeError& error) {
+        // Its deadline has passed, so it is declined.
+        spdlog::debug("malformed replay request: error={:?}", error.what());
+      }
+      start_replay(std::move(replay));
+    }
+  });
+}
+
+void ReplayWorker::start_replay(std::unique_ptr<Replay> replay) {
+  if (Replay* predecessor = find_predecessor(*replay)) {
+    predecessor->followers.push_back(std::move(replay));
+  } else {
+    run_in_fiber(thread_,
+                 [this, replay = std::move(replay)]() mutable { run_replay(std::move(replay)); });
+  }
+}
+
+ReplayWorker::Replay* ReplayWorker::find_predecessor(const Replay& replay) const {
+  for (Replay* running : running_replays_) {
+    const std::vector<std::string_view>& keys = running->request.contended_keys;
+    if (std::ranges::find_first_of(keys, replay.request.contended_keys) != keys.end()) {
+      return running;
+    }
+  }
+  return running_replays_.size() < max_running_count ? nullptr : running_replays_.front();
+}
+
+void ReplayWorker::run_replay(std::unique_ptr<Replay> replay) {
+  running_replays_.push_back(replay.get());
+  timed_replay_ = nullptr;
+  ++running_count_;
+  bool is_finished = false;
+  try {
+    is_finished = execute_and_order(*replay);
+  } catch (const std::exception& error) {
+    spdlog::debug("replay declined: error={:?}", error.what());
+  }
+  --running_count_;
+  timed_replay_ = nullptr;
+  std::erase(running_replays_, replay.get());
+  if (!is_finished) {
+    ++services_.counters.declined_replay_count;
+    replay->service->decline(replay->forwarded.id);
+  }
+  queued_cost_ -= get_cost(replay->forwarded);
+  if (!replay->followers.empty()) {
+    thread_.post([this, followers = std::move(replay->followers)]() mutable {
+      for (std::unique_ptr<Replay>& follower : followers) {
+        start_replay(std::move(follower));
+      }
+    });
+  }
+}
+
+bool ReplayWorker::execute_and_order(Replay& replay) {
+  OrderingService& service = *replay.service;
+  for (int execution_count = 0; execution_count < max_execution_count;) {
+    ReplayExecutor* executor = executor_;
+    if (executor == nullptr || SystemClock().get_monotonic_time() >= replay.deadline) {
+      return false;
+    }
+    std::shared_ptr<const Snapshot> snapshot = overlay_.get_snapshot(service);
+    if (snapshot == nullptr) {
+      if (!service.is_active()) {
+        return false;
+      }
+      sleep_for(storage_poll_interval);
+      continue;
+    }
+    ++execution_count;
+    Transaction transaction(services_, std::move(snapshot), {.is_replay = true});
+    const std::optional<std::string> result = executor->execute_commands(
+        transaction, replay.request.commands, [&] { check_budget(replay); });
+    if (!result || result->size() > max_replay_size ||
+        transaction.get_written_byte_count() > max_replay_size) {
+      return false;
+    }
+    ++services_.counters.replay_count;
+    if (try_finish_replay(service, replay.forwarded.id, replay.request,
+                          transaction.make_write_set(), *result)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Reading the thread's clock is a system call, so only replays that get this far pay for it.
+void ReplayWorker::check_budget(Replay& replay) {
+  if (timed_replay_ == &replay) {
+    replay.processor_time += get_thread_processor_time() - last_processor_time_;
+  }
+  if (replay.processor_time > max_replay_processor_time ||
+      SystemClock().get_monotonic_time() >= replay.deadline) {
+    throw TransactionLimitError("the replay exceeds its processor time or its deadline");
+  }
+  check_time_slice();
+  timed_replay_ = &replay;
+  last_processor_time_ = get_thread_processor_time();
+}
+
+}  // namespace quorate

@@ -1,0 +1,158 @@
+#include "transaction/workspace/read_set.h"
+
+#include <vector>
+
+#include "storage/key_hash.h"
+#include "transaction/limits.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t initial_capacity = 256;
+// Below this size, a duplicate is found by a linear search.
+constexpr std::size_t linear_search_size = 512;
+// Above it, only recent duplicates are, such as the probes of a join to a small table.
+constexpr std::size_t recent_read_count = 4096;
+
+// Returns equivalent or wider reads of at most half of max_read_set_size.
+std::string compact_reads(std::string_view reads, const auto& is_redundant) {
+  std::vector<KeyInterval> observed;
+  std::vector<KeyInterval> referenced;
+  for (Decoder decoder(reads); !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder); !is_redundant(read)) {
+      (read.kind == ReadKind::existence ? referenced : observed)
+          .push_back(KeyInterval::from_read(read));
+    }
+  }
+  // A widened reference conflicts with updates too, so references may take most of the room.
+  std::string compacted;
+  KeyIntervalSet(std::move(referenced), 3 * max_read_set_size / 8)
+      .append_reads(compacted, ReadKind::existence);
+  KeyIntervalSet(std::move(observed), max_read_set_size / 2 - compacted.size())
+      .append_reads(compacted, ReadKind::key);
+  return compacted;
+}
+
+// No stored key is longer than max_key_size, so longer bounds are shortened without narrowing.
+CertifiedRead shorten_bounds(CertifiedRead read) {
+  read.key = read.key.substr(0, max_key_size + 1);
+  read.range_end = read.range_end.substr(0, max_key_size + 1);
+  return read;
+}
+
+}  // namespace
+
+std::uint32_t& ReadSet::locate_recent_read(std::string_view key) {
+  recent_read_offsets_.resize(recent_read_count);
+  return recent_read_offsets_[KeyHash(key).get_index(recent_read_count)];
+}
+
+void ReadSet::add(const CertifiedRead& read) {
+  if (read.kind == ReadKind::range && read.key >= read.range_end) {
+    return;
+  }
+  if (trace_ != nullptr) {
+    trace_->record_access(access_kind_, read);
+  }
+  if (reads_.empty()) {
+    reads_.reserve(initial_capacity);
+  }
+  if (reads_.size() < linear_search_size) {
+    for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+      if (decode_read(decoder) == read) {
+        return;
+      }
+    }
+  } else {
+    std::uint32_t& offset = locate_recent_read(read.key);
+    if (offset != 0) {
+      Decoder decoder(std::string_view(reads_).substr(offset));
+      if (decode_read(decoder) == read) {
+        return;
+      }
+    }
+    offset = static_cast<std::uint32_t>(reads_.size());
+  }
+  last_read_offset_ = reads_.size();
+  append_read(reads_, shorten_bounds(read));
+  if (reads_.size() > max_read_set_size) {
+    last_read_offset_ = statement_offset_ = std::string::npos;
+    recent_read_offsets_.clear();
+    reads_ = compact_reads(
+        reads_, [this](const CertifiedRead& earlier) { return is_covered_by_write(earlier); });
+  }
+}
+
+void ReadSet::add_all(const ReadSet& other) {
+  other.visit_recorded_reads([this](const CertifiedRead& read) { add(read); });
+  add_expiry(other.earliest_expiry_);
+}
+
+void ReadSet::append_untraced_reads(std::string& read_set) const {
+  for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder); !is_row_key(read.key)) {
+      append_read(read_set, read);
+    }
+  }
+}
+
+void ReadSet::drop_last_read(std::string_view key) {
+  if (last_read_offset_ == std::string::npos) {
+    return;
+  }
+  Decoder decoder(std::string_view(reads_).substr(last_read_offset_));
+  if (const CertifiedRead read = decode_read(decoder);
+      read.kind != ReadKind::range && read.key == key) {
+    if (!recent_read_offsets_.empty()) {
+      locate_recent_read(key) = 0;
+    }
+    reads_.resize(std::exchange(last_read_offset_, std::string::npos));
+    if (statement_offset_ != std::string::npos) {
+      statement_offset_ = std::min(statement_offset_, reads_.size());
+    }
+  }
+}
+
+void ReadSet::remove_key(std::string_view key) {
+  last_read_offset_ = statement_offset_ = std::string::npos;
+  recent_read_offsets_.clear();
+  const std::string reads = std::exchange(reads_, {});
+  for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
+    if (const CertifiedRead read = decode_read(decoder);
+        read.kind == ReadKind::range || read.key != key) {
+      append_read(reads_, read);
+    }
+  }
+}
+
+void ReadSet::remove_statement_reads() {
+  if (statement_offset_ == std::string::npos) {
+    return;
+  }
+  const std::string removed = reads_.substr(statement_offset_);
+  reads_.resize(statement_offset_);
+  last_read_offset_ = std::string::npos;
+  recent_read_offsets_.clear();
+  for (Decoder decoder{std::string_view(removed)}; !decoder.is_at_end();) {
+    // The readers of the catalog and of sequences remember what they have read.
+    if (const CertifiedRead read = decode_read(decoder); !is_row_key(read.key)) {
+      add(read);
+    }
+  }
+}
+
+std::string ReadSet::encode(SequenceNumber snapshot_sequence_number) const {
+  std::string read_set = begin_read_set({snapshot_sequence_number, earliest_expiry_});
+  const std::size_t header_size = read_set.size();
+  visit_reads([&](const CertifiedRead& read) {
+    append_read(read_set, read);
+    if (read_set.size() > 2 * max_read_set_size) {
+      read_set = read_set.substr(0, header_size) +
+                 compact_reads(std::string_view(read_set).substr(header_size),
+                               [](const CertifiedRead&) { return false; });
+    }
+  });
+  return read_set;
+}
+
+}  // namespace quorate

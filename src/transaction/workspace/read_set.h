@@ -1,0 +1,82 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "certification/write_set.h"
+#include "transaction/workspace/command_trace.h"
+#include "transaction/workspace/write_buffer.h"
+
+namespace quorate {
+
+// The reads that a transaction certifies, in bounded memory: past max_read_set_size, neighbouring
+// reads are merged into ranges, which can add conflicts but never hides one.
+class ReadSet {
+ public:
+  // Reads of keys in `writes` are dropped, because visit_reads() includes those keys.
+  // `trace`, unless it is null, is told of every read.
+  explicit ReadSet(const WriteBuffer& writes, CommandTrace* trace = nullptr,
+                   CommandTrace::AccessKind access_kind = CommandTrace::AccessKind::certified_read)
+      : writes_(writes), trace_(trace), access_kind_(access_kind) {}
+
+  void add(const CertifiedRead& read);
+  void add_all(const ReadSet& other);
+  // Call when `key` has been written, which covers its reads. Cheap, and keeps
+  // the checks of a bulk insert from filling the set.
+  void drop_last_read(std::string_view key);
+  // Has no effect on a read that has been merged into a range.
+  void remove_key(std::string_view key);
+  void begin_statement() { statement_offset_ = reads_.size(); }
+  // Forgets the rows read since begin_statement(), unless reads have been merged or removed since.
+  void remove_statement_reads();
+  void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
+  [[nodiscard]] WallTime get_earliest_expiry() const { return earliest_expiry_; }
+
+  // Calls `visit` with each read of a key that is not in the write buffer.
+  void visit_recorded_reads(const auto& visit) const {
+    for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+      if (const CertifiedRead read = decode_read(decoder); !is_covered_by_write(read)) {
+        visit(read);
+      }
+    }
+  }
+  // Calls `visit` with each read that no mutation covers.
+  void visit_reads(const auto& visit) const {
+    visit_recorded_reads(visit);
+    for (auto reader = writes_.get_index().read_entries(); const auto entry = reader.read_next();) {
+      if (entry->latest_write == nullptr) {
+        visit(CertifiedRead{.key = entry->key});
+      }
+    }
+  }
+  // Appends the reads that a CommandTrace leaves out.
+  void append_untraced_reads(std::string& read_set) const;
+  // The read-set part of a WriteSet.
+  [[nodiscard]] std::string encode(SequenceNumber snapshot_sequence_number) const;
+
+ private:
+  [[nodiscard]] bool is_covered_by_write(const CertifiedRead& read) const {
+    return read.kind != ReadKind::range && writes_.contains_key(read.key);
+  }
+
+  // The entry of recent_read_offsets_ for `key`.
+  [[nodiscard]] std::uint32_t& locate_recent_read(std::string_view key);
+
+  const WriteBuffer& writes_;
+  CommandTrace* trace_;
+  CommandTrace::AccessKind access_kind_;
+  std::string reads_;
+  // The offset in reads_ of the statement's first read, or npos if it is not known.
+  std::size_t statement_offset_ = 0;
+  // The offset of the last read in reads_, or npos if it is not known.
+  std::size_t last_read_offset_ = std::string::npos;
+  // By a hash of the key: the offset in reads_ of a read, or zero. Empty while reads_ is short.
+  std::vector<std::uint32_t> recent_read_offsets_;
+  WallTime earliest_expiry_ = no_expiry;
+};
+
+}  // namespace quorate

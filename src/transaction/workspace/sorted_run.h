@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "storage/key_hash.h"
+#include "transaction/workspace/buffered_write.h"
+#include "transaction/workspace/write_arena.h"
+
+namespace quorate {
+
+// Index entries in ascending key order, in mapped temporary files. Immutable and thread-safe.
+class SortedRun {
+ public:
+  // Copies the entries, with their keys and small mutations, until `read_next` returns nullopt.
+  // Blocks on `directory`, and needs about 10 MiB of memory for any number of entries.
+  SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_next,
+            const std::filesystem::path& directory);
+
+  [[nodiscard]] std::size_t get_entry_count() const { return entry_count_; }
+  [[nodiscard]] std::string_view get_key(std::size_t index) const {
+    return get_record(index).get_key();
+  }
+  [[nodiscard]] WriteIndexEntry get_entry(std::size_t index) const {
+    return get_record(index).to_entry();
+  }
+  // The index of the first entry whose key is not less than `key`.
+  [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
+  // Nullopt if `key` is absent, which usually takes one access to the files.
+  [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key, KeyHash hash) const;
+
+ private:
+  static constexpr std::size_t segment_entry_count = std::size_t{1} << 16U;
+
+  struct Record {
+    [[nodiscard]] std::string_view get_key() const { return {bytes + key_offset, key_size}; }
+    [[nodiscard]] WriteIndexEntry to_entry() const {
+      return {get_key(), latest_write, {bytes, mutation_size}, /*is_from_run=*/true};
+    }
+
+    // The encoded mutation, which contains the key, or only the key if mutation_size is 0.
+    const char* bytes;
+    const BufferedWrite* latest_write;
+    std::uint16_t key_offset;
+    std::uint16_t key_size;
+    std::uint16_t mutation_size;
+  };
+  struct Segment {
+    std::string last_key;
+    std::span<const Record> records;
+    std::span<const std::uint64_t> filter_words;
+
+    // The index of the first record whose key is not less than `key`.
+    [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
+  };
+
+  [[nodiscard]] const Record& get_record(std::size_t index) const {
+    return segments_[index / segment_entry_count].records[index % segment_entry_count];
+  }
+  [[nodiscard]] Record copy_entry(const WriteIndexEntry& entry, std::string& buffer);
+  void append_segment(std::span<const Record> records);
+  // The only segment that can hold `key`, or the end.
+  [[nodiscard]] std::vector<Segment>::const_iterator find_segment(std::string_view key) const;
+
+  WriteArena arena_{/*max_heap_size=*/0};
+  std::vector<Segment> segments_;
+  std::size_t entry_count_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,71 @@
+#include "transaction/workspace/write_arena.h"
+
+#include <algorithm>
+
+#include "transaction/errors.h"
+#include "transaction/snapshot_reads.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t region_size = std::size_t{4} << 20U;
+
+}  // namespace
+
+// Unmapping a gigabyte would hold up the thread's other fibers for a tenth of a second.
+WriteArena::~WriteArena() {
+  if (!regions_.empty()) {
+    post_to_reader_thread([regions = std::move(regions_)]() mutable { regions.clear(); });
+  }
+}
+
+void* WriteArena::do_allocate(std::size_t size, std::size_t alignment) {
+  requested_size_ += size;
+  if (requested_size_ <= max_heap_size_) [[likely]] {
+    return heap_.allocate(size, alignment);
+  }
+  std::size_t offset =
+      regions_.empty() ? 0 : (regions_.back().used_size + alignment - 1) & ~(alignment - 1);
+  if (regions_.empty() || offset + size > regions_.back().memory->get_size()) {
+    regions_.push_back(
+        {std::make_unique<MemoryRegion>(std::max(size, region_size), /*uses_huge_pages=*/false)});
+    offset = 0;
+  }
+  regions_.back().used_size = offset + size;
+  return regions_.back().memory->get_data() + offset;
+}
+
+std::string_view WriteArena::copy_bytes(std::string_view bytes) {
+  if (bytes.empty()) {
+    return {};
+  }
+  auto* copy = static_cast<char*>(allocate(bytes.size(), 1));
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
+}
+
+void WriteArena::spill_next_region(const std::filesystem::path& directory) {
+  Region& region = regions_[spilled_region_count_];
+  const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
+  if (absl::IsResourceExhausted(status)) {
+    throw DiskFullError(std::string(status.message()));
+  }
+  if (!status.ok()) {
+    throw StorageReadError(std::string(status.message()));
+  }
+  ++spilled_region_count_;
+}
+
+void WriteArena::spill_full_regions(const std::filesystem::path& directory) {
+  while (has_full_region()) {
+    spill_next_region(directory);
+  }
+}
+
+void WriteArena::spill_all_regions(const std::filesystem::path& directory) {
+  while (spilled_region_count_ < regions_.size()) {
+    spill_next_region(directory);
+  }
+}
+
+}  // namespace quorate

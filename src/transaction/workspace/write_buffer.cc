@@ -1,0 +1,189 @@
+#include "transaction/workspace/write_buffer.h"
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+#include "runtime/fiber.h"
+#include "transaction/errors.h"
+#include "transaction/limits.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t map_node_size = 64;
+
+std::size_t get_max_encoded_size(const Mutation& mutation) {
+  constexpr std::size_t max_tag_and_lengths_size = 8;
+  return max_tag_and_lengths_size + mutation.key.size() + mutation.value.size() +
+         (mutation.expiry != no_expiry ? sizeof(WallTime) : 0);
+}
+
+const BufferedWrite* find_version(const BufferedWrite* write, WritePosition position) {
+  while (write != nullptr && write->position >= position.write_count) {
+    write = write->previous_version;
+  }
+  return write;
+}
+
+class WriteIterator final : public RowIterator {
+ public:
+  WriteIterator(const WriteIndex& index, KeyRange range, ScanDirection direction,
+                WritePosition position)
+      : index_(index),
+        begin_(range.begin),
+        end_(range.end),
+        direction_(direction),
+        position_(position) {}
+
+  const StoredRow* read_next() override {
+    if (!reader_ || spill_count_ != index_.get_spill_count()) {
+      position_reader();
+    }
+    while (const std::optional<WriteIndexEntry> entry = reader_->read_next()) {
+      if (direction_ == ScanDirection::forward ? entry->key >= end_ : entry->key < begin_) {
+        break;
+      }
+      if (const BufferedWrite* write = find_version(entry->latest_write, position_)) {
+        row_ = make_uncommitted_row(*write);
+        return &row_;
+      }
+    }
+    return nullptr;
+  }
+  [[nodiscard]] absl::Status get_status() const override { return absl::OkStatus(); }
+
+ private:
+  // Continues after row_, if there is one.
+  void position_reader() {
+    if (!row_.key.empty() && direction_ == ScanDirection::forward) {
+      begin_.assign(row_.key).push_back('\0');
+    } else if (!row_.key.empty()) {
+      end_ = row_.key;
+    }
+    reader_ = index_.read_entries(direction_ == ScanDirection::forward ? begin_ : end_, direction_);
+    spill_count_ = index_.get_spill_count();
+  }
+
+  const WriteIndex& index_;
+  std::string begin_;
+  std::string end_;
+  ScanDirection direction_;
+  WritePosition position_;
+  std::optional<WriteIndex::Reader> reader_;
+  std::uint64_t spill_count_ = 0;
+  StoredRow row_;
+};
+
+}  // namespace
+
+StoredRow make_uncommitted_row(const BufferedWrite& write) {
+  const Mutation& mutation = write.mutation;
+  return {mutation.key, mutation.value,
+          mutation.kind == MutationKind::put ? RowVersion{uncommitted_version, mutation.expiry}
+                                             : RowVersion{}};
+}
+
+void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
+  std::size_t growth = get_max_encoded_size(write.mutation);
+  if (write.previous_version != nullptr) {
+    growth -= get_max_encoded_size(write.previous_version->mutation);
+  }
+  encoded_size_ += sign * growth;
+  catalog_write_count_ += write.mutation.key.starts_with(catalog_key_prefix) ? sign : 0;
+  discard_count_ += write.mutation.kind == MutationKind::discard_range ? sign : 0;
+}
+
+void WriteBuffer::add(Mutation mutation) {
+  if (!is_valid_key(mutation.key)) {
+    throw TransactionLimitError(fmt::format("key size {} is outside the range of 1 to {} bytes",
+                                            mutation.key.size(), max_key_size));
+  }
+  const std::size_t size = get_max_encoded_size(mutation);
+  if (encoded_size_ + size > max_mutations_size) {
+    throw TransactionLimitError(
+        fmt::format("transaction writes more than the limit of {} MiB", max_mutations_size >> 20U));
+  }
+  if (allocated_size_ + size > max_write_buffer_size) {
+    throw TransactionLimitError(
+        fmt::format("transaction's writes use more than the limit of {} MiB of memory",
+                    max_write_buffer_size >> 20U));
+  }
+  allocated_size_ += size + sizeof(BufferedWrite) + map_node_size;
+
+  mutation.key = arena_.copy_bytes(mutation.key);
+  mutation.value = arena_.copy_bytes(mutation.value);
+  auto* write = new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite))) BufferedWrite{
+      .mutation = mutation, .position = next_position_++, .previous_write = last_write_};
+  if (mutation.kind != MutationKind::discard_range) {
+    index_.insert_write(mutation.key, [&](const std::optional<WriteIndexEntry>& previous) {
+      write->previous_version = previous ? previous->latest_write : nullptr;
+      return write;
+    });
+  }
+  last_write_ = write;
+  count_write(*write, 1);
+}
+
+void WriteBuffer::roll_back_to(WritePosition position) {
+  for (; last_write_ != nullptr && last_write_->position >= position.write_count;
+       last_write_ = last_write_->previous_write) {
+    count_write(*last_write_, -1);
+    if (last_write_->mutation.kind != MutationKind::discard_range) {
+      index_.undo_write(*last_write_);
+    }
+  }
+}
+
+const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition position) const {
+  // A transaction's first statement reads none of its writes.
+  if (position.write_count == 0) {
+    return nullptr;
+  }
+  const std::optional<WriteIndexEntry> entry = index_.find_entry(key);
+  return entry ? find_version(entry->latest_write, position) : nullptr;
+}
+
+std::unique_ptr<RowIterator> WriteBuffer::scan(KeyRange range, ScanDirection direction,
+                                               WritePosition position) const {
+  return position.write_count > 0 && index_.contains_key_in(range)
+             ? std::make_unique<WriteIterator>(index_, range, direction, position)
+             : nullptr;
+}
+
+bool WriteBuffer::intersects(const KeyIntervalSet& keys) const {
+  if (index_.estimate_key_count() > keys.get_intervals().size()) {
+    return std::ranges::any_of(keys.get_intervals(), [&](const KeyInterval& interval) {
+      return index_.contains_key_in({interval.begin, interval.end});
+    });
+  }
+  for (WriteIndex::Reader reader = index_.read_entries(); const auto entry = reader.read_next();) {
+    if (keys.contains(entry->key)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void WriteBuffer::spill_to_files(const std::filesystem::path& directory,
+                                 std::size_t max_tree_size) {
+  arena_.spill_full_regions(directory);
+  if (index_.get_tree_memory_size() > max_tree_size) {
+    index_.spill_tree(directory, next_position_);
+  }
+}
+
+std::string WriteBuffer::encode_mutations() const {
+  std::string mutations;
+  mutations.reserve(encoded_size_);
+  for (WriteIndex::Reader reader = index_.read_entries(); const auto entry = reader.read_next();) {
+    if (entry->latest_write != nullptr) {
+      append_mutation(mutations, entry->get_mutation());
+    }
+    yield_if_time_slice_expired();
+  }
+  visit_discards([&](const Mutation& discard) { append_mutation(mutations, discard); });
+  return mutations;
+}
+
+}  // namespace quorate

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "certification/key_interval_set.h"
+#include "storage/snapshot.h"
+#include "transaction/options.h"
+#include "transaction/workspace/write_arena.h"
+#include "transaction/workspace/write_index.h"
+
+namespace quorate {
+
+// The sequence number of a transaction's own rows.
+inline constexpr SequenceNumber uncommitted_version{~std::uint64_t{0}};
+
+// The row as its own transaction sees it. A removal is a row that is not present.
+[[nodiscard]] StoredRow make_uncommitted_row(const BufferedWrite& write);
+
+// Every version that one transaction wrote.
+class WriteBuffer {
+ public:
+  // Copies the mutation's bytes. Throws TransactionLimitError.
+  void add(Mutation mutation);
+  void roll_back_to(WritePosition position);
+  [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
+
+  // Both see the writes before `position`. The iterator includes removals, as absent rows, and may
+  // be null if there are no writes in `range`.
+  [[nodiscard]] const BufferedWrite* find(std::string_view key, WritePosition position) const;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
+                                                  WritePosition position) const;
+
+  [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
+  [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
+  // Both include a key whose writes were all rolled back.
+  [[nodiscard]] bool intersects(const KeyIntervalSet& keys) const;
+  [[nodiscard]] bool contains_key(std::string_view key) const {
+    return index_.find_entry(key).has_value();
+  }
+  [[nodiscard]] const WriteIndex& get_index() const { return index_; }
+  // An upper bound on the size of encode_mutations().
+  [[nodiscard]] std::size_t get_encoded_size() const { return encoded_size_; }
+  // Before any spill.
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return arena_.get_requested_size() + index_.get_tree_memory_size();
+  }
+  [[nodiscard]] std::string encode_mutations() const;
+  // Calls `visit` with each discard_range mutation.
+  void visit_discards(const auto& visit) const {
+    const BufferedWrite* write = last_write_;
+    for (std::int64_t remaining_count = discard_count_; remaining_count > 0;
+         write = write->previous_write) {
+      if (write->mutation.kind == MutationKind::discard_range) {
+        visit(write->mutation);
+        --remaining_count;
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_spill_due(std::size_t max_tree_size) const {
+    return arena_.has_full_region() || index_.get_tree_memory_size() > max_tree_size;
+  }
+  // Blocks. Moves all but max_tree_size bytes and a few megabytes to files in `directory`. That
+  // invalidates readers of get_index(), but no write and no result of scan().
+  void spill_to_files(const std::filesystem::path& directory, std::size_t max_tree_size);
+
+ private:
+  void count_write(const BufferedWrite& write, int sign);
+
+  WriteIndex index_;
+  // Holds the writes and their bytes, and never changes them.
+  WriteArena arena_;
+  const BufferedWrite* last_write_ = nullptr;
+  std::uint32_t next_position_ = 0;
+  std::int64_t catalog_write_count_ = 0;
+  std::int64_t discard_count_ = 0;
+  std::size_t encoded_size_ = 0;
+  std::size_t allocated_size_ = 0;
+};
+
+}  // namespace quorate

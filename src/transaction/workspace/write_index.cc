@@ -1,0 +1,194 @@
+#include "transaction/workspace/write_index.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+// A run is merged once the newer ones together are this many times its size.
+constexpr std::size_t merge_size_ratio = 3;
+
+}  // namespace
+
+WriteIndex::TreeKey::TreeKey(std::string_view key) : bytes(key) {
+  key.copy(reinterpret_cast<char*>(head.data()), sizeof(head));
+  head = {__builtin_bswap64(head[0]), __builtin_bswap64(head[1])};
+}
+
+WriteIndex::Reader::Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
+                           std::size_t first_run_index)
+    : index_(&index), is_forward_(direction == ScanDirection::forward) {
+  move_to_node(bound.empty() ? index.tree_->begin() : index.tree_->lower_bound(TreeKey(bound)));
+  if (!is_forward_) {
+    advance_in_tree();
+  }
+  for (std::size_t run_index = index.runs_.size(); run_index > first_run_index; --run_index) {
+    const SortedRun& run = *index.runs_[run_index - 1];
+    run_positions_.push_back({&run, run.find_lower_bound(bound) - (is_forward_ ? 0 : 1)});
+  }
+}
+
+void WriteIndex::Reader::move_to_node(Tree::const_iterator node) {
+  node_ = node;
+  tree_size_ = index_->tree_->size();
+  node_key_ = node != index_->tree_->end() ? node->first.bytes : std::string_view();
+}
+
+void WriteIndex::Reader::advance_in_tree() {
+  const Tree& tree = *index_->tree_;
+  if (!is_forward_) {
+    move_to_node(node_ == tree.begin() ? tree.end() : std::prev(node_));
+    return;
+  }
+  move_to_node(std::next(node_));
+  // Keys and writes lie in the order in which they were made, so each may miss the cache.
+  if (--nodes_until_prefetch_ == 0) {
+    for (auto node = node_; node != tree.end() && nodes_until_prefetch_ < prefetch_group_size;
+         ++node, ++nodes_until_prefetch_) {
+      __builtin_prefetch(node->first.bytes.data());
+      __builtin_prefetch(node->second);
+    }
+  }
+}
+
+std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
+  std::optional<WriteIndexEntry> next;
+  if (!node_key_.empty()) {
+    if (tree_size_ != index_->tree_->size()) {
+      move_to_node(index_->tree_->find(TreeKey(node_key_)));
+    }
+    next = {node_key_, node_->second};
+  }
+  // Of equal keys, the newest is found first.
+  RunPosition* source = nullptr;
+  for (RunPosition& position : run_positions_) {
+    if (position.index >= position.run->get_entry_count()) {
+      continue;
+    }
+    const int order = next ? position.run->get_key(position.index).compare(next->key) : 0;
+    if (!next || (is_forward_ ? order < 0 : order > 0)) {
+      next = position.run->get_entry(position.index);
+      source = &position;
+    } else if (order == 0) {
+      // A newer entry hides it, whether or not that is the next one.
+      position.index += is_forward_ ? 1 : -1;
+    }
+  }
+  if (!next) {
+    return std::nullopt;
+  }
+  if (source != nullptr) {
+    source->index += is_forward_ ? 1 : -1;
+  } else {
+    advance_in_tree();
+  }
+  return index_->skip_undone_writes(*next);
+}
+
+WriteIndex::WriteIndex() {
+  create_tree();
+}
+
+void WriteIndex::create_tree() {
+  WriteArena& arena = arena_.emplace();
+  tree_ = new (arena.allocate(sizeof(Tree))) Tree(&arena);
+  last_node_ = tree_->end();
+}
+
+WriteIndex::Tree::iterator WriteIndex::seek_key(std::string_view key) const {
+  const TreeKey tree_key(key);
+  const bool is_unchanged =
+      (last_node_ == tree_->end() || !(last_node_->first < tree_key)) &&
+      (last_node_ == tree_->begin() || std::prev(last_node_)->first < tree_key);
+  if (!is_unchanged) {
+    last_node_ = tree_->lower_bound(tree_key);
+  }
+  return last_node_;
+}
+
+// The tree has its own copy of the key, so that a comparison never reads a spilled page.
+void WriteIndex::insert_node(Tree::iterator successor, std::string_view key,
+                             const BufferedWrite* write) {
+  last_node_ = std::next(tree_->insert(successor, {TreeKey(arena_->copy_bytes(key)), write}));
+}
+
+void WriteIndex::undo_write(const BufferedWrite& write) {
+  if (write.position >= spilled_write_count_) {
+    tree_->at(TreeKey(write.mutation.key)) = write.previous_version;
+    return;
+  }
+  while (!undone_ranges_.empty() && undone_ranges_.back().begin >= write.position) {
+    undone_ranges_.pop_back();
+  }
+  undone_ranges_.push_back({write.position, spilled_write_count_});
+}
+
+WriteIndexEntry WriteIndex::skip_undone_writes(WriteIndexEntry entry) const {
+  while (entry.latest_write != nullptr && !undone_ranges_.empty()) {
+    const std::uint32_t position = entry.latest_write->position;
+    const auto range = std::ranges::upper_bound(undone_ranges_, position, {}, &PositionRange::end);
+    if (range == undone_ranges_.end() || position < range->begin) {
+      break;
+    }
+    entry = {entry.key, entry.latest_write->previous_version};
+  }
+  return entry;
+}
+
+std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) const {
+  if (runs_.empty()) [[likely]] {
+    return std::nullopt;
+  }
+  const KeyHash hash(key);
+  for (std::size_t run_index = runs_.size(); run_index > 0; --run_index) {
+    if (const auto entry = runs_[run_index - 1]->find_entry(key, hash)) {
+      return skip_undone_writes(*entry);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<WriteIndexEntry> WriteIndex::find_entry(std::string_view key) const {
+  const auto node = seek_key(key);
+  return node != tree_->end() && node->first.bytes == key
+             ? skip_undone_writes({node->first.bytes, node->second})
+             : find_in_runs(key);
+}
+
+bool WriteIndex::contains_key_in(KeyRange range) const {
+  const auto node = tree_->lower_bound(TreeKey(range.begin));
+  return (node != tree_->end() && node->first.bytes < range.end) ||
+         std::ranges::any_of(runs_, [&](const auto& run) {
+           const std::size_t index = run->find_lower_bound(range.begin);
+           return index < run->get_entry_count() && run->get_key(index) < range.end;
+         });
+}
+
+std::size_t WriteIndex::estimate_key_count() const {
+  std::size_t key_count = tree_->size();
+  for (const auto& run : runs_) {
+    key_count += run->get_entry_count();
+  }
+  return key_count;
+}
+
+void WriteIndex::spill_tree(const std::filesystem::path& directory, std::uint32_t write_count) {
+  std::size_t first_merged_index = runs_.size();
+  std::size_t newer_entry_count = tree_->size();
+  for (std::size_t run_index = runs_.size(); run_index > 0; --run_index) {
+    const std::size_t entry_count = runs_[run_index - 1]->get_entry_count();
+    if (merge_size_ratio * entry_count <= newer_entry_count) {
+      first_merged_index = run_index - 1;
+    }
+    newer_entry_count += entry_count;
+  }
+  Reader reader(*this, {}, ScanDirection::forward, first_merged_index);
+  auto run = std::make_unique<const SortedRun>([&] { return reader.read_next(); }, directory);
+  runs_.resize(first_merged_index + 1);
+  runs_.back() = std::move(run);
+  create_tree();
+  spilled_write_count_ = write_count;
+  ++spill_count_;
+}
+
+}  // namespace quorate

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <memory_resource>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "storage/snapshot.h"
+#include "transaction/workspace/buffered_write.h"
+#include "transaction/workspace/sorted_run.h"
+#include "transaction/workspace/write_arena.h"
+
+namespace quorate {
+
+// The latest write of each key of one transaction, in key order: a tree in memory, over the sorted
+// runs that spill_tree() has written. See journal/large-transactions.md. Not thread-safe.
+class WriteIndex {
+  // Holds the first bytes itself, so that most comparisons stay within a node of the tree.
+  struct TreeKey {
+    explicit TreeKey(std::string_view key);
+    bool operator<(const TreeKey& other) const {
+      if (head[0] != other.head[0]) {
+        return head[0] < other.head[0];
+      }
+      return head[1] != other.head[1] ? head[1] < other.head[1] : is_key_less(bytes, other.bytes);
+    }
+
+    // Big-endian, and padded with zeros.
+    std::array<std::uint64_t, 2> head{};
+    std::string_view bytes;
+  };
+  using Tree = absl::btree_map<
+      TreeKey, const BufferedWrite*, std::less<>,
+      std::pmr::polymorphic_allocator<std::pair<const TreeKey, const BufferedWrite*>>>;
+
+ public:
+  // It and the keys that it returns are valid until the next spill_tree(). It may or may not see
+  // writes that are added after its creation.
+  class Reader {
+   public:
+    // Nullopt at the end.
+    [[nodiscard]] std::optional<WriteIndexEntry> read_next();
+
+   private:
+    friend class WriteIndex;
+
+    static constexpr std::size_t prefetch_group_size = 32;
+
+    struct RunPosition {
+      const SortedRun* run;
+      // Not below the run's entry count once it is exhausted, in either direction.
+      std::size_t index;
+    };
+
+    Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
+           std::size_t first_run_index);
+    void move_to_node(Tree::const_iterator node);
+    void advance_in_tree();
+
+    const WriteIndex* index_;
+    bool is_forward_;
+    // The next unread node, or the tree's end.
+    Tree::const_iterator node_;
+    // An insertion invalidates node_. The tree's size reveals that, and the key, which is empty at
+    // the end, finds the node again.
+    std::size_t tree_size_ = 0;
+    std::string_view node_key_;
+    std::size_t nodes_until_prefetch_ = prefetch_group_size;
+    // Newest first.
+    std::vector<RunPosition> run_positions_;
+  };
+
+  WriteIndex();
+
+  // Makes the result of `create_write` the latest write of `key`, which is copied. `create_write`
+  // receives the key's entry so far, or nullopt.
+  void insert_write(std::string_view key, const auto& create_write) {
+    const auto node = seek_key(key);
+    if (node != tree_->end() && node->first.bytes == key) {
+      node->second = create_write(skip_undone_writes({key, node->second}));
+    } else {
+      insert_node(node, key, create_write(find_in_runs(key)));
+    }
+  }
+  // Precondition: all later writes have been undone.
+  void undo_write(const BufferedWrite& write);
+
+  [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key) const;
+  // Forward from the first key that is not less than `bound`, or in reverse from the last that is.
+  [[nodiscard]] Reader read_entries(std::string_view bound = {},
+                                    ScanDirection direction = ScanDirection::forward) const {
+    return {*this, bound, direction, 0};
+  }
+  [[nodiscard]] bool contains_key_in(KeyRange range) const;
+  // A key may be counted more than once after a spill.
+  [[nodiscard]] std::size_t estimate_key_count() const;
+
+  [[nodiscard]] std::size_t get_tree_memory_size() const { return arena_->get_requested_size(); }
+  // Blocks. Frees the tree's memory. `write_count` exceeds every position inserted so far, and no
+  // later one.
+  void spill_tree(const std::filesystem::path& directory, std::uint32_t write_count);
+  // Changes with each spill_tree().
+  [[nodiscard]] std::uint64_t get_spill_count() const { return spill_count_; }
+
+ private:
+  // The positions in [begin, end).
+  struct PositionRange {
+    std::uint32_t begin;
+    std::uint32_t end;
+  };
+
+  void create_tree();
+  // The first node whose key is not less than `key`. Takes constant time after the same key or its
+  // predecessor.
+  [[nodiscard]] Tree::iterator seek_key(std::string_view key) const;
+  void insert_node(Tree::iterator successor, std::string_view key, const BufferedWrite* write);
+  [[nodiscard]] std::optional<WriteIndexEntry> find_in_runs(std::string_view key) const;
+  [[nodiscard]] WriteIndexEntry skip_undone_writes(WriteIndexEntry entry) const;
+
+  std::optional<WriteArena> arena_;
+  // Lives in arena_ and is never destroyed, which would visit every node.
+  Tree* tree_ = nullptr;
+  // The last result of seek_key(), or the successor of a node that was inserted since.
+  mutable Tree::iterator last_node_;
+  // Oldest first.
+  std::vector<std::unique_ptr<const SortedRun>> runs_;
+  // Runs cannot be changed, so their writes are undone by listing them here, in ascending order.
+  std::vector<PositionRange> undone_ranges_;
+  std::uint32_t spilled_write_count_ = 0;
+  std::uint64_t spill_count_ = 0;
+};
+
+}  // namespace quorate

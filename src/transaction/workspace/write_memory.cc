@@ -1,0 +1,51 @@
+#include "transaction/workspace/write_memory.h"
+
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "runtime/fiber.h"
+#include "transaction/errors.h"
+
+namespace quorate {
+
+WriteMemoryCharge::~WriteMemoryCharge() {
+  if (charged_size_ > 0 || is_exempt_) {
+    const std::scoped_lock lock(pool_.mutex);
+    pool_.used_size -= charged_size_;
+    pool_.has_exempt_transaction &= !is_exempt_;
+  }
+}
+
+bool WriteMemoryCharge::try_charge_pool(std::size_t size) {
+  const std::scoped_lock lock(pool_.mutex);
+  if (pool_.used_size - charged_size_ + size <= pool_.capacity) {
+    pool_.used_size += size - std::exchange(charged_size_, size);
+    return true;
+  }
+  is_exempt_ = !std::exchange(pool_.has_exempt_transaction, true);
+  if (is_exempt_) {
+    pool_.used_size -= std::exchange(charged_size_, 0);
+  }
+  return is_exempt_;
+}
+
+// The exempt transaction never waits here, so waiters cannot deadlock.
+void WriteMemoryCharge::charge_pool(std::size_t size, TransactionClient* client) {
+  constexpr Duration poll_interval = std::chrono::milliseconds(5);
+  constexpr Duration timeout = std::chrono::seconds(10);
+  for (Duration wait{0}; !try_charge_pool(size); wait += poll_interval) {
+    if (wait >= timeout || get_current_fiber() == nullptr) {
+      throw WriteMemoryError(
+          fmt::format("concurrent large transactions have used this node's {} MiB of memory for "
+                      "uncommitted writes; retry when they have ended, or raise memory_budget",
+                      pool_.capacity >> 20U));
+    }
+    if (client != nullptr && client->is_interrupted()) {
+      client->throw_interruption();
+    }
+    sleep_for(poll_interval);
+  }
+}
+
+}  // namespace quorate
