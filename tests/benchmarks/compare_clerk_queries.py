@@ -78,7 +78,7 @@ def main() -> None:
     with start_servers(shared_buffers="2GB") as servers:
         with ThreadPoolExecutor(len(servers)) as pool:
             list(pool.map(partial(load_data, arguments.parcel_count), servers))
-        for set_name in ("development",):
+        for set_name in ("development", "validation", "holdout"):
             print_comparison(servers, set_name, arguments)
 
 

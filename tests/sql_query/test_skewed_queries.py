@@ -25,6 +25,7 @@ CONDITIONS = [
     "X > {X}",
     "X <= {X}",
     "X <> {X}",
+    "X NOT IN ({X}, {X})",
     "X BETWEEN {X} AND {X}",
     "X IS NULL",
     "(X, t.id) > ({X}, {id})",

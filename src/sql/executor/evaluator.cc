@@ -294,6 +294,12 @@ Value evaluate_operation(const Expression& expression, Frame& frame) {
 bool test_condition(const Expression& condition, Frame& frame) {
   switch (condition.kind) {
     case ExpressionKind::comparison:
+      if (condition.arguments[0]->is_leaf() && condition.arguments[1]->is_leaf()) {
+        const Value& left = get_leaf_value(*condition.arguments[0], frame);
+        const Value& right = get_leaf_value(*condition.arguments[1], frame);
+        return !left.is_null() && !right.is_null() &&
+               test_comparison(condition.comparison, compare_values(left, right));
+      }
       return evaluate_comparison(condition, frame).value_or(false);
     case ExpressionKind::logical_and:
       return test_conditions(condition.arguments, frame);

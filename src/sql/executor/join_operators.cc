@@ -272,10 +272,8 @@ class LookupOperator final : public HashingOperator {
   static constexpr std::uint64_t min_selective_work = 50'000;
   static constexpr std::uint64_t min_expected_selective_work = 1500;
 
-  // In a block, a later write would certify the rows that the build reads.
   [[nodiscard]] bool expects_build() const {
-    const StatementContext& context = instance.get_context();
-    return lookup_.expects_build && (!context.is_in_block || context.is_read_only);
+    return lookup_.expects_build && instance.allows_extra_reads();
   }
   // The work that the build may do for each unit that direct probes have done.
   [[nodiscard]] std::uint64_t get_build_ratio() const { return expects_build() ? 16 : 1; }

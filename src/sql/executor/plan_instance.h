@@ -58,6 +58,11 @@ class PlanInstance {
   Operator& create_operator(const PlanNode& node);
   [[nodiscard]] const PlanBody& get_body() const { return body_; }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
+  // Whether the statement may read more rows than it needs, to be faster. A write, or a later
+  // statement of a block, would have them certified.
+  [[nodiscard]] bool allows_extra_reads() const {
+    return !is_writing_ && (!context_->is_in_block || context_->is_read_only);
+  }
   [[nodiscard]] StatementContext& get_context() const { return *context_; }
   [[nodiscard]] SubqueryRunner& get_subquery_runner(const Subquery& subquery) {
     return *subquery_runners_[subquery.index];

@@ -285,6 +285,7 @@ class IndexScanOperator final : public Operator {
     const auto make_bound = [](const KeyBound& bound, const Value& value) {
       return RangeBound{bound.expression != nullptr ? &value : nullptr, bound.is_inclusive};
     };
+    cursor_.allow_neighbouring_rows(instance.allows_extra_reads());
     cursor_.seek(*instance.get_context().transaction,
                  {.equal_prefix = key_values_,
                   .lower = make_bound(scan_.lower_bound, lower_bound_),
@@ -293,7 +294,8 @@ class IndexScanOperator final : public Operator {
                  scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward,
                  {.intent = get_read_intent()});
     is_key_unmatched_ = !key_values_.empty();
-    instance.storage_work += seek_work;
+    instance.storage_work +=
+        scan_.has_unique_key() ? seek_work : static_cast<std::uint64_t>(range_seek_cost);
     has_range_ = true;
   }
 

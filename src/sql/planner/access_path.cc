@@ -174,6 +174,7 @@ class AccessPathPlanner {
   // The entries in the scan's ranges, and the cost of reading them.
   Estimate estimate_entries(const ScanNode& scan) {
     const double seek_count = estimate_seek_count(scan);
+    const double cost_per_seek = scan.has_unique_key() ? seek_cost : range_seek_cost;
     Estimate estimate{.row_count = seek_count};
     if (!scan.has_unique_key()) {
       ExpressionList conditions = scan.index_conditions;
@@ -196,8 +197,9 @@ class AccessPathPlanner {
       estimate.cost = optimizer_.plan_subquery(*subquery)->estimate.get_total_cost();
     }
     estimate.startup_cost =
-        estimate.cost + seek_cost * (scan.merges_ranges ? seek_count : std::min(seek_count, 1.0));
-    estimate.cost += seek_count * seek_cost +
+        estimate.cost +
+        cost_per_seek * (scan.merges_ranges ? seek_count : std::min(seek_count, 1.0));
+    estimate.cost += seek_count * cost_per_seek +
                      estimate.row_count * (is_clustered(scan) ? 1 : secondary_entry_cost);
     return estimate;
   }
@@ -212,6 +214,22 @@ class AccessPathPlanner {
                scan_.table->indexes[0].keys,
                [](const ExpressionPtr& key) { return is_key_decodable(key->type); }) &&
            optimizer_.has_search_budget();
+  }
+
+  double estimate_leading_gap(const IndexMatch& match) {
+    const ScanNode& scan = match.scan;
+    const bool has_free_key = scan.key_prefix.size() < scan.index->keys.size();
+    const BoundIndex& index = has_free_key ? *scan.index : scan_.table->indexes[0];
+    const std::size_t position = has_free_key ? scan.key_prefix.size() : 0;
+    const KeyOrder order = index.index->keys[position].order;
+    OrderedSearch search{
+        {index.keys[position],
+         {order.is_descending != scan.is_backward, order.nulls_first != scan.is_backward}},
+        scan.index_conditions,
+        match.remaining_conditions};
+    std::ranges::copy(scan.index->predicate_conjuncts, std::back_inserter(search.range_conditions));
+    std::ranges::copy(scan.entry_conditions, std::back_inserter(search.filter_conditions));
+    return estimator_.estimate_leading_gap(std::move(search));
   }
 
   void consider_match(const IndexMatch& match, const IndexMatch* filtering_match) {
@@ -254,6 +272,9 @@ class AccessPathPlanner {
     };
     if (best_.node != nullptr && get_weighted_cost(estimate) >= best_cost_) {
       return;
+    }
+    if (request_.get_read_fraction(result_row_count_, match.is_ordered) < 1) {
+      estimate.startup_cost = estimate.get_partial_cost(estimate_leading_gap(match));
     }
     const PlanNodePtr node = optimizer_.add_filter(
         make_node(match.scan, std::move(children), estimate), match.remaining_conditions,

@@ -214,6 +214,29 @@ double Estimator::estimate_group_count(const ExpressionList& keys, double row_co
   return -combination_count * std::expm1(-row_count / combination_count);
 }
 
+double Estimator::estimate_leading_gap(OrderedSearch search) {
+  TableState* table = find_table(search.key.expression->slots);
+  bool is_varying = false;
+  for (ExpressionList* conditions : {&search.range_conditions, &search.filter_conditions}) {
+    std::erase_if(*conditions, [&](const ExpressionPtr& condition) {
+      is_varying |= condition->volatility != Volatility::immutable;
+      return find_table(condition->slots) != table || contains_subquery(*condition);
+    });
+  }
+  if (table == nullptr || table->statistics == nullptr || search.filter_conditions.empty() ||
+      contains_subquery(*search.key.expression)) {
+    return 0;
+  }
+  const double gap = load_statistics(*table).estimate_leading_gap(search);
+  auto& recorded = assumptions_.tables[table->assumption_index].ordered_searches;
+  if (is_varying && std::ranges::none_of(recorded, [&](const auto& known) {
+        return known.first.filter_conditions == search.filter_conditions;
+      })) {
+    recorded.emplace_back(std::move(search), gap > 0);
+  }
+  return gap;
+}
+
 double Estimator::estimate_magnitude(const ExpressionPtr& expression, double default_value) {
   if (expression->kind == ExpressionKind::array_constructor) {
     return static_cast<double>(expression->arguments.size());

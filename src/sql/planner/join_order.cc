@@ -147,7 +147,13 @@ class JoinPlanner {
           lookup_node.children[0], planned_left.node)};
       result.node->estimate.row_count = row_count;
     }
+    // The right side's statistics do not count the NULLs of unmatched rows.
+    constexpr double assumed_unmatched_fraction = 0.1;
+    const double unmatched_row_count =
+        planned_left.node->estimate.row_count * assumed_unmatched_fraction;
     result.node = optimizer_.add_filter(result.node, std::move(conditions));
+    result.node->estimate.row_count =
+        std::max(result.node->estimate.row_count, unmatched_row_count);
     return result;
   }
 

@@ -34,8 +34,10 @@ bool has_correlated_range(const PlanNode& node) {
 
 bool is_sorted_by(const PlanNode& node, const ExpressionList& keys) {
   const auto* scan = node.find_details<ScanNode>();
-  if (scan == nullptr || scan->index != scan->table->indexes.data() || scan->is_backward ||
-      keys.size() > scan->index->keys.size()) {
+  const auto is_ascending = [](const IndexKey& key) { return key.order == KeyOrder(); };
+  if (scan == nullptr || scan->is_backward || scan->merges_ranges ||
+      keys.size() > scan->index->keys.size() ||
+      !std::ranges::all_of(scan->index->index->keys, is_ascending)) {
     return false;
   }
   const auto first_key = scan->index->keys.begin();
@@ -150,7 +152,12 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
       extract_conditions(local_conditions, [&](const Expression& condition) {
         return !condition.slots.is_subset_of(node->produced_slots);
       });
-  const ExpressionList correlated_conditions = residual_conditions;
+  // A join key that also equals a constant selects nothing further.
+  ExpressionList correlated_conditions = residual_conditions;
+  std::erase_if(correlated_conditions, [&](const ExpressionPtr& condition) {
+    const std::optional<HashKey> key = match_hash_key(*condition, node->produced_slots);
+    return key && find_invariant_operand(local_conditions, *key->inner) != nullptr;
+  });
   const bool is_correlated = !residual_conditions.empty();
   LookupNode lookup;
   std::erase_if(residual_conditions, [&](const ExpressionPtr& condition) {
@@ -204,7 +211,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
       estimate = {direct_estimate.row_count, direct_estimate.row_count + 1, estimate.setup_cost};
       const double saving_ratio = direct_estimate.get_total_cost(request.start_count) /
                                   estimate.get_total_cost(request.start_count);
-      if (saving_ratio < 1 || is_writing()) {
+      if (saving_ratio < 1 || is_writing() || request.is_start_count_unknown) {
         estimate = direct_estimate;
       }
       lookup.expects_build = saving_ratio > 2 && !request.is_start_count_unknown;

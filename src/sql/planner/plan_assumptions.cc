@@ -47,11 +47,15 @@ bool PlanAssumptions::are_satisfied(std::span<const Value> parameters,
       return false;
     }
     const TableSelectivity estimator(*table.reference, statistics->table, table.row_count, values);
-    return std::ranges::all_of(table.selectivities, [&](const Selectivity& selectivity) {
-      return are_counts_similar(
-          table.row_count * estimator.estimate_selectivity(selectivity.conditions),
-          table.row_count * selectivity.fraction);
-    });
+    const auto has_same_gap = [&](const std::pair<OrderedSearch, bool>& search) {
+      return (estimator.estimate_leading_gap(search.first) > 0) == search.second;
+    };
+    return std::ranges::all_of(table.ordered_searches, has_same_gap) &&
+           std::ranges::all_of(table.selectivities, [&](const Selectivity& selectivity) {
+             return are_counts_similar(
+                 table.row_count * estimator.estimate_selectivity(selectivity.conditions),
+                 table.row_count * selectivity.fraction);
+           });
   };
   return std::ranges::all_of(guards, is_guard_satisfied) &&
          std::ranges::all_of(magnitudes, is_magnitude_similar) &&

@@ -10,6 +10,13 @@ namespace quorate::sql {
 
 struct CachedStatistics;
 
+// A scan in the order of `key` over the rows that satisfy `range_conditions`.
+struct OrderedSearch {
+  SortKey key;
+  ExpressionList range_conditions;
+  ExpressionList filter_conditions;
+};
+
 // What the optimizer assumed about statistics and about the values of one execution. The plan is
 // used for another execution only if they hold for that too. A statement with only one reasonable
 // plan, such as a read by primary key, has none.
@@ -24,6 +31,8 @@ struct PlanAssumptions {
     std::weak_ptr<const CachedStatistics> statistics;
     double row_count = 0;
     std::vector<Selectivity> selectivities;
+    // Each with whether it has a leading gap.
+    std::vector<std::pair<OrderedSearch, bool>> ordered_searches;
   };
   // An integer, or the length of an array.
   struct Magnitude {

@@ -9,9 +9,6 @@ namespace {
 
 // The comparison of a with b under which `x <known> a` implies `x <consequence> b`.
 std::optional<Comparison> find_implying_comparison(Comparison known, Comparison consequence) {
-  if (known == Comparison::equal) {
-    return consequence;
-  }
   if (known == Comparison::not_equal) {
     return consequence == known ? std::optional(Comparison::equal) : std::nullopt;
   }
@@ -24,15 +21,11 @@ std::optional<Comparison> find_implying_comparison(Comparison known, Comparison 
   return is_upper ? comparison : commute_comparison(comparison);
 }
 
-// The values to which `condition` confines `column`; empty if it does not.
-ExpressionList list_possible_values(const Expression& condition, const Expression& column) {
+// The elements of `column <comparison> ANY|ALL (array)`; empty if they are unknown or many.
+ExpressionList list_compared_elements(const Expression& condition, const Expression& column,
+                                      ExpressionKind kind, Comparison comparison) {
   constexpr std::size_t max_value_count = 32;
-  if (const auto restriction = match_restriction(condition, column, column.slots)) {
-    return restriction->comparison == Comparison::equal ? ExpressionList{restriction->operand}
-                                                        : ExpressionList();
-  }
-  if (condition.kind != ExpressionKind::any_element ||
-      condition.function.definition->comparison != Comparison::equal ||
+  if (condition.kind != kind || condition.function.definition->comparison != comparison ||
       !are_expressions_equal(*condition.arguments[0], column)) {
     return {};
   }
@@ -77,12 +70,25 @@ bool does_condition_imply(const Expression& condition, const ExpressionPtr& cons
     test.comparison = comparison;
     return is_known_true(make_expression(std::move(test)));
   };
-  if (const ExpressionList values = list_possible_values(condition, subject); !values.empty()) {
+  if (consequence->kind == ExpressionKind::comparison &&
+      consequence->comparison == Comparison::not_equal &&
+      std::ranges::any_of(
+          list_compared_elements(condition, subject, ExpressionKind::all_elements,
+                                 Comparison::not_equal),
+          [&](const ExpressionPtr& value) { return holds_for(value, Comparison::equal); })) {
+    return true;
+  }
+  const std::optional<Restriction> known = match_restriction(condition, subject, subject.slots);
+  const ExpressionList values =
+      known && known->comparison == Comparison::equal
+          ? ExpressionList{known->operand}
+          : list_compared_elements(condition, subject, ExpressionKind::any_element,
+                                   Comparison::equal);
+  if (!values.empty()) {
     return std::ranges::all_of(values, [&](const ExpressionPtr& value) {
       return holds_for(value, consequence->comparison);
     });
   }
-  const std::optional<Restriction> known = match_restriction(condition, subject, subject.slots);
   if (!known || consequence->kind != ExpressionKind::comparison) {
     return false;
   }

@@ -1,9 +1,11 @@
 #include "sql/planner/table_selectivity.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "sql/executor/evaluator.h"
 #include "sql/planner/predicates.h"
+#include "sql/types/comparison.h"
 
 namespace quorate::sql {
 namespace {
@@ -226,8 +228,8 @@ bool TableSelectivity::add_range_bound(const Expression& condition,
   return true;
 }
 
-std::optional<double> TableSelectivity::test_sample(const ExpressionList& conditions,
-                                                    double estimate) const {
+std::optional<ExpressionList> TableSelectivity::bind_to_sample(
+    const ExpressionList& expressions) const {
   bool is_testable = !statistics_.rows.empty();
   const auto replace_operand = [&](const ExpressionPtr& part) -> ExpressionPtr {
     if (part->is_slot() && is_testable) {
@@ -242,29 +244,80 @@ std::optional<double> TableSelectivity::test_sample(const ExpressionList& condit
                              value->get_elements().size() <= max_examined_element_count);
     return make_constant(value.value_or(Value()), part->type);
   };
-  ExpressionList row_conditions;
-  for (const ExpressionPtr& condition : conditions) {
-    row_conditions.push_back(rewrite_expression(condition, replace_operand));
+  ExpressionList bound;
+  for (const ExpressionPtr& expression : expressions) {
+    bound.push_back(rewrite_expression(expression, replace_operand));
   }
-  if (!is_testable) {
+  return is_testable ? std::optional(std::move(bound)) : std::nullopt;
+}
+
+bool TableSelectivity::visit_sample(absl::FunctionRef<bool(Frame&)> visitor) const {
+  try {
+    for (std::size_t count = 0; const Row& row : statistics_.rows) {
+      // Only operators assign slots.
+      Frame frame{.slots = const_cast<Value*>(row.data()), .evaluation = &values_.evaluation};
+      if (!visitor(frame)) {
+        break;
+      }
+      if (++count % 16 == 0 && values_.evaluation.check_interrupts) {
+        values_.evaluation.check_interrupts();
+      }
+    }
+    return true;
+  } catch (const SqlError& error) {
+    rethrow_if_interruption(error);
+    return false;
+  }
+}
+
+double TableSelectivity::estimate_leading_gap(const OrderedSearch& search) const {
+  const auto key = bind_to_sample({search.key.expression});
+  const auto range = bind_to_sample(search.range_conditions);
+  const auto filter = bind_to_sample(search.filter_conditions);
+  if (!key || !range || !filter) {
+    return 0;
+  }
+  const auto precedes = [order = search.key.order](const Value& left, const Value& right) {
+    const bool is_reversed =
+        left.is_null() || right.is_null() ? order.nulls_first : order.is_descending;
+    return is_reversed ? compare_values(left, right) > 0 : compare_values(left, right) < 0;
+  };
+  std::vector<Value> range_keys;
+  std::vector<Value> matching_keys;
+  const bool is_tested = visit_sample([&](Frame& frame) {
+    if (test_conditions(*range, frame)) {
+      range_keys.push_back(evaluate_expression(*key->front(), frame));
+      if (test_conditions(*filter, frame)) {
+        matching_keys.push_back(range_keys.back());
+      }
+    }
+    return static_cast<double>(matching_keys.size()) < sufficient_match_count;
+  });
+  if (!is_tested || matching_keys.empty()) {
+    return 0;
+  }
+  const Value first_match = *std::ranges::min_element(matching_keys, precedes);
+  const double gap =
+      static_cast<double>(std::ranges::count_if(
+          range_keys, [&](const Value& value) { return precedes(value, first_match); })) /
+      static_cast<double>(range_keys.size());
+  // The probability of such a gap among evenly spread matches.
+  constexpr double significance_level = 0.005;
+  return std::pow(1 - gap, matching_keys.size()) < significance_level ? gap : 0;
+}
+
+std::optional<double> TableSelectivity::test_sample(const ExpressionList& conditions,
+                                                    double estimate) const {
+  const std::optional<ExpressionList> row_conditions = bind_to_sample(conditions);
+  if (!row_conditions) {
     return std::nullopt;
   }
   double tested_count = 0;
   double match_count = 0;
-  try {
-    for (const Row& row : statistics_.rows) {
-      // Only operators assign slots.
-      Frame frame{.slots = const_cast<Value*>(row.data()), .evaluation = &values_.evaluation};
-      ++tested_count;
-      if (test_conditions(row_conditions, frame) && ++match_count == sufficient_match_count) {
-        break;
-      }
-      if (static_cast<int>(tested_count) % 64 == 0 && values_.evaluation.check_interrupts) {
-        values_.evaluation.check_interrupts();
-      }
-    }
-  } catch (const SqlError& error) {
-    rethrow_if_interruption(error);
+  if (!visit_sample([&](Frame& frame) {
+        ++tested_count;
+        return !test_conditions(*row_conditions, frame) || ++match_count < sufficient_match_count;
+      })) {
     return std::nullopt;
   }
   // One match or none only bounds the fraction.

@@ -5,10 +5,12 @@
 #include <optional>
 #include <span>
 
-#include "sql/planner/plan_node.h"
+#include "sql/planner/plan_assumptions.h"
 #include "sql/statistics/table_statistics.h"
 
 namespace quorate::sql {
+
+struct Frame;
 
 // Without statistics, no table is assumed to be smaller. That keeps a plan on its indexes, and its
 // read-set precise.
@@ -36,6 +38,9 @@ class TableSelectivity {
 
   // `conditions` read only the table's columns, and are neither volatile nor have subqueries.
   [[nodiscard]] double estimate_selectivity(const ExpressionList& conditions) const;
+  // The fraction of its range that `search` passes before the filter accepts a row, if the filter
+  // is correlated with the order, as "not delivered" is with age. Otherwise zero.
+  [[nodiscard]] double estimate_leading_gap(const OrderedSearch& search) const;
   // Nullopt unless `subject` is a column or an index expression.
   [[nodiscard]] std::optional<double> estimate_distinct_count(const Expression& subject) const;
 
@@ -50,6 +55,11 @@ class TableSelectivity {
                                                         const std::optional<Value>& value) const;
   [[nodiscard]] std::optional<double> estimate_membership(const Expression& condition) const;
   [[nodiscard]] bool add_range_bound(const Expression& condition, std::vector<Range>& ranges) const;
+  // The same expressions over a sampled row. Nullopt if they cannot be evaluated on one.
+  [[nodiscard]] std::optional<ExpressionList> bind_to_sample(
+      const ExpressionList& expressions) const;
+  // Stops once `visitor` returns false. Returns false if it raised an error.
+  [[nodiscard]] bool visit_sample(absl::FunctionRef<bool(Frame&)> visitor) const;
   // Refines `estimate` by testing the sampled rows. Nullopt if they cannot be tested.
   [[nodiscard]] std::optional<double> test_sample(const ExpressionList& conditions,
                                                   double estimate) const;

@@ -33,6 +33,7 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index,
     : index_(&index),
       decoder_(table, needed_columns),
       is_clustered_(index.storage_id == table.get_clustered_index().storage_id),
+      has_columns_(!needed_columns.empty()),
       descriptor_key_(make_descriptor_key(table.oid)) {
   if (is_clustered_) {
     return;
@@ -55,7 +56,10 @@ void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDi
                        ReadMode mode) {
   transaction_ = &transaction;
   mode_ = mode;
-  cursor_.reset();
+  direction_ = direction;
+  close();
+  point_fetch_count_ = 0;
+  point_fetch_limit_ = min_point_fetch_limit;
   // TRUNCATE and DROP write no row, so only the descriptor makes them conflict with this read.
   if (mode.intent != ReadIntent::uncertified) {
     transaction.certify_key(layout_->descriptor_key_);
@@ -124,6 +128,9 @@ bool IndexCursor::read_next_entry(std::span<Value> row) {
 
 void IndexCursor::decode_entry(std::string_view key, std::string_view value, std::span<Value> row) {
   const RowDecoder& decoder = layout_->decoder_;
+  if (!layout_->has_columns_) {
+    return;
+  }
   if (layout_->is_clustered_) {
     decoder.decode_row(key, value, row);
     return;
@@ -147,7 +154,46 @@ void IndexCursor::decode_entry(std::string_view key, std::string_view value, std
   row_key_.append(clustered_key);
 }
 
+// An index on a creation time lists rows in about their stored order. Stepping to the next one is
+// several times cheaper than a point read, and far cheaper if that misses the row cache.
+bool IndexCursor::find_in_row_cursor() {
+  constexpr std::uint32_t steps_per_fetch = 4;
+  constexpr std::uint32_t max_step_budget = 64;
+  const bool is_forward = direction_ == ScanDirection::forward;
+  if (!row_cursor_) {
+    if (++point_fetch_count_ < point_fetch_limit_) {
+      return false;
+    }
+    const std::string prefix =
+        make_storage_prefix(layout_->get_table().get_clustered_index().storage_id);
+    const std::string end_key = is_forward ? prefix + prefix_end_byte : row_key_ + '\0';
+    row_cursor_.emplace(
+        transaction_->scan({is_forward ? row_key_ : prefix, end_key}, direction_, mode_));
+    step_budget_ = 2 * steps_per_fetch;
+    point_fetch_count_ = 0;
+    // An attempt costs several point reads, so failures back off and successes undo that.
+    point_fetch_limit_ *= 2;
+  }
+  for (; step_budget_ > 0 && row_cursor_->next(); --step_budget_) {
+    const int order = row_cursor_->get_key().compare(row_key_);
+    if (order == 0) {
+      step_budget_ = std::min(step_budget_ + steps_per_fetch - 1, max_step_budget);
+      point_fetch_limit_ = std::max(point_fetch_limit_ - 1, min_point_fetch_limit);
+      return true;
+    }
+    if ((order > 0) == is_forward) {
+      break;
+    }
+  }
+  row_cursor_.reset();
+  return false;
+}
+
 void IndexCursor::fetch_row(std::span<Value> row) {
+  if (reads_neighbouring_rows_ && find_in_row_cursor()) {
+    layout_->decoder_.decode_value(row_cursor_.value().get_value(), row);
+    return;
+  }
   ValueBuffer buffer;
   std::string& row_value = buffer.bytes;
   if (!transaction_->get(row_key_, row_value, mode_)) {

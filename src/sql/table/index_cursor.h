@@ -35,6 +35,7 @@ class ScanLayout {
   const Index* index_;
   RowDecoder decoder_;
   bool is_clustered_;
+  bool has_columns_;
   bool is_covering_ = true;
   std::string descriptor_key_;
   // Per index key, the needed column that is decoded from it.
@@ -81,6 +82,8 @@ class IndexCursor {
   // The two steps of next(): the first assigns the columns that the index entry holds.
   [[nodiscard]] bool read_next_entry(std::span<Value> row);
   void fetch_row(std::span<Value> row);
+  // Lets fetch_row() pass, and certify, a few unrelated rows on the way to each that it fetches.
+  void allow_neighbouring_rows(bool is_allowed) { reads_neighbouring_rows_ = is_allowed; }
   // For a range: repeats the assignments of read_next_entry().
   void decode_current_entry(std::span<Value> row) {
     decode_entry(cursor_.value().get_key(), cursor_.value().get_value(), row);
@@ -96,12 +99,17 @@ class IndexCursor {
   // Releases the transaction's resources, and keeps the buffers.
   void close() {
     cursor_.reset();
+    row_cursor_.reset();
     state_ = State::exhausted;
   }
 
  private:
   enum class State : std::uint8_t { exhausted, point_read, range_scan };
 
+  static constexpr std::uint64_t min_point_fetch_limit = 32;
+
+  // Tries to move row_cursor_ to row_key_.
+  [[nodiscard]] bool find_in_row_cursor();
   void open_range(const IndexRange& range, ScanDirection direction);
   void decode_entry(std::string_view key, std::string_view value, std::span<Value> row);
 
@@ -114,6 +122,14 @@ class IndexCursor {
   std::string end_key_;
   std::string row_key_;
   std::size_t prefix_size_ = 0;
+  ScanDirection direction_ = ScanDirection::forward;
+
+  bool reads_neighbouring_rows_ = false;
+  // Over the clustered index. It is opened after point_fetch_limit_ fetches without it.
+  std::optional<Cursor> row_cursor_;
+  std::uint64_t point_fetch_count_ = 0;
+  std::uint64_t point_fetch_limit_ = 0;
+  std::uint32_t step_budget_ = 0;
 };
 
 // Certifies the row at every isolation level. `row` needs the columns of

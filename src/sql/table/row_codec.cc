@@ -133,8 +133,8 @@ RowDecoder::RowDecoder(const Relation& table, std::span<const ColumnIndex> neede
       }
       continue;
     }
-    ValueField& field = value_fields_.emplace_back(
-        ValueField{.column = index, .skipped_count = std::exchange(skipped_count, 0)});
+    StoredField& field = value_fields_.emplace_back(
+        StoredField{.column = index, .skipped_count = std::exchange(skipped_count, 0)});
     if (column.missing_value) {
       std::string_view stored_value = *column.missing_value;
       field.missing_value = read_stored_value(stored_value);
@@ -155,29 +155,18 @@ void RowDecoder::decode_key(std::string_view clustered_key, std::span<Value> row
   }
 }
 
-void RowDecoder::decode_value(std::string_view value, std::span<Value> row) const {
-  for (const ValueField& field : value_fields_) {
-    for (unsigned count = field.skipped_count; count > 0 && !value.empty(); --count) {
-      skip_stored_value(value);
-    }
-    if (value.empty()) [[unlikely]] {
-      row[field.column] = field.missing_value;
-    } else {
-      row[field.column] = read_stored_value(value);
-    }
-  }
-}
-
 void RowDecoder::decode_row(std::string_view row_key, std::string_view value,
                             std::span<Value> row) const {
-  decode_key(strip_storage_prefix(row_key), row);
+  if (needs_key()) {
+    decode_key(strip_storage_prefix(row_key), row);
+  }
   decode_value(value, row);
 }
 
 std::vector<ColumnIndex> RowDecoder::list_value_columns() const {
   std::vector<ColumnIndex> columns;
   columns.reserve(value_fields_.size());
-  for (const ValueField& field : value_fields_) {
+  for (const StoredField& field : value_fields_) {
     columns.push_back(field.column);
   }
   return columns;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/types/storage_encoding.h"
 
 namespace quorate::sql {
 
@@ -54,27 +55,25 @@ class RowDecoder {
 
   // `clustered_key` has no storage prefix.
   void decode_key(std::string_view clustered_key, std::span<Value> row) const;
-  void decode_value(std::string_view value, std::span<Value> row) const;
+  void decode_value(std::string_view value, std::span<Value> row) const {
+    read_stored_fields(value, value_fields_, row);
+  }
   // Both of the above, for an entry of the clustered index.
   void decode_row(std::string_view row_key, std::string_view value, std::span<Value> row) const;
 
+  // False if decode_key() assigns nothing.
+  [[nodiscard]] bool needs_key() const {
+    return !key_destinations_.empty() || !dropped_columns_.empty();
+  }
   [[nodiscard]] const Relation& get_table() const { return *table_; }
   // The needed columns that decode_key() does not assign, ascending.
   [[nodiscard]] std::vector<ColumnIndex> list_value_columns() const;
 
  private:
-  struct ValueField {
-    ColumnIndex column;
-    // The stored values between the previous field and this one.
-    std::uint16_t skipped_count;
-    // For rows written before the column existed.
-    Value missing_value;
-  };
-
   const Relation* table_;
   // Per leading clustered key, up to the last needed one.
   std::vector<std::optional<ColumnIndex>> key_destinations_;
-  std::vector<ValueField> value_fields_;
+  std::vector<StoredField> value_fields_;
   std::vector<ColumnIndex> dropped_columns_;
 };
 

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "sql/types/floating_point.h"

@@ -150,7 +150,8 @@ struct SplitKey {
 };
 
 // Nullopt, consuming nothing, if the tag is unknown or the key is truncated.
-std::optional<SplitKey> try_consume_key(std::string_view& input, KeyOrder order) {
+[[gnu::always_inline]] inline std::optional<SplitKey> try_consume_key(std::string_view& input,
+                                                                      KeyOrder order) {
   if (input.empty()) {
     return std::nullopt;
   }
@@ -177,11 +178,14 @@ std::optional<SplitKey> try_consume_key(std::string_view& input, KeyOrder order)
   return key;
 }
 
-SplitKey consume_key(std::string_view& input, KeyOrder order) {
+[[noreturn]] void throw_malformed_key(std::size_t size) {
+  throw DecodeError(fmt::format("key of {} bytes is truncated or has an unknown tag", size));
+}
+
+[[gnu::always_inline]] inline SplitKey consume_key(std::string_view& input, KeyOrder order) {
   const std::optional<SplitKey> key = try_consume_key(input, order);
   if (!key) {
-    throw DecodeError(
-        fmt::format("key of {} bytes is truncated or has an unknown tag", input.size()));
+    throw_malformed_key(input.size());
   }
   return *key;
 }

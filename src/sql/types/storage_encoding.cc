@@ -1,5 +1,6 @@
 #include "sql/types/storage_encoding.h"
 
+#include <array>
 #include <bit>
 
 #include "common/codec.h"
@@ -97,6 +98,22 @@ struct SplitValue {
   return {tag, body};
 }
 
+// Little-endian, of 1 to 8 bytes.
+std::int64_t read_signed_bytes(std::string_view body) {
+  const std::size_t size = body.size();
+  if (size >= sizeof(std::int32_t)) {
+    // The two halves may overlap.
+    std::uint32_t low_bits = 0;
+    std::int32_t high_bits = 0;
+    std::memcpy(&low_bits, body.data(), sizeof(low_bits));
+    std::memcpy(&high_bits, body.data() + size - sizeof(high_bits), sizeof(high_bits));
+    return (std::int64_t{high_bits} << (8 * (size - sizeof(high_bits)))) | low_bits;
+  }
+  return (std::int64_t{static_cast<std::int8_t>(body[size - 1])} << (8 * (size - 1))) |
+         (static_cast<std::uint8_t>(body[size / 2]) << (8 * (size / 2))) |
+         static_cast<std::uint8_t>(body[0]);
+}
+
 Value read_nested_value(std::string_view& input, int depth);
 
 Value decode_composite(std::string_view body, bool is_record, int depth) {
@@ -174,13 +191,52 @@ Value read_nested_value(std::string_view& input, int depth) {
   if (tag > floating_tag) {
     return decode_sized_value(tag, body, depth);
   }
-  // Accumulating from the signed last byte extends the sign.
-  std::int64_t bits = static_cast<std::int8_t>(body.back());  // NOLINT(bugprone-signed-char-misuse)
-  for (std::size_t index = body.size() - 1; index > 0; --index) {
-    bits = (bits << 8) | static_cast<std::uint8_t>(body[index - 1]);
-  }
+  const std::int64_t bits = read_signed_bytes(body);
   return tag == floating_tag ? Value::from_double(std::bit_cast<double>(bits))
                              : Value::from_integer(bits);
+}
+
+// Per tag, the size of the whole value, or zero if a varint gives it.
+constexpr std::array<std::uint8_t, 256> fixed_value_sizes = [] {
+  std::array<std::uint8_t, 256> sizes{};
+  for (unsigned tag = 0; tag < sizes.size(); ++tag) {
+    sizes.at(tag) = tag >= short_string_tag    ? 1 + tag - short_string_tag
+                    : tag >= small_integer_tag ? 1
+                    : tag <= floating_tag      ? 1 + std::min(tag, 8U)
+                                               : 0;
+  }
+  return sizes;
+}();
+
+// The size of the value that starts `input`, which is not empty.
+[[gnu::always_inline]] inline std::size_t measure_value(std::string_view input) {
+  std::size_t size = fixed_value_sizes[static_cast<std::uint8_t>(input[0])];
+  if (size == 0 && input.size() > 1 && static_cast<std::uint8_t>(input[1]) < 0x80) {
+    size = 2 + static_cast<std::uint8_t>(input[1]);
+  }
+  if (size == 0 || size > input.size()) [[unlikely]] {
+    std::string_view remainder = input;
+    skip_stored_value(remainder);
+    return input.size() - remainder.size();
+  }
+  return size;
+}
+
+// Decodes the common kinds straight into `output`: copying a Value that was just written in parts
+// stalls the processor.
+[[gnu::always_inline]] inline void assign_value(Value& output, std::string_view encoding) {
+  const unsigned tag = static_cast<std::uint8_t>(encoding[0]);
+  const std::string_view body(encoding.data() + 1, encoding.size() - 1);
+  if (tag > null_tag && tag < floating_tag) {
+    output = Value::from_integer(read_signed_bytes(body));
+  } else if (tag >= small_integer_tag && tag < short_string_tag) {
+    output = Value::from_integer(tag - small_integer_tag);
+  } else if (tag >= short_string_tag && body.size() <= Value::inline_capacity) {
+    std::destroy_at(&output);
+    new (&output) Value(Value::from_string(body));
+  } else {
+    output = read_nested_value(encoding, 0);
+  }
 }
 
 }  // namespace
@@ -223,6 +279,22 @@ void append_stored_value(std::string& output, const Value& value) {
 
 Value read_stored_value(std::string_view& input) {
   return read_nested_value(input, 0);
+}
+
+void read_stored_fields(std::string_view input, std::span<const StoredField> fields,
+                        std::span<Value> row) {
+  for (const StoredField& field : fields) {
+    for (unsigned count = field.skipped_count; count > 0 && !input.empty(); --count) {
+      input.remove_prefix(measure_value(input));
+    }
+    if (input.empty()) [[unlikely]] {
+      row[field.column] = field.missing_value;
+      continue;
+    }
+    const std::size_t size = measure_value(input);
+    assign_value(row[field.column], {input.data(), size});
+    input.remove_prefix(size);
+  }
 }
 
 void skip_stored_value(std::string_view& input) {

@@ -18,4 +18,16 @@ void append_stored_value(std::string& output, const Value& value);
 // Takes constant time.
 void skip_stored_value(std::string_view& input);
 
+struct StoredField {
+  std::uint16_t column = 0;
+  // The stored values between the previous field and this one.
+  std::uint16_t skipped_count = 0;
+  // For an input that ends before the field.
+  Value missing_value;
+};
+
+// Assigns some of the consecutive values of `input` to their columns of `row`. Throws DecodeError.
+void read_stored_fields(std::string_view input, std::span<const StoredField> fields,
+                        std::span<Value> row);
+
 }  // namespace quorate::sql

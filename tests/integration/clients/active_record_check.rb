@@ -74,8 +74,7 @@ def use_models
   ActiveRecord::Base.connection.reset_pk_sequence!("depots")
 end
 
-ActiveRecord::Base.establish_connection(adapter: "postgresql", database: "quorate",
-                                        advisory_locks: false)
+ActiveRecord::Base.establish_connection(adapter: "postgresql", database: "quorate")
 ActiveRecord::Migration.verbose = false
 Dir.mktmpdir do |directory|
   MIGRATIONS.each do |name, body|

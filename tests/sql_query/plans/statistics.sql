@@ -86,6 +86,13 @@ EXPLAIN (COSTS OFF) SELECT day FROM parcels UNION ALL SELECT id FROM customers O
 -->   ->  Merge Append
 -->         ->  Index Only Scan using parcels_day_idx on parcels
 -->         ->  Seq Scan on customers
+-- The matches are at the far end of the order.
+EXPLAIN (COSTS OFF) SELECT * FROM parcels WHERE day > 960 ORDER BY id LIMIT 10;
+--> Limit
+-->   ->  Sort
+-->         Sort Key: parcels.id
+-->         ->  Index Scan using parcels_day_idx on parcels
+-->               Index Cond: (parcels.day > 960)
 -- A join starts at its most selective input.
 EXPLAIN (COSTS OFF) SELECT note FROM parcels p JOIN customers c ON c.id = customer_id WHERE country = 'IS' AND status = 'delivered';
 --> Nested Loop
