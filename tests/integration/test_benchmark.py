@@ -67,7 +67,8 @@ def test_retention_removes_old_events(cluster, retention_mode):
 
 
 def test_initial_events_expire_as_fast_as_new_ones_arrive(cluster):
-    cluster.start_benchmark(duration=2, rate=100, events_per_parcel=12).collect_report()
+    options = {"duration": 1, "events_per_parcel": 12, "retention_mode": "expiry"}
+    cluster.start_benchmark(rate=100, **options).collect_report()
     # 60,000 events arrive in 652 s at 92.07 scans a second.
     query = (
         "SELECT count(*) FROM scan_events, loads WHERE device_sequence < 16 * load_time "
@@ -77,8 +78,7 @@ def test_initial_events_expire_as_fast_as_new_ones_arrive(cluster):
     node = cluster.nodes[0]
     wait_until(lambda: node.execute_sql(query)[3] < (15_000,), "the oldest quarter expires")
     assert node.execute_sql(query)[:3] == [(15_000,)] * 3
-    options = {"duration": 1, "retention": 652, "events_per_parcel": 12}
-    cluster.start_benchmark("--skip-load", **options).collect_report()
+    cluster.start_benchmark("--skip-load", retention=652, **options).collect_report()
 
 
 @pytest.mark.parametrize(
