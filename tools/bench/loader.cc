@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <random>
-#include <thread>
 
 #include <fmt/format.h>
 
@@ -61,7 +60,8 @@ void load_table(
   const auto start_time = std::chrono::steady_clock::now();
   const auto endpoints = std::span(options.endpoints).first(options.count_active_nodes());
   const std::size_t job_count = (options.parcel_count + parcels_per_job - 1) / parcels_per_job;
-  const std::size_t connection_count = std::clamp(std::thread::hardware_concurrency(), 2U, 20U);
+  // A connection mostly waits for round trips, so their number does not follow the processors.
+  const std::size_t connection_count = 4 * endpoints.size();
   std::atomic<std::size_t> finished_count = 0;
   std::atomic<std::size_t> byte_count = 0;
   run_bulk_jobs(backend, endpoints, connection_count, job_count,
