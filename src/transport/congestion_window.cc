@@ -26,7 +26,7 @@ constexpr double congestion_loss_fraction = 0.1;
 constexpr std::int64_t min_congestion_loss_count = 16;
 // Random loss rarely defeats the parity twice in a round; an overflowing buffer does.
 constexpr int min_congestion_lost_block_count = 2;
-constexpr double loss_reduction_factor = 0.7;
+constexpr double min_loss_reduction_factor = 0.7;
 constexpr int rounds_before_fast_growth = 3;
 constexpr int max_ineffective_reduction_count = 3;
 
@@ -160,8 +160,12 @@ void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) 
   // Keep the share of the round trip that remains once the queue is half its limit.
   const double excess_share =
       std::chrono::duration<double>(queue_delay - options_.max_queue_delay / 2) / round_trip_time_;
-  const double factor =
-      std::clamp(1 - excess_share, 0.5, has_heavy_loss ? loss_reduction_factor : 0.9);
+  const double delivered_share =
+      1 - static_cast<double>(round_.lost_shard_count) /
+              static_cast<double>(std::max<std::int64_t>(round_.sent_shard_count, 1));
+  const double loss_factor =
+      std::clamp(delivered_share, min_loss_reduction_factor, options_.max_loss_reduction_factor);
+  const double factor = std::clamp(1 - excess_share, 0.5, has_heavy_loss ? loss_factor : 0.9);
   const std::size_t used_byte_count = std::min(byte_count_, round_.peak_in_flight_byte_count);
   // At most half per round: a flow with headroom rides out a single false alarm.
   byte_count_ = std::max({static_cast<std::size_t>(factor * static_cast<double>(used_byte_count)),

@@ -17,6 +17,8 @@ struct CongestionOptions {
   double pacing_gain = 1.5;
   // Pacing lets this much time's worth leave at once, which also makes up for a late thread.
   Duration max_burst_duration = std::chrono::milliseconds(12);
+  // After heavy loss, the window keeps the share of its shards that arrived, but at most this.
+  double max_loss_reduction_factor = 0.7;
 };
 
 // Limits the bytes in flight on one channel, and paces them. It backs off on queueing delay and on

@@ -22,7 +22,8 @@ constexpr double max_repaired_loss_probability = 0.05;
 
 // A new sequencer must carry the whole stream at once, so its window starts large.
 constexpr CongestionOptions stream_congestion{.initial_byte_count = std::size_t{2} << 20U,
-                                              .max_queue_delay = 20ms};
+                                              .max_queue_delay = 20ms,
+                                              .max_loss_reduction_factor = 0.9};
 constexpr CongestionOptions transfer_congestion{.initial_byte_count = std::size_t{512} << 10U,
                                                 .max_queue_delay = 3ms,
                                                 .fast_growth_factor = 1.25,

@@ -431,6 +431,22 @@ TEST(CongestionTest, LateThreadsDoNotThrottleTheStream) {
   }
 }
 
+TEST(CongestionTest, ShortBurstsOfLossOnALongRouteLeaveNoBacklog) {
+  Scenario scenario;
+  scenario.get_link(0, 1).delay = scenario.get_link(1, 0).delay = 25ms;
+  // Until the base delay of the shorter route is forgotten.
+  scenario.advance_time(21s);
+  scenario.run_stream(1s, 12 * megabyte);
+  for (int index = 0; index < 12; ++index) {
+    scenario.get_link(0, 1).loss_probability = 1;
+    scenario.run_stream(5ms, 12 * megabyte);
+    scenario.get_link(0, 1).loss_probability = 0;
+    scenario.run_stream(150ms, 12 * megabyte);
+  }
+  scenario.run_stream(1s, 12 * megabyte);
+  EXPECT_LE(scenario.get_latency_quantile(1), 100ms);
+}
+
 TEST(CongestionTest, LongerPathIsNotMistakenForAQueue) {
   Scenario scenario;
   scenario.run_stream(1s, 30 * megabyte);
