@@ -1,3 +1,97 @@
 # Table files instead of RocksDB
 
-The comparison is in progress.
+## Problem
+
+With 16 million parcels, 192 million events and 1.2 GB of memory per node, five 8-core machines carried 54,200
+of 60,000 writes a second. A node used 4.9 cores: 3.25 in saturated SQL loops and 0.85 for flushes and
+compactions. A read that missed the page cache failed inside RocksDB, and was then repeated from the start,
+after a timer or on another thread. We used RocksDB only for immutable files, and five classes worked around it.
+
+Two replacements were built behind one interface: [RocksDB with a column family per table](rocksdb-per-table.md),
+which commit 112584e holds, and [our own files](../docs/formats/table-files.md). Ours had to carry 1.25 times the
+other's rate, or carry the peak where the other cannot.
+
+## Result
+
+Five separate 8-core virtual machines, full size, default settings. Single runs of 80 to 100 s.
+
+| | 951e4d8 | Per-table RocksDB | Table files, first version |
+|---|---|---|---|
+| Loading parcels and events, MB/s | 34 and 48; nodes left the primary component 32 times | 57; three nodes were killed for memory during the events | 45 and 67; no outage |
+| Offered 60,000/s | 54,200/s | Not run under the cap | Carried |
+| Saturation | 50,000 to 54,000/s | | 115,500/s |
+| Cores per node | 4.9 | | 2.8 to 3.2 |
+| Of those, SQL | 3.25 | | 1.75 to 2.0 |
+| Of those, flushes and merges | 0.85 | | 0.2 to 0.4 |
+| Reads a second | 20,000 | | 17,700 |
+| On disk, GB | 14.8 | 22 to 23, when the load failed | 10.1 |
+
+The RocksDB engines were deleted. With the default budget raised from half to three quarters of the memory, a node
+then read 16,000 times and wrote 85 MB a second, log included. The write p99 was 63 ms, and 49 to 71 by site, so
+that run missed the target of 50 ms. Point reads were 12% of a node's samples, io_uring calls 6%, and flushes and
+merges 10%.
+
+## Decisions
+
+**Extents instead of levels.** The manifest lists key ranges of files, not files. That one idea replaced four
+mechanisms. `DROP` cuts a range, so there are no range tombstones. A merge step cuts its range out of its inputs, so
+steps commit independently, run in parallel, need little space, and leave no state to recover. Giving a table its own
+partition splits extents and copies nothing. A range of removed rows is merged alone, at a cost proportional to the
+garbage. Fixed key-range shards with a stack of files each were rejected on paper: a flush of 15 MB over 200 shards
+would write 200 files of 75 kB.
+
+**The whole manifest, twice.** An edit log has valid prefixes, which is [how RocksDB lost every file](startup-validation.md).
+At 400 GB the manifest should be about 1 MB, against 32 to 128 MB for the step that rewrites it.
+
+**Filters in planes.** Ten bits for each of 224 million keys are 280 MB, and all caches together had 150 MB. A Bloom
+filter cannot shrink once it is built, and paging it in costs the read that it was to prevent. A homogeneous Ribbon
+filter is ten independent one-bit filters, so any number of them can be resident. It passes 0.101% of absent keys
+with ten planes, and takes 36 ns per key to build. Compiling with `popcnt` and BMI did not speed that up.
+
+**Planes go where probes find nothing.** The same number of planes for every file gave three times the reads (table
+below). The parcels' base run holds every key that is asked for and needs no filter, while each small run is passed
+by every read. The counters decay with the number of probes and not with time, so that an idle night forgets nothing.
+
+**The fiber suspends inside the read.** Nothing is repeated, and iterators need not be restartable. The retry
+timer and the guess whether a loop is busy went with RocksDB.
+
+**The store has no thread.** `begin_merge_step()` and `complete_merge_step()` are separate calls, so a seeded test
+interleaves them with flushes and discards on a simulated disk.
+
+**Snapshots hold files.** So a merge keeps one version of a key and uses the latest expiry time. The price is that a
+snapshot which outlives a merge of the base run keeps a second copy of that table.
+
+**No compression.** The files take 10 GB for 12 GB of rows. Parcels are five sixths of the flushed bytes, so packing
+events into columns would hardly lower the writes. LZ4 was not tried, and is the next thing to try for them.
+
+## Each parameter by itself
+
+`storage_benchmark --parcels 2000000 --events-per-parcel 12 --memory 40MB --page-cache 0 --writes 7e6`: an eighth of
+the full size, with its proportions. One run each, on a memory file system, so only the counts mean anything.
+
+| Change | Reads per own write | Bytes written per byte of mutations | MiB on disk at the end |
+|---|---|---|---|
+| None: upper runs up to 40% of the base, tiers grow 6 times | 1.81 | 5.1 | 1,468 |
+| Equal planes for all filters | 5.36 | 5.2 | 1,447 |
+| Upper runs up to 25% | 1.79 | 6.0 | 1,404 |
+| Upper runs up to 50% | 1.91 | 4.4 | 1,538 |
+| Tiers grow 4 times | 1.78 | 5.4 | 1,433 |
+| 62 MB of memory, on a real disk | 1.53 | 4.7 | 1,369 |
+
+50% writes less, but leaves no margin under a limit of 1.5 times the rows for data that prefix encoding cannot shrink.
+
+Searching 24-byte copies of the extents' bounds, and counting the probes of only one read in eight, took an absent key
+from 8.4 to 7.4 µs and a parcel from 13.4 to 12.1 µs in that benchmark, on a shared machine.
+
+## Do the tests find bugs?
+
+| Planted bug | Model test, 12 seeds | Cluster simulator, 1,500 seeds |
+|---|---|---|
+| No sync of a table file | Fails | Fails |
+| No sync of the directory | Fails | Fails |
+| No sync of the manifests | Fails | Fails |
+| A merge step ignores a `DROP` that commits meanwhile | Fails | Passes; its steps do not overlap flushes |
+| An expired row is dropped above an older version | Fails | Passes; its merges drop no expired rows |
+
+The model test passed 400 other seeds, with and without faults. It caught one real bug: a shortcut in the merging
+cursor kept its flag when the leading run ended, and returned a key twice.

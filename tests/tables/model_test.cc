@@ -26,6 +26,7 @@ class ModelTest : public StoreFixture {
       for (int count = 0; count < 300 && !HasFailure(); ++count) {
         has_faults&& random.draw_percent(8) ? run_fault() : run_operation();
       }
+      ASSERT_FALSE(HasFailure());
       while (!steps_.empty()) {
         ASSERT_OK(complete_random_step());
       }
