@@ -82,13 +82,13 @@ class TableIterator final : public RowIterator {
     for (const Run run : partition.runs) {
       if (const Run extents = find_overlapping_extents(run, {begin_, end_}); !extents.empty()) {
         runs.push_back(extents);
-        if (prefix_hash) {
-          extents.front().file->prefix_filter.planes.prefetch_planes(*prefix_hash);
-        }
       }
     }
     if (prefix_hash) {
       const std::shared_lock lock(source_.get_context().filter_mutex);
+      for (const Run extents : runs) {
+        extents.front().file->prefix_filter.planes.prefetch_planes(*prefix_hash);
+      }
       const auto lacks_prefix = [&](Run extents) {
         const TableFile& file = *extents.front().file;
         if (extents.size() > 1 || file.get_descriptor().prefix_rule_id != prefix_rule_id_ ||
