@@ -32,3 +32,6 @@ no range, which is the usual state, that costs one uncontended mutex per `apply(
 
 With RocksDB, which hides its tombstones from the caller, one of the two cases above still reached 173 ms.
 The table files return their removals, and both cases stay under the 15 ms that the check allows.
+
+The space comes back without further writes. On three nodes with about 200 MB of table files each, under
+1 MB was left 15 s after one table's `ttl` was shortened to a second and the other's rows were deleted.

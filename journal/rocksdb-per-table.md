@@ -32,8 +32,19 @@ under a cap of 230 MB. One run each on a busy machine, with blocking reads; time
 Both loaded and finished in under 110 s. The single leveled family, run beside the first, had not finished
 when it was stopped after 175 s.
 
+## On five machines, at full size
+
+It did not survive the loading of 16 million parcels and 192 million events under a cap of 1.2 GB. At 98%
+three nodes were killed with 1.16 GB of anonymous memory against a budget of 600 MB, and the files took
+22 to 23 GB. The cause was not profiled. Resident filters, and unmerged runs that multiply them, are the
+likely one; the smaller run above had hidden that.
+
+After it had finished and merged without a cap, it ran under the cap with a budget of 900 MB. In single
+runs it carried 60,000 writes a second at a p99 of 157 ms on 3.5 to 4.7 cores per node, and saturated at
+95,300 a second. The leveled layout had carried 54,200 with a budget of 600 MB.
+
 ## What it could not do
 
-Resident filters cannot shrink, so they would exceed a small budget instead of degrading. An iterator hides
+Resident filters cannot shrink, so they exceed a small budget instead of degrading. An iterator hides
 its tombstones, so [long runs of them](removed-rows.md) cannot be remembered. A `Get` that misses the
 page cache starts again from the first run.
