@@ -63,6 +63,8 @@ RANGE_WRITES = [
     "SELECT id FROM items WHERE kind = KEY ORDER BY id <|LIMIT 1> FOR UPDATE",
     "DELETE FROM copies WHERE id <|NOT> IN (SELECT id FROM items)",
     "TRUNCATE <copies|children>",
+    "LOCK <items|copies> IN <SHARE|EXCLUSIVE> MODE",
+    "SELECT pg_advisory_xact_lock(KEY)",
 ]
 READS = [
     "SELECT count(*), sum(amount) FROM <items|copies|current|first.notes>",
