@@ -240,15 +240,6 @@ Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutat
   return {};
 }
 
-Verdict ConflictIndex::certify_replay(const WriteSet& write_set, std::string_view retained_read_set,
-                                      WallTime timestamp) const {
-  Verdict verdict =
-      retained_read_set.empty() ? Verdict() : certify(retained_read_set, {}, timestamp);
-  return verdict.kind == VerdictKind::commit
-             ? certify(write_set.read_set, write_set.mutations, timestamp)
-             : verdict;
-}
-
 void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_number) {
   const SequenceNumber last_sequence_number =
       std::max(state_->horizon, state_->generations.back().get_last_sequence_number());

@@ -29,10 +29,6 @@ class ConflictIndex {
   // storage accept `mutations`.
   [[nodiscard]] Verdict certify(std::string_view read_set, std::string_view mutations,
                                 WallTime timestamp) const;
-  // The same, after certifying `retained_read_set` unless that is empty.
-  [[nodiscard]] Verdict certify_replay(const WriteSet& write_set,
-                                       std::string_view retained_read_set,
-                                       WallTime timestamp) const;
   // Copies the keys. Precondition: sequence_number exceeds every earlier one and the horizon.
   void record(std::string_view mutations, SequenceNumber sequence_number);
   // As record(), for a commit of which only spans that contain its keys are

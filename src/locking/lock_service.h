@@ -53,14 +53,15 @@ class LockService {
   [[nodiscard]] Verdict decide_commit(const ConflictIndex& conflict_index,
                                       std::string_view read_set, std::string_view mutations,
                                       const KeyIntervalSet& spans, WallTime timestamp);
-  // The table's part of that decision alone.
-  [[nodiscard]] Verdict check_commit(const LockClaim& claim, std::string_view mutations,
-                                     const KeyIntervalSet& spans) const;
 
   [[nodiscard]] bool has_effects() const { return is_listing_due_ || table_.has_events(); }
   [[nodiscard]] LockEffects take_effects();
 
  private:
+  // The table's part of decide_commit().
+  [[nodiscard]] Verdict check_commit(const LockClaim& claim, std::string_view mutations,
+                                     const KeyIntervalSet& spans) const;
+
   void acquire_lock(LockAcquisition acquisition, BootId boot, const ConflictIndex& conflict_index);
   void select_free_candidates(LockAcquisition& acquisition,
                               const ConflictIndex& conflict_index) const;

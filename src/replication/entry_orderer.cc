@@ -226,9 +226,12 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   if (!is_active_) {
     return std::nullopt;
   }
-  Verdict verdict = conflict_index_.certify_replay(write_set, retained_read_set, timestamp_);
+  Verdict verdict = retained_read_set.empty()
+                        ? Verdict()
+                        : conflict_index_.certify(retained_read_set, {}, timestamp_);
   if (verdict.kind == VerdictKind::commit) {
-    verdict = locks_.check_commit({}, write_set.mutations, {});
+    verdict = locks_.decide_commit(conflict_index_, write_set.read_set, write_set.mutations, {},
+                                   timestamp_);
   }
   if (verdict.kind == VerdictKind::commit) {
     append_commit(id, mutations, result);

@@ -85,6 +85,9 @@ class CommitDriver {
 
   void perform_action(CommitProtocol::SubmitReplay& action) {
     ++services_.counters.forwarded_count;
+    std::string claim;
+    locks_.attach_claim(claim);
+    action.request.append(claim);
     await_commit([&](OutcomeCallback callback) {
       services_.channel->submit_forwarded_request(std::move(action.request), std::move(callback));
     });
@@ -130,7 +133,7 @@ class CommitDriver {
     if (outcome.kind != OutcomeKind::committed) {
       throw std::logic_error("the sequencer declined the write-set as malformed");
     }
-    locks_.finish_commit(/*has_claim=*/!action.is_replayed);
+    locks_.finish_commit();
     services_.counters.count_commit(SystemClock().get_monotonic_time() - submission_time_);
     result_ = {outcome.sequence_number,
                action.is_replayed ? std::optional(std::move(outcome.result)) : std::nullopt};
@@ -178,9 +181,7 @@ class CommitDriver {
 
 CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& locks,
                           const CommitOptions& options) {
-  // A replay carries no claim.
-  return CommitDriver(transaction, locks, locks.needs_claim() ? CommitOptions{} : options)
-      .run_protocol();
+  return CommitDriver(transaction, locks, options).run_protocol();
 }
 
 }  // namespace quorate

@@ -67,6 +67,8 @@ TEST_P(BlockReplayTest, AnyUpdateWithAnUnchangedResultCommits) {
            increment +
                " RETURNING random(), gen_random_uuid(), clock_timestamp(), nextval('loads_id_seq')",
            "SAVEPOINT s;" + increment + "; RELEASE s",
+           "SELECT FROM trailers WHERE id = 2 FOR UPDATE;" + increment,
+           "SELECT pg_advisory_xact_lock(1);" + increment,
            increment + "; SAVEPOINT s; INSERT INTO loads DEFAULT VALUES; ROLLBACK TO s",
            "SELECT set_config('app.step', '1', true);"
            "UPDATE trailers SET n = n + current_setting('app.step')::int WHERE id = 1;"
@@ -80,6 +82,9 @@ TEST_P(BlockReplayTest, AnyUpdateWithAnUnchangedResultCommits) {
   }
   EXPECT_EQ(read_row("SELECT count(*) FROM trailers WHERE n > 0"), "1");
   EXPECT_EQ(read_row("SELECT count(*) FROM loads"), "2");
+  EXPECT_EQ(
+      read_row("SELECT pg_try_advisory_xact_lock(1) FROM trailers WHERE id = 2 FOR UPDATE NOWAIT"),
+      "t");
 }
 
 TEST_P(BlockReplayTest, ChangedResultIsAConflict) {

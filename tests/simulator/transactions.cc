@@ -52,7 +52,7 @@ void execute_request(RequestRun run) {
     schedule_run(std::move(run));
     return;
   }
-  auto request = decode<ReplayRequest>(run.request.payload);
+  auto request = ReplayRequest::from_bytes(run.request.payload.get_view());
   const auto plan = decode<ReplayPlan>(request.commands);
   // A request that depends on no snapshot would commit again if it were accepted twice.
   if (plan.commands.size() == plan.transaction.commands.size()) {

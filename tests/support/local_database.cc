@@ -61,7 +61,7 @@ class LocalSequencer final : public OrderingService {
     const std::string_view mutations = write_set.mutations;
     Verdict verdict = retained_read_set.empty()
                           ? Verdict{}
-                          : index_.certify_replay(write_set, retained_read_set, state_.timestamp);
+                          : index_.certify(retained_read_set, {}, state_.timestamp);
     if (verdict.kind == VerdictKind::commit) {
       verdict = locks_.decide_commit(
           index_, write_set.read_set, write_set.is_staged ? "" : mutations,

@@ -22,7 +22,8 @@ namespace quorate::bench {
 
 // Comments list the parameters. Timestamps are microseconds since 1970.
 enum class Statement : std::uint8_t {
-  begin,
+  begin,  // serializable
+  begin_at_default_level,
   commit,
   rollback,
   require_linearizable_reads,

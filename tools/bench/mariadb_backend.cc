@@ -43,6 +43,7 @@ std::string format_request(const Request& request, bool is_in_transaction) {
   const Call& call = request.front();
   switch (call.statement) {
     case Statement::begin:
+    case Statement::begin_at_default_level:
       return request.size() == 1 ? "BEGIN" : format_call("track_linearizably", request[2], 1);
     case Statement::commit:
       return "COMMIT";
@@ -92,7 +93,7 @@ class MariadbAsyncConnection final : public AsyncConnection {
     // MariaDB keeps a transaction open after some errors, and ends it after others. Reporting it as
     // open in both cases makes the caller roll back.
     if (request.size() == 1 && request.front().statement <= Statement::rollback) {
-      is_in_transaction_ = request.front().statement == Statement::begin;
+      is_in_transaction_ = request.front().statement < Statement::commit;
     }
     wait_events_ =
         mysql_real_query_start(&status_, connection_.get(), query_.data(), query_.size());

@@ -29,6 +29,7 @@ const std::vector<StatementDefinition>& get_statement_definitions() {
   static const std::string trailer_update = format_trailer_update("$1");
   static const std::vector<StatementDefinition> definitions = {
       {"begin", "BEGIN ISOLATION LEVEL SERIALIZABLE", {}},
+      {"begin_default", "BEGIN", {}},
       {"commit", "COMMIT", {}},
       {"rollback", "ROLLBACK", {}},
       {"linearizable", "SET LOCAL quorate.read_consistency = 'linearizable'", {}},

@@ -25,7 +25,7 @@ Request build_request(const Transaction& transaction) {
       return {insert_event, update_parcel};
     case TransactionType::block_scan: {
       const std::array<Call, block_scan_step_count> steps = {
-          Call{Statement::begin},
+          Call{Statement::begin_at_default_level},
           insert_event,
           update_parcel,
           Call{Statement::load_trailer, {transaction.trailer_id}},

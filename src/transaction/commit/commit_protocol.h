@@ -38,6 +38,7 @@ class CommitProtocol {
     WriteSet write_set;
   };
   struct SubmitReplay {
+    // An encoded ReplayRequest.
     std::string request;
   };
   // The outcome is `committed`, with a recent sequence number at which the reads hold, or

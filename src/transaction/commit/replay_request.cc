@@ -34,6 +34,14 @@ bool has_conflict(std::string_view read_set, const MutationList& mutations) {
 
 }  // namespace
 
+ReplayRequest ReplayRequest::from_bytes(std::string_view bytes) {
+  ReplayRequest request;
+  Decoder decoder(bytes);
+  decoder(request);
+  request.lock_claim = decoder.get_remaining();
+  return request;
+}
+
 WriteSet make_retained_write_set(const Workspace& workspace, const CommandList& replayed_commands,
                                  SequenceNumber valid_sequence_number) {
   const auto is_retained = [&](CommandId command) {
@@ -87,8 +95,10 @@ bool try_finish_replay(OrderingService& service, SubmissionId id, const ReplayRe
                        WriteSet replayed, std::string_view result) {
   Decoder reads{std::string_view(replayed.read_set)};
   const SequenceNumber snapshot = decode_read_set_header(reads).snapshot_sequence_number;
-  const std::optional<WriteSet> combined =
-      combine_write_sets(std::move(replayed), request.retained);
+  std::optional<WriteSet> combined = combine_write_sets(std::move(replayed), request.retained);
+  if (combined) {
+    combined->read_set.insert(0, request.lock_claim);
+  }
   const std::optional<Verdict> verdict =
       combined ? service.try_order(id, *combined, result, request.retained.read_set) : std::nullopt;
   if (!verdict) {

@@ -27,6 +27,11 @@ struct ReplayRequest {
   WriteSet retained;
   // From CommandEncoder, for ReplayExecutor.
   std::string_view commands;
+  // The rest of the encoding: what attach_lock_claim() adds to a read-set, or nothing.
+  std::string_view lock_claim;
+
+  // The result refers to `bytes`. Throws DecodeError.
+  [[nodiscard]] static ReplayRequest from_bytes(std::string_view bytes);
 
   void serialize(auto& archive) {
     archive(format_version);

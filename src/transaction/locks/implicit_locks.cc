@@ -221,11 +221,9 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
   session->history_ = std::move(history_);
 }
 
-void ImplicitLocks::finish_commit(bool has_claim) {
-  if (has_claim) {
-    for (LockHandle* handle : get_handles()) {
-      handle->mark_released();
-    }
+void ImplicitLocks::finish_commit() {
+  for (LockHandle* handle : get_handles()) {
+    handle->mark_released();
   }
   if (kind_ == AttemptKind::client_retriable) {
     requester_.get_session().history_.reset();

@@ -37,7 +37,7 @@ class ImplicitLocks {
 
   // Tells the next attempt what to lock.
   void record_conflict(const ConflictError& conflict);
-  void finish_commit(bool has_claim);
+  void finish_commit();
 
   // The history that this attempt continues, or that it may yet turn out to continue.
   [[nodiscard]] const ConflictHistory* find_history() const;

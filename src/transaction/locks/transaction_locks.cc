@@ -104,6 +104,7 @@ bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
 
 bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mode,
                                  LockWaitPolicy policy) {
+  transaction_.trace.retain_command();
   HeldLock lock{.mode = mode};
   std::ranges::copy_if(keys, std::back_inserter(lock.keys),
                        [&](const std::string& key) { return !use_held_lock(key, mode); });
@@ -138,6 +139,7 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
                                                           std::size_t group_size,
                                                           std::size_t max_group_count,
                                                           LockMode mode) {
+  transaction_.trace.retain_command();
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
   if (!requester_.can_lock()) {
@@ -305,11 +307,11 @@ void TransactionLocks::wait_for_grants() {
   }
 }
 
-void TransactionLocks::finish_commit(bool has_claim) {
+void TransactionLocks::finish_commit() {
   for (auto lock = locks_.begin(); lock != locks_.end(); lock = erase_lock(lock)) {
     lock->second.handle->mark_released();
   }
-  implicit_locks_.finish_commit(has_claim);
+  implicit_locks_.finish_commit();
 }
 
 }  // namespace quorate

@@ -81,7 +81,7 @@ class TransactionLocks {
   void attach_claim(std::string& read_set);
   // Throws unless every lock that was asked for is granted and still held.
   void wait_for_grants();
-  void finish_commit(bool has_claim);
+  void finish_commit();
 
  private:
   enum class PendingAdvance : std::uint8_t { none, optional, required };

@@ -65,7 +65,7 @@ void ReplayWorker::enqueue_requests(std::shared_ptr<OrderingService> service,
     for (ForwardedRequest& forwarded : requests) {
       auto replay = std::make_unique<Replay>(Replay{service, std::move(forwarded)});
       try {
-        replay->request = decode<ReplayRequest>(replay->forwarded.payload);
+        replay->request = ReplayRequest::from_bytes(replay->forwarded.payload.get_view());
         replay->deadline =
             arrival_time + std::clamp(replay->request.timeout, Duration::zero(), max_replay_delay);
       } catch (const DecodeError& error) {

@@ -19,11 +19,12 @@ bool is_row_key(std::string_view key) {
 
 CommandId CommandTrace::begin_command() {
   commands_.emplace_back();
+  is_command_retained_ = false;
   return current_command_ = get_last_command();
 }
 
 void CommandTrace::end_command(bool is_replayable, WritePosition end_position) {
-  commands_.back() = {is_replayable, end_position};
+  commands_.back() = {is_replayable && !is_command_retained_, end_position};
   current_command_ = no_command;
 }
 

@@ -35,6 +35,8 @@ class CommandTrace {
   // Accesses outside these calls belong to no_command, which is never replayed.
   CommandId begin_command();
   void end_command(bool is_replayable, WritePosition end_position);
+  // The current command, if any, cannot be replayed.
+  void retain_command() { is_command_retained_ = true; }
   // The commands that saw or made the undone writes can no longer be replayed.
   void roll_back_to(WritePosition savepoint);
   void record_access(AccessKind kind, const CertifiedRead& keys) {
@@ -66,6 +68,7 @@ class CommandTrace {
   [[nodiscard]] CommandList select_groups(AccessPredicate predicate, bool requires_replay) const;
 
   bool is_enabled_ = false;
+  bool is_command_retained_ = false;
   CommandId current_command_ = no_command;
   // Command n has index n - 1.
   absl::InlinedVector<Command, 4> commands_;
