@@ -233,7 +233,8 @@ class LookupOperator final : public HashingOperator {
     if (merge_cursor_.add_probe()) {
       uses_table_ = should_build() && merge_cursor_.find_matches(table, direct_work_);
     } else {
-      if (state_ != BuildState::complete && should_build()) {
+      if (state_ != BuildState::complete && should_build() &&
+          static_cast<double>(direct_work_) >= 2 * lookup_.expected_direct_cost) {
         continue_build();
       }
       uses_table_ = state_ == BuildState::complete;

@@ -12,6 +12,7 @@ namespace {
 constexpr double assumed_virtual_table_row_count = 300;
 constexpr double secondary_entry_cost = 0.7;
 constexpr double row_fetch_cost = 10;
+constexpr double sequential_fetch_cost = 2;
 // A scan without a key conflicts with every writer of its table, so it has to save this much.
 constexpr double unkeyed_scan_penalty = 3000;
 // In a statement that writes, each row that is read and then rejected is a needless conflict.
@@ -255,7 +256,12 @@ class AccessPathPlanner {
     }
     estimate.row_count =
         std::max(estimate.row_count, std::min(result_row_count_, entries.row_count));
-    estimate.cost += match.is_covering ? 0 : estimate.row_count * row_fetch_cost;
+    if (!match.is_covering) {
+      const bool is_sequential = match.scan.index->keys.size() == 1 && filtering_match == nullptr &&
+                                 estimator_.follows_row_order(*match.scan.index->keys[0]);
+      estimate.cost +=
+          estimate.row_count * (is_sequential ? sequential_fetch_cost : row_fetch_cost);
+    }
     if (!is_keyed(match.scan)) {
       const bool stops_early = match.is_ordered && request_.row_limit;
       estimate.cost +=

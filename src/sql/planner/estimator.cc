@@ -214,6 +214,13 @@ double Estimator::estimate_group_count(const ExpressionList& keys, double row_co
   return -combination_count * std::expm1(-row_count / combination_count);
 }
 
+bool Estimator::follows_row_order(const Expression& index_key) {
+  TableState* table = find_table(index_key.slots);
+  const ColumnStatistics* column =
+      table != nullptr ? load_statistics(*table).find_statistics(index_key) : nullptr;
+  return column != nullptr && column->follows_row_order;
+}
+
 double Estimator::estimate_leading_gap(OrderedSearch search) {
   TableState* table = find_table(search.key.expression->slots);
   bool is_varying = false;

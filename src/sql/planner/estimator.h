@@ -31,6 +31,7 @@ class Estimator {
   // Nullopt if `expression` does not come from tables' columns.
   [[nodiscard]] std::optional<double> estimate_distinct_count(const Expression& expression);
   [[nodiscard]] double estimate_group_count(const ExpressionList& keys, double row_count);
+  [[nodiscard]] bool follows_row_order(const Expression& index_key);
   // See TableSelectivity. Conditions that read other tables are ignored.
   [[nodiscard]] double estimate_leading_gap(OrderedSearch search);
   // An integer or the length of an array; `default_value` if that is unknown or NULL.

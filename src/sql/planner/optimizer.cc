@@ -214,7 +214,11 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
       if (saving_ratio < 1 || is_writing() || request.is_start_count_unknown) {
         estimate = direct_estimate;
       }
-      lookup.expects_build = saving_ratio > 2 && !request.is_start_count_unknown;
+      if (!request.is_start_count_unknown) {
+        lookup.expects_build = saving_ratio > 2;
+        lookup.expected_direct_cost =
+            saving_ratio < 1 ? estimate.get_total_cost(request.start_count) : 0;
+      }
     }
   }
   lookup.probe_conditions = std::move(residual_conditions);

@@ -151,6 +151,9 @@ struct LookupNode {
   bool is_direct_selective = false;
   // So many probes are expected that the table is built at once, after the first few.
   bool expects_build = false;
+  // If the direct probes are expected to be cheaper: their cost. No table is built within twice
+  // that.
+  double expected_direct_cost = 0;
   // The first child is sorted by build_keys, so ascending probes can be merged with it.
   bool is_input_sorted = false;
   std::vector<Slot> saved_slots;

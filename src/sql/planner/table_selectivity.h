@@ -43,12 +43,12 @@ class TableSelectivity {
   [[nodiscard]] double estimate_leading_gap(const OrderedSearch& search) const;
   // Nullopt unless `subject` is a column or an index expression.
   [[nodiscard]] std::optional<double> estimate_distinct_count(const Expression& subject) const;
+  [[nodiscard]] const ColumnStatistics* find_statistics(const Expression& subject) const;
 
  private:
   struct Range;
 
   [[nodiscard]] const IndexKey* find_index_expression(const Expression& subject) const;
-  [[nodiscard]] const ColumnStatistics* find_statistics(const Expression& subject) const;
   // These return nullopt or false for a condition that the statistics of one column do not cover.
   [[nodiscard]] std::optional<double> estimate_condition(const Expression& condition) const;
   [[nodiscard]] std::optional<double> estimate_equality(const Expression& subject,

@@ -38,6 +38,14 @@ ColumnStatistics::ColumnStatistics(std::vector<Value> sample, double row_count) 
   if (sample.empty()) {
     return;
   }
+  std::size_t rise_count = 0;
+  std::size_t fall_count = 0;
+  for (std::size_t index = 1; index < sample.size(); ++index) {
+    const int order = compare_values(sample[index - 1], sample[index]);
+    rise_count += order < 0 ? 1 : 0;
+    fall_count += order > 0 ? 1 : 0;
+  }
+  follows_row_order = rise_count > 10 * fall_count;
   std::ranges::sort(sample, is_less);
   double seen_count = 0;
   double singleton_count = 0;

@@ -10,7 +10,7 @@ namespace quorate::sql {
 // The distribution of one column or index expression. Fractions are of all rows of the table.
 class ColumnStatistics {
  public:
-  // `sample` holds comparable values of some of `row_count` rows, and is not empty.
+  // `sample` holds comparable values of some of `row_count` rows in key order, and is not empty.
   ColumnStatistics(std::vector<Value> sample, double row_count);
 
   // `value` is not NULL.
@@ -21,6 +21,8 @@ class ColumnStatistics {
   double null_fraction = 0;
   // At least 1.
   double distinct_count = 1;
+  // The values mostly rise with the primary key, as creation times do.
+  bool follows_row_order = false;
 
  private:
   // Ascending, each with its fraction.
