@@ -16,8 +16,8 @@ class ChangeIterator final : public RowIterator {
       : base_(base),
         target_(target),
         keys_(make_overlay_iterator(target.scan({}, ScanDirection::forward),
-                                    base.scan({}, ScanDirection::forward),
-                                    ScanDirection::forward, std::nullopt)) {}
+                                    base.scan({}, ScanDirection::forward), ScanDirection::forward,
+                                    std::nullopt)) {}
 
   const StoredRow* read_next() override {
     for (std::string base_value; const StoredRow* row = keys_->read_next();) {

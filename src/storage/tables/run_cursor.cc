@@ -8,6 +8,17 @@ namespace {
 // A longer scan leaves the block cache to others.
 constexpr std::size_t max_cached_block_count = 128;
 
+// Returns a chunk with only the pages of `block`.
+std::shared_ptr<const Chunk> extract_block(std::shared_ptr<const Chunk> chunk, Section block) {
+  if (chunk->get_memory_size() == round_up_to_page(block.end) - round_down_to_page(block.begin)) {
+    return chunk;
+  }
+  auto copy = std::make_shared<Chunk>(block);
+  chunk->get_bytes(block).copy(&copy->buffer.get_bytes()[block.begin - copy->offset],
+                               block.get_size());
+  return copy;
+}
+
 }  // namespace
 
 RunCursor::RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadPolicy policy)
@@ -67,10 +78,7 @@ bool RunCursor::enter_block() {
   } else {
     reader_.open_block(file_->verify_section(*read_chunk_, block));
     if (visited_block_count_ < max_cached_block_count) {
-      auto copy = std::make_shared<Chunk>(block);
-      read_chunk_->get_bytes(block).copy(&copy->buffer.get_bytes()[block.begin - copy->offset],
-                                         block.get_size());
-      file_->cache_block(block, std::move(copy));
+      file_->cache_block(block, extract_block(read_chunk_, block));
     }
   }
   ++visited_block_count_;
