@@ -15,6 +15,7 @@ list. The node then found an empty storage before its log's base, and reset the 
 | Log segments before a gap, or after a damaged batch or header | Removed or truncated | Linked or copied to quarantine first |
 | Segments newer than the log's manifest, as in a copy of a running node | Removed as leftovers | Damage if they hold a batch, because a segment is listed before it gets one |
 | A log that does not continue the storage | Reset | Linked to quarantine first, unless a later snapshot supersedes it |
+| `temporary/` in a directory that no node has used | Emptied | Refused |
 
 The only node of a cluster refuses to start in each case, because it has no peer to rebuild from.
 `quorate recover` is the explicit way to go on with a damaged log.

@@ -14,6 +14,8 @@ namespace quorate {
 namespace {
 
 constexpr const char* identity_file_name = "identity";
+constexpr const char* temporary_directory_name = "temporary";
+constexpr int directory_format = 2;
 
 const char* get_flag_file_name(DirectoryFlag flag) {
   constexpr const char* names[] = {"recovery-incomplete", "diverged", "discarded"};
@@ -46,22 +48,39 @@ void write_file_atomically(FileSystem& files, const std::string& name, std::stri
 }
 
 DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfiguration& node)
-    : path_(node.data_directory), root_files_(require_value(open_posix_file_system(path_))) {
-  check_identity(
-      fmt::format("format=1 cluster_name={} node={}", configuration.cluster_name, node.name));
+    : path_(node.data_directory),
+      owner_(fmt::format("cluster_name={} node={}", configuration.cluster_name, node.name)),
+      root_files_(require_value(open_posix_file_system(path_))) {
+  if (!std::filesystem::exists(path_ / identity_file_name)) {
+    // Every start empties it.
+    if (!has_stores() && std::filesystem::exists(path_ / temporary_directory_name) &&
+        !std::filesystem::is_empty(path_ / temporary_directory_name)) {
+      throw OperationError("{} belongs to another program; check data_directory",
+                           root_files_->get_path(temporary_directory_name));
+    }
+    write_identity();
+  }
+  const std::string identity = read_identity();
+  if (identity != format_identity(directory_format) && identity != format_identity(1)) {
+    throw OperationError("{} holds {:?}, expected {:?}; check data_directory",
+                         root_files_->get_path(identity_file_name), identity,
+                         format_identity(directory_format));
+  }
 }
 
-void DataDirectory::check_identity(const std::string& expected_identity) {
-  if (!std::filesystem::exists(path_ / identity_file_name)) {
-    write_file_atomically(*root_files_, identity_file_name, expected_identity + "\n");
-  }
+std::string DataDirectory::format_identity(int format) const {
+  return fmt::format("format={} {}", format, owner_);
+}
+
+std::string DataDirectory::read_identity() const {
   const auto file = require_value(root_files_->open_file(identity_file_name, OpenMode::existing));
   std::string identity = require_value(file->read(0, 1024));
   absl::StripAsciiWhitespace(&identity);
-  if (identity != expected_identity) {
-    throw OperationError("{} holds {:?}, expected {:?}; check data_directory",
-                         root_files_->get_path(identity_file_name), identity, expected_identity);
-  }
+  return identity;
+}
+
+void DataDirectory::write_identity() {
+  write_file_atomically(*root_files_, identity_file_name, format_identity(directory_format) + "\n");
 }
 
 void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy policy,
@@ -100,6 +119,10 @@ void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy pol
     storage = open_disk_storage(options);
   }
   storage_ = require_value(std::move(storage));
+  // Opening has converted the storage, which an earlier release would take for damage.
+  if (read_identity() != format_identity(directory_format)) {
+    write_identity();
+  }
 }
 
 bool DataDirectory::has_stores() const {
@@ -157,7 +180,7 @@ void DataDirectory::quarantine_subdirectory(std::string_view name) {
 }
 
 std::filesystem::path DataDirectory::reset_temporary_directory() {
-  std::filesystem::path directory = path_ / "temporary";
+  std::filesystem::path directory = path_ / temporary_directory_name;
   std::filesystem::remove_all(directory);
   std::filesystem::create_directory(directory);
   return directory;

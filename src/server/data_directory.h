@@ -57,12 +57,15 @@ class DataDirectory {
   void clear_flag(DirectoryFlag flag);
 
  private:
-  void check_identity(const std::string& expected_identity);
+  [[nodiscard]] std::string format_identity(int format) const;
+  [[nodiscard]] std::string read_identity() const;
+  void write_identity();
   [[nodiscard]] std::filesystem::path make_quarantine_path(std::string_view name) const;
   absl::Status quarantine_log_files(const LogRepair& repair);
   void quarantine_subdirectory(std::string_view name);
 
   std::filesystem::path path_;
+  std::string owner_;
   std::unique_ptr<FileSystem> root_files_;
   std::unique_ptr<FileSystem> log_files_;
   std::unique_ptr<Log> log_;

@@ -94,6 +94,16 @@ def test_only_node_refuses_to_start_and_keeps_damaged_files(create_cluster):
     assert node.execute_sql("SELECT count(*) FROM t") == [(ROW_COUNT,)]
 
 
+def test_start_does_not_empty_a_directory_of_another_program(create_cluster):
+    node = create_cluster(node_count=1).nodes[0]
+    path = node.data_directory / "temporary/report.csv"
+    path.parent.mkdir(parents=True)
+    path.touch()
+    node.start_process()
+    assert node.wait_for_exit() != 0
+    assert path.exists()
+
+
 def test_read_of_a_damaged_block_rebuilds_the_node(cluster):
     node = cluster.find_follower()
     load_rows(node, 5000)
