@@ -1,8 +1,8 @@
 #include "sql/catalog/catalog.h"
 
 #include "common/assert.h"
-#include "sql/types/sql_error.h"
 #include "common/codec.h"
+#include "sql/types/sql_error.h"
 
 namespace quorate::sql {
 namespace {
@@ -320,7 +320,9 @@ void Catalog::remove_descriptor(Oid oid) {
     }
     contents.table_oids_by_index.remove_key(named_oid);
   });
-  contents.visit_descriptor(oid, [&](const auto& descriptor) { contents.memory_size -= estimate_memory_size(descriptor); });
+  contents.visit_descriptor(oid, [&](const auto& descriptor) {
+    contents.memory_size -= estimate_memory_size(descriptor);
+  });
   contents.schemas.remove_key(oid);
   contents.relations.remove_key(oid);
   contents.enums.remove_key(oid);
