@@ -92,6 +92,12 @@ def run_scans(connection_string, duration):
     return scan_count
 
 
+def yield_to_load_generator():
+    """Otherwise the measured wait is that of the load generator for a processor."""
+    os.sched_setaffinity(0, measure.CLIENT_PROCESSORS)
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+
 def measure_case(options, cluster, pool, case):
     load = measure.start_quorate_load(options, cluster, connections=options.connections)
     fields = {}
@@ -124,7 +130,7 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with (
         measure.create_cluster(options) as cluster,
-        ProcessPoolExecutor(12, None, os.sched_setaffinity, (0, measure.CLIENT_PROCESSORS)) as pool,
+        ProcessPoolExecutor(12, initializer=yield_to_load_generator) as pool,
     ):
         cluster.nodes[0].execute_sql(f"CREATE USER scanner PASSWORD '{ADMIN_PASSWORD}'")
         for case in options.cases:
