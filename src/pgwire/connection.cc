@@ -107,9 +107,6 @@ bool Connection::process_handshake() {
   session_.emplace(loop_.get_context().engine, channel_, handshake_->get_request(),
                    [&loop = loop_, id = id_] { loop.terminate_connection(id); });
   handshake_.reset();
-  if (SocketRing* ring = loop_.find_socket_ring()) {
-    stream_.move_to_ring(*ring, *this);
-  }
   dispatcher_.emplace(*session_, channel_);
   const sql::TransactionStatus status = session_->finish_request();
   channel_.send_cancellation_key(session_->get_cancellation_key());

@@ -42,7 +42,6 @@ bool ServerContext::wait_until_connections_close(Duration timeout) {
 
 ConnectionLoop::ConnectionLoop(ServerContext& context, std::string thread_name)
     : context_(context), loop_(std::move(thread_name)) {
-  loop_.post([this] { socket_ring_ = SocketRing::create_ring(loop_); });
   tls_thread_.post([] { lower_thread_priority(tls_handshake_niceness); });
 }
 

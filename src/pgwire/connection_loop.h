@@ -54,7 +54,6 @@ class ConnectionLoop {
   [[nodiscard]] Connection* find_connection(std::uint64_t id);
   // Destroys the connection in a later task.
   void remove_connection(std::uint64_t id);
-  [[nodiscard]] SocketRing* find_socket_ring() { return socket_ring_.get(); }
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] ServerContext& get_context() { return context_; }
   [[nodiscard]] EpollLoop& get_executor() { return loop_; }
@@ -62,8 +61,6 @@ class ConnectionLoop {
 
  private:
   ServerContext& context_;
-  // Null where the kernel refuses io_uring.
-  std::unique_ptr<SocketRing> socket_ring_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;

@@ -42,18 +42,9 @@ void SocketStream::close_socket() {
     }
     SSL_free(std::exchange(tls_, nullptr));
   }
-  if (ring_ != nullptr) {
-    std::exchange(ring_, nullptr)->close_socket(*ring_socket_);
-  }
   if (descriptor_ >= 0) {
     close(std::exchange(descriptor_, -1));
   }
-}
-
-void SocketStream::move_to_ring(SocketRing& ring, DescriptorHandler& handler) {
-  EpollLoop::get_current()->unwatch_descriptor(descriptor_);
-  ring_ = &ring;
-  ring_socket_ = &ring.add_socket(std::exchange(descriptor_, -1), handler);
 }
 
 ssize_t SocketStream::receive_bytes(std::span<char> buffer) {
@@ -65,14 +56,14 @@ ssize_t SocketStream::receive_bytes(std::span<char> buffer) {
     errno = EAGAIN;
     return -1;
   }
-  const ssize_t byte_count = ring_ != nullptr ? ring_->receive_bytes(*ring_socket_, buffer) : recv(descriptor_, buffer.data(), buffer.size(), 0);
+  const ssize_t byte_count = recv(descriptor_, buffer.data(), buffer.size(), 0);
   // New data raises a new edge. The end of the stream may already have raised its only one.
   is_readable_ = has_peer_closed_ || byte_count == static_cast<ssize_t>(buffer.size());
   return byte_count;
 }
 
 ssize_t SocketStream::send_bytes(std::string_view bytes) const {
-  return ring_ != nullptr ? ring_->send_bytes(*ring_socket_, bytes) : send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  return send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
 }
 
 bool SocketStream::continue_tls_handshake() {

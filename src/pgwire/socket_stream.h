@@ -8,7 +8,6 @@
 
 #include "common/executor.h"
 #include "pgwire/byte_stream.h"
-#include "runtime/socket_ring.h"
 
 struct ssl_ctx_st;
 struct ssl_st;
@@ -47,8 +46,6 @@ class SocketStream final : public ByteStream {
   void abort_waits();
   [[nodiscard]] bool is_readable() const { return is_readable_; }
   void close_socket();
-  // Leaves the current loop's epoll. `handler` then receives the events from `ring`.
-  void move_to_ring(SocketRing& ring, DescriptorHandler& handler);
 
  private:
   static const bio_method_st* get_bio_method();
@@ -66,8 +63,6 @@ class SocketStream final : public ByteStream {
   bool are_waits_aborted_ = false;
   // A write was abandoned, possibly in the middle of a message.
   bool is_output_broken_ = false;
-  SocketRing* ring_ = nullptr;
-  SocketRing::Socket* ring_socket_ = nullptr;
   Fiber* waiting_fiber_ = nullptr;
   ssl_st* tls_ = nullptr;
   const TlsContextSource& get_tls_context_;

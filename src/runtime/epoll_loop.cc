@@ -81,12 +81,6 @@ void EpollLoop::unwatch_descriptor(int descriptor) const {
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
-EpollLoop::Descriptors EpollLoop::attach_waiter(EventWaiter& waiter) {
-  waiter_ = &waiter;
-  unwatch_descriptor(wake_descriptor_);
-  return {epoll_descriptor_, wake_descriptor_};
-}
-
 void EpollLoop::stop() {
   if (!thread_.joinable()) {
     return;
@@ -158,11 +152,8 @@ void EpollLoop::run_loop() {
   std::array<epoll_event, 128> events{};
   std::vector<Task> tasks;
   while (true) {
-    const int timeout = prepare_wait();
     const int event_count =
-        waiter_ == nullptr || waiter_->wait_for_events(timeout)
-            ? epoll_wait(epoll_descriptor_, events.data(), events.size(), waiter_ == nullptr ? timeout : 0)
-            : 0;
+        epoll_wait(epoll_descriptor_, events.data(), events.size(), prepare_wait());
     if (!take_ready_tasks(tasks)) {
       return;
     }
@@ -173,9 +164,6 @@ void EpollLoop::run_loop() {
       if (auto* handler = static_cast<DescriptorHandler*>(events[index].data.ptr)) {
         handler->handle_events(events[index].events);
       }
-    }
-    if (waiter_ != nullptr) {
-      waiter_->handle_completions();
     }
     for (Task& task : tasks) {
       std::exchange(task, nullptr)();

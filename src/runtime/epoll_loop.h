@@ -18,15 +18,6 @@ class DescriptorHandler {
   virtual void handle_events(std::uint32_t events) = 0;
 };
 
-// Waits on behalf of an EpollLoop, for its descriptors and for events of its own.
-class EventWaiter {
- public:
-  virtual ~EventWaiter() = default;
-  // A negative timeout is infinite. Returns whether the epoll descriptor is readable.
-  virtual bool wait_for_events(int timeout_milliseconds) = 0;
-  virtual void handle_completions() = 0;
-};
-
 // A named thread that runs tasks and reports the readiness of descriptors. Unlike Asio, it costs
 // no system call and no allocation per wait, and it never reads speculatively. Delays are rounded
 // up to milliseconds. Tasks must not throw.
@@ -51,14 +42,6 @@ class EpollLoop : public Executor {
                                       DescriptorHandler& handler) const;
   void unwatch_descriptor(int descriptor) const;
 
-  struct Descriptors {
-    int epoll;
-    // An eventfd that is never read.
-    int wake;
-  };
-  // `waiter` must outlive the loop's thread. Precondition: is_current_thread().
-  Descriptors attach_waiter(EventWaiter& waiter);
-
   // Joins the thread after the running task. Pending and later tasks never run; the destructor
   // destroys them. Idempotent. Precondition: !is_current_thread().
   void stop();
@@ -75,7 +58,6 @@ class EpollLoop : public Executor {
 
   int epoll_descriptor_;
   int wake_descriptor_;
-  EventWaiter* waiter_ = nullptr;
   std::mutex mutex_;
   std::vector<Task> pending_tasks_;
   std::multimap<MonotonicTime, Task> delayed_tasks_;
