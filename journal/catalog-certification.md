@@ -19,7 +19,7 @@ A plan records the keys that planning read, and its instance adds those of the l
 
 A name that was not found has no descriptor, yet `CREATE TABLE app.t` must abort a write that resolved `t` to `public.t`. The first idea was to let the schema change remove a key for the name, which stores nothing. Revalidation compares two snapshots, though, and would see no change from absent to absent. So the change puts a row, under a 16-bit hash of the name. That bounds the rows at 65,536 and the key at 4 bytes; a collision costs one retry. The rows are outside the catalog's prefix, where the previous release ignores them.
 
-With the default search path a write carries three more keys than before, 15 bytes: its role, the schema `public`, and the absent schema that is named after the role.
+With the default search path a write carries three more keys than before, 15 bytes: its role, the schema `public`, and the absent schema that is named after the role. In a profile of `evening-sort` on one node, certifying catalog keys took 1.2% of the SQL threads, the tables' keys and one redundant call included.
 
 ## Sharing
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "sql/catalog/catalog_store.h"
-
 namespace quorate::sql {
 namespace {
 
@@ -33,8 +31,7 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index,
     : index_(&index),
       decoder_(table, needed_columns),
       is_clustered_(index.storage_id == table.get_clustered_index().storage_id),
-      has_columns_(!needed_columns.empty()),
-      descriptor_key_(make_descriptor_key(table.oid)) {
+      has_columns_(!needed_columns.empty()) {
   if (is_clustered_) {
     return;
   }
@@ -60,10 +57,6 @@ void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDi
   close();
   point_fetch_count_ = 0;
   point_fetch_limit_ = min_point_fetch_limit;
-  // TRUNCATE and DROP write no row, so only the descriptor makes them conflict with this read.
-  if (mode.intent != ReadIntent::uncertified) {
-    transaction.certify_key(layout_->descriptor_key_);
-  }
   const Index& index = *layout_->index_;
   begin_key_.clear();
   append_storage_prefix(begin_key_, index.storage_id);

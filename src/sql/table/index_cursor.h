@@ -37,7 +37,6 @@ class ScanLayout {
   bool is_clustered_;
   bool has_columns_;
   bool is_covering_ = true;
-  std::string descriptor_key_;
   // Per index key, the needed column that is decoded from it.
   std::vector<std::optional<ColumnIndex>> key_destinations_;
 };
