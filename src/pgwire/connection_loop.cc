@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
-#include "storage/thread_priority.h"
+#include "common/thread_priority.h"
 
 namespace quorate::pgwire {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/thread_priority.h"
 #include "storage/overlay_iterator.h"
 #include "storage/periodic_thread.h"
-#include "storage/thread_priority.h"
 
 namespace quorate {
 namespace {

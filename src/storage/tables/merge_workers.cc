@@ -6,7 +6,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include "storage/thread_priority.h"
+#include "common/thread_priority.h"
 
 namespace quorate::tables {
 namespace {
