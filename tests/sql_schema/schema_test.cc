@@ -322,6 +322,37 @@ TEST_F(TtlTest, ChangeInAStagedCommitApplies) {
   EXPECT_EQ(list_ids(), "012349");
 }
 
+TEST_F(TtlTest, OverdueRowIsCertifiedWhileExpiryIsPausedAndConflictsWithResuming) {
+  create_table(ttl_options + "; CREATE TABLE copies (id int)");
+  Transaction pause = begin_transaction();
+  pause.put(expiry_pause_key, {});
+  pause.commit();
+  advance_clock(std::chrono::hours(9));
+  const std::string copy_row = "INSERT INTO copies SELECT id FROM t WHERE id = 1";
+  run_sql(client, copy_row);
+  run_sql(other_client, "BEGIN;" + copy_row);
+  Transaction resumption = begin_transaction();
+  resumption.remove(expiry_pause_key);
+  resumption.commit();
+  EXPECT_EQ(other_client.run_query("COMMIT"), "E(40001) Z(I)");
+  EXPECT_EQ(query_value("SELECT count(*) FROM copies"), "1");
+  EXPECT_EQ(list_ids(), "9");
+}
+
+TEST_F(TtlTest, CancelledChangeOfTheTtlColumnRemovesNoRow) {
+  // The scan checks for a cancellation only every few hundred rows.
+  create_table("; INSERT INTO t SELECT i, i, now() FROM generate_series(100, 999) i");
+  ManualSession session(node.engine.get_schema_service());
+  session.run_statement("ALTER TABLE public.t SET (ttl = '0', ttl_column = seen)");
+  session.commit_statement();
+  EXPECT_THROW(
+      session.run_interrupted_scan([] { throw SqlError(SqlState::query_canceled, "cancelled"); }),
+      SqlError);
+  run_sql(client, "INSERT INTO t VALUES (5, 5, now())");
+  advance_clock(std::chrono::hours(9));
+  EXPECT_EQ(query_value("SELECT count(*) FROM t"), "907");
+}
+
 TEST_F(TtlTest, ChangeConflictsWithAConcurrentWrite) {
   create_table(ttl_options);
   EXPECT_FALSE(does_second_commit("ALTER TABLE t SET (ttl = '1 year')",
