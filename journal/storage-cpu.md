@@ -166,3 +166,14 @@ allocator's settings alone, and 242 MiB with all of this. On separate machines w
   synced 0.44 s after it started, so 400 GB takes at most 10 s, and less as far as that is fixed cost.
   With a finite `max_open_files` it would open them
   inside reads, where 7.8 appears to tolerate a failed read of a file's properties; not tried.
+
+## Table scans over the table files
+
+Scans of 10 million rows took 1.6 to 3.7 times PostgreSQL's CPU with RocksDB. With the
+[table files](table-files.md), the same six queries of `compare_queries.py` take 0.7 to 1.2 times, as medians
+of three on a busy machine. The engine accounts for nearly all of that.
+
+A profile then showed each row being searched among the discarded ranges, of which every large commit leaves
+one for a minute. I had removed the test for an overlap when expiry moved into the same iterator. Restoring
+it, and passing rows straight through an exhausted recent table, changed `count(*)` over 2 million rows from
+330 to 307 ms and `top 10` from 389 to 451 ms. That is within the noise of this machine.
