@@ -88,6 +88,14 @@ On three local nodes with 1.5 million rows and nine clients that update single r
 | `CREATE INDEX` in a block, online | 1 | 5.4 s | 0.09 s |
 | `ADD CHECK` in a block, under the table's lock | 1 | 0.8 s | 0.82 s |
 
+Ten workers of one node with jobs of 20 ms ran 242, 204 and 200 a second. The same loop with two plain
+commits in place of the claim and its commit ran 220, 189 and 206, so a claim costs one commit.
+
+`evening-sort` takes almost no lock. Its servers' CPU per write was 407, 375 and 358 us before and 465,
+556 and 354 us after, in alternating runs in which the unchanged client's own cost varied from 66 to
+91 us, so that comparison shows nothing. In a profile of an overloaded run, the functions of locks and
+confirmations had 0.4% of about 12,000 samples, not counting what is inlined into others.
+
 ## What went wrong
 
 - `SKIP LOCKED` had no limit but the table's size. With 250,000 rows it failed three times out of
