@@ -13,12 +13,12 @@ other's rate, or carry the peak where the other cannot.
 
 ## Result
 
-Five separate 8-core virtual machines, full size, default settings. Single runs of 80 to 100 s.
+Five separate 8-core virtual machines, full size. Single runs: 80 to 100 s at a fixed rate, and shorter ones for saturation.
 
-| | 951e4d8 | Per-table RocksDB | Table files, first version |
+| With a budget of 600 MB | 951e4d8 | Per-table RocksDB | Table files, first version |
 |---|---|---|---|
 | Loading parcels and events, MB/s | 34 and 48; nodes left the primary component 32 times | 57; three nodes were killed for memory during the events | 45 and 67; no outage |
-| Offered 60,000/s | 54,200/s | Not run under the cap | Carried |
+| Offered 60,000/s | 54,200/s | Could not be loaded | Carried |
 | Saturation | 50,000 to 54,000/s | | 115,500/s |
 | Cores per node | 4.9 | | 2.8 to 3.2 |
 | Of those, SQL | 3.25 | | 1.75 to 2.0 |
@@ -26,10 +26,32 @@ Five separate 8-core virtual machines, full size, default settings. Single runs 
 | Reads a second | 20,000 | | 17,700 |
 | On disk, GB | 14.8 | 22 to 23, when the load failed | 10.1 |
 
-The RocksDB engines were deleted. With the default budget raised from half to three quarters of the memory, a node
-then read 16,000 times and wrote 85 MB a second, log included. The write p99 was 63 ms, and 49 to 71 by site, so
-that run missed the target of 50 ms. Point reads were 12% of a node's samples, io_uring calls 6%, and flushes and
-merges 10%.
+The per-table RocksDB then finished its compactions without the memory cap, and was restarted under it.
+
+| With a budget of 900 MB, on the same machines | Per-table RocksDB, fully compacted | Table files |
+|---|---|---|
+| Saturation | 95,300/s | 114,200/s |
+| Write p99 at 60,000/s, ms | 157 | 70 |
+| Cores per node | 4.1 | 2.9 |
+| Reads a second; MB written a second, log included | 14,400; 93 | 16,000; 85 (from an earlier run) |
+
+**The ratio of the rates is 1.20, which is below the 1.25 that we had set, and neither engine met the p99 of 50 ms.** The
+RocksDB engines had been deleted by then, on the strength of the failed load. The table files stay because they load the
+data within the cap, their memory degrades where the other's exceeds the budget, and their p99 is less than half. In
+the first run, point reads were 12% of a node's samples, io_uring calls 6%, and flushes and merges 10%.
+
+## Costs elsewhere
+
+`tests/benchmarks/storage_costs.py`: one node with a budget of 512 MiB and an ample page cache. One run, with both builds
+side by side on a busy machine. The builds also differ outside storage. Each cell is 951e4d8, then the table files.
+
+| Workload | Writes, s | Flush and merge CPU, s | Written MB | On disk, MB | Read CPU, s |
+|---|---|---|---|---|---|
+| 3 million rows with UUID keys and five indexes | 99, 67 | 49, 27 | 3,037, 2,546 | 1,247, 654 | 3.7, 1.9 |
+| 300,000 rows of 2 kB, each written twice | 40, 30 | 30, 10 | 7,314, 3,319 | 4,038, 893 | 3.9, 2.8 |
+| 10,000 tables of 400 rows | 29, 30 | 9.3, 3.8 | 576, 431 | 197, 163 | 2.7, 1.7 |
+
+RocksDB's space includes replaced files that await their gradual deletion; ours does not, because they are unlinked first.
 
 ## Decisions
 
@@ -61,7 +83,11 @@ interleaves them with flushes and discards on a simulated disk.
 **Snapshots hold files.** So a merge keeps one version of a key and uses the latest expiry time. The price is that a
 snapshot which outlives a merge of the base run keeps a second copy of that table.
 
-**No compression.** The files take 10 GB for 12 GB of rows. Parcels are five sixths of the flushed bytes, so packing
+**Conversion in place, by key range.** One thread converted 80 MB/s on the cluster, or 85 minutes for 400 GB. Four threads
+took 4.3 and 4.6 s for 0.8 GB of narrow rows, where one took 11.0 and 13.5 s, alternating on a busy machine. Serving from
+RocksDB during the conversion would have kept both engines in the program.
+
+**No compression.** The files take 10 GB for 12 GB of rows. By their sizes, parcels are about five sixths of the flushed bytes, so packing
 events into columns would hardly lower the writes. LZ4 was not tried, and is the next thing to try for them.
 
 ## Each parameter by itself

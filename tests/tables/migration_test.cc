@@ -17,7 +17,9 @@ namespace fs = std::filesystem;
 class MigrationTest : public StoreFixture {
  protected:
   // Writes three files of storage format 1, with overwritten, removed and discarded rows.
+  // Their first keys differ, and the budgets are small, so the conversion has three key ranges.
   MigrationTest() {
+    options.max_file_size = 16 << 10U;
     fs::create_directories(directory);
     rocksdb::Options rocksdb_options;
     rocksdb_options.create_if_missing = true;
@@ -27,10 +29,11 @@ class MigrationTest : public StoreFixture {
     const std::unique_ptr<rocksdb::DB> database(opened);
     for (int flush_count = 0; flush_count < 3; ++flush_count) {
       rocksdb::WriteBatch batch;
-      batch.DeleteRange("a1", "a2");
-      model.rows.erase(model.rows.lower_bound("a1"), model.rows.lower_bound("a2"));
+      batch.DeleteRange("a3", "a31");
+      model.rows.erase(model.rows.lower_bound("a3"), model.rows.lower_bound("a31"));
       for (int count = 0; count < 1000; ++count) {
-        add_random_change(batch);
+        add_random_change(batch,
+                          fmt::format("a{:04}", random.draw_between(500 * flush_count, 4000)));
       }
       model.state = {{Epoch{1}, make_version().sequence_number}, WallTime(Duration(5)), "view"};
       batch.Put("\xFFstate", encode(1U, model.state));
@@ -39,8 +42,7 @@ class MigrationTest : public StoreFixture {
   }
   ~MigrationTest() override { fs::remove_all(root); }
 
-  void add_random_change(rocksdb::WriteBatch& batch) {
-    const std::string key = fmt::format("a{}", random.draw_below(4000));
+  void add_random_change(rocksdb::WriteBatch& batch, const std::string& key) {
     if (random.draw_percent(10)) {
       batch.Delete(key);
       model.rows.erase(key);
@@ -58,7 +60,7 @@ class MigrationTest : public StoreFixture {
   }
   [[nodiscard]] absl::StatusOr<std::unique_ptr<Storage>> open_storage() const {
     return open_disk_storage({.directory = root,
-                              .memory_budget = std::size_t{16} << 20U,
+                              .memory_budget = std::size_t{128} << 10U,
                               .retained_entries = {model.state.position.sequence_number}});
   }
   void expect_converted_storage() const {
@@ -105,12 +107,12 @@ TEST_F(MigrationTest, PowerLossAtAnyPointLeavesTheOldOrTheCompleteNewFormat) {
     disk = std::make_unique<simulation::SimulatedFileSystem>(operation_count);
     disk->overwrite_file("CURRENT", "");
     disk->fail_after(operation_count);
-    is_complete = convert_rocksdb_directory(directory, *disk, options).ok();
+    is_complete = convert_rocksdb_directory(directory, *disk, options, 1).ok();
     disk->clear_failure();
     disk->lose_power();
     if (disk->copy_contents().contains("CURRENT")) {
       ASSERT_FALSE(is_complete);
-      ASSERT_OK(convert_rocksdb_directory(directory, *disk, options));
+      ASSERT_OK(convert_rocksdb_directory(directory, *disk, options, 1));
     }
     ASSERT_OK(open_store());
     EXPECT_EQ(store->get_state(), model.state);
@@ -122,7 +124,7 @@ TEST_F(MigrationTest, SmallDiskIsRefusedBeforeAnythingIsWritten) {
   simulation::SimulatedFileSystem small_disk(1);
   small_disk.set_capacity(100'000);
   EXPECT_TRUE(
-      absl::IsFailedPrecondition(convert_rocksdb_directory(directory, small_disk, options)));
+      absl::IsFailedPrecondition(convert_rocksdb_directory(directory, small_disk, options, 1)));
   EXPECT_EQ(small_disk.get_used_bytes(), 0U);
 }
 

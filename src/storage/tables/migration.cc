@@ -1,5 +1,6 @@
 #include "storage/tables/migration.h"
 
+#include <future>
 #include <set>
 
 #include <rocksdb/convenience.h>
@@ -26,7 +27,7 @@ void require_readable(const rocksdb::Status& status) {
 
 rocksdb::ReadOptions make_sequential_read_options() {
   rocksdb::ReadOptions options;
-  options.readahead_size = std::size_t{1} << 20U;
+  options.readahead_size = std::size_t{512} << 10U;
   options.fill_cache = false;
   return options;
 }
@@ -38,6 +39,17 @@ StorageState decode_state(std::string_view encoded) {
         "RocksDB holds storage format version {}, expected {}", version, rocksdb_format_version)));
   }
   return decode<StorageState>(decoder.get_remaining());
+}
+
+// `stored` is varint(sequence number * 2 + has deadline), the deadline if any, and the value.
+StoredRow decode_row(std::string_view key, std::string_view stored) {
+  Decoder decoder(stored);
+  const std::uint64_t header = decoder.read_varint();
+  RowVersion version{SequenceNumber{header / 2}};
+  if (header % 2 == 1) {
+    version.expiry = WallTime(Duration(decoder.read_fixed<Duration::rep>()));
+  }
+  return {key, decoder.get_remaining(), version};
 }
 
 // Zero unless the file is complete and holds a state.
@@ -53,8 +65,8 @@ SequenceNumber read_last_sequence_number(const fs::path& path) {
                            : SequenceNumber{};
 }
 
-// All rows of a directory that it leaves unchanged. Throws TableError.
-class RocksdbReader final : public RowIterator {
+// Leaves its directory unchanged. Throws TableError. Thread-safe.
+class RocksdbReader {
  public:
   explicit RocksdbReader(const fs::path& directory) {
     rocksdb::Options options;
@@ -76,52 +88,49 @@ class RocksdbReader final : public RowIterator {
     require_readable(status.IsNotFound() ? rocksdb::Status::OK() : status);
     return status.ok() ? decode_state(encoded) : StorageState{};
   }
-  [[nodiscard]] std::set<fs::path> list_table_names() const {
+  // Sorted by their first key. The names have no directory.
+  [[nodiscard]] std::vector<rocksdb::LiveFileMetaData> list_files() const {
     std::vector<rocksdb::LiveFileMetaData> files;
     database_->GetLiveFilesMetaData(&files);
-    std::set<fs::path> names;
-    for (const rocksdb::LiveFileMetaData& file : files) {
-      names.insert(fs::path(file.name).filename());
+    for (rocksdb::LiveFileMetaData& file : files) {
+      file.name = fs::path(file.name).filename();
     }
-    return names;
+    std::ranges::sort(files, {}, &rocksdb::LiveFileMetaData::smallestkey);
+    return files;
   }
-
-  // A value is varint(sequence number * 2 + has deadline), the deadline if any, and the row's
-  // value.
-  const StoredRow* read_next() override {
-    if (iterator_ == nullptr) {
-      iterator_.reset(database_->NewIterator(make_sequential_read_options()));
-      iterator_->SeekToFirst();
-    } else {
-      iterator_->Next();
+  void copy_rows(KeyRange range, RunWriter& writer) const {
+    const rocksdb::Slice end = range.end;
+    rocksdb::ReadOptions options = make_sequential_read_options();
+    options.iterate_upper_bound = &end;
+    const std::unique_ptr<rocksdb::Iterator> rows(database_->NewIterator(options));
+    for (rows->Seek(range.begin); rows->Valid(); rows->Next()) {
+      writer.add_row(decode_row(rows->key().ToStringView(), rows->value().ToStringView()));
     }
-    if (++row_count_ % (1U << 20U) == 0) {
-      report_progress();
-    }
-    require_readable(iterator_->status());
-    if (!iterator_->Valid() || iterator_->key().ToStringView() >= key_space_end) {
-      return nullptr;
-    }
-    Decoder decoder(iterator_->value().ToStringView());
-    const std::uint64_t header = decoder.read_varint();
-    row_ = {.key = iterator_->key().ToStringView(), .version = {SequenceNumber{header / 2}}};
-    if (header % 2 == 1) {
-      row_.version.expiry = WallTime(Duration(decoder.read_fixed<Duration::rep>()));
-    }
-    row_.value = decoder.get_remaining();
-    return &row_;
+    require_readable(rows->status());
   }
-  [[nodiscard]] absl::Status get_status() const override { return absl::OkStatus(); }
-
-  // Called once per million rows.
-  std::function<void()> report_progress;
 
  private:
-  std::uint64_t row_count_ = 0;
   std::unique_ptr<rocksdb::DB> database_;
-  std::unique_ptr<rocksdb::Iterator> iterator_;
-  StoredRow row_;
 };
+
+// Calls `task` with every index below task_count, and rethrows the first exception.
+void run_in_parallel(std::size_t task_count, int thread_count, const auto& task) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_tasks = [&] {
+    absl::Status status;
+    for (std::size_t index = next_index++; status.ok() && index < task_count;
+         index = next_index++) {
+      status = catch_error([&] { task(index); });
+    }
+    next_index = task_count;
+    return status;
+  };
+  std::vector<std::future<absl::Status>> results(thread_count);
+  std::ranges::generate(results, [&] { return std::async(std::launch::async, run_tasks); });
+  for (std::future<absl::Status>& result : results) {
+    throw_if_error(result.get());
+  }
+}
 
 bool is_converted_file(std::string_view name) {
   return parse_table_name(name) || std::ranges::count(manifest_file_names, name) > 0;
@@ -137,13 +146,11 @@ void remove_converted_files(FileSystem& file_system) {
   throw_if_error(file_system.sync_directory());
 }
 
-void check_source_files(const fs::path& directory, const RocksdbReader& reader,
+void require_free_space(const fs::path& directory, const RocksdbReader& reader,
                         std::uint64_t free_size, std::uint64_t reserved_size) {
-  const std::set<fs::path> names = reader.list_table_names();
   std::uint64_t size = 0;
-  for (const fs::path& name : names) {
-    std::error_code ignored;  // Opening has checked the sizes.
-    size += fs::file_size(directory / name, ignored);
+  for (const rocksdb::LiveFileMetaData& file : reader.list_files()) {
+    size += file.size;
   }
   if (free_size < size + reserved_size) {
     throw TableError(absl::FailedPreconditionError(fmt::format(
@@ -153,24 +160,50 @@ void check_source_files(const fs::path& directory, const RocksdbReader& reader,
   }
   spdlog::info("converting the storage to this release's format: directory={} bytes={}",
                directory.string(), size);
-  // Before RocksDB 8.7, an iterator that enters a file at a damaged block skips the rest of its
-  // level without an error.
-  for (const fs::path& name : names) {
-    throw_if_error(verify_rocksdb_file(directory / name));
-  }
 }
 
-void copy_rows(RocksdbReader& reader, FileSystem& file_system, const TableStoreOptions& options) {
-  throw_if_error(TableStore::create(file_system));
-  const std::unique_ptr<TableStore> store = TableStore::open(file_system, options).value();
-  store->set_direct_io(true);
-  // Frees the filters of the finished files.
-  reader.report_progress = [&] { store->run_maintenance(); };
-  throw_if_error(store->ingest(reader, {}, reader.read_state()));
-  const std::shared_ptr<const Layout> layout = store->get_layout();
-  for (const TableFile* file : layout->list_files()) {
-    file->verify_sections();
+// Cuts the key space into ranges of about min_size bytes or more.
+std::vector<std::string> choose_range_bounds(const RocksdbReader& reader, std::uint64_t min_size) {
+  std::vector<std::string> bounds{""};
+  std::uint64_t size = 0;
+  for (const rocksdb::LiveFileMetaData& file : reader.list_files()) {
+    if (size >= min_size && bounds.back() < file.smallestkey && file.smallestkey < key_space_end) {
+      bounds.push_back(file.smallestkey);
+      size = 0;
+    }
+    size += file.size;
   }
+  bounds.emplace_back(key_space_end);
+  return bounds;
+}
+
+void write_table_files(const RocksdbReader& reader, FileSystem& file_system,
+                       const TableStoreOptions& options, int thread_count) {
+  const StorageState state = reader.read_state();
+  TableContext context(file_system);
+  context.uses_direct_io = true;
+  FileSet files(context, nullptr);
+  const std::vector<std::string> bounds = choose_range_bounds(reader, 4 * options.max_file_size);
+  std::mutex mutex;
+  std::vector<Extent> extents;
+  run_in_parallel(bounds.size() - 1, thread_count, [&](std::size_t index) {
+    RunWriter writer(
+        files, {options.key_prefix_rule, nullptr, RunNumber{1}, state.position.sequence_number,
+                options.max_file_size, options.get_max_file_row_count()});
+    reader.copy_rows({bounds[index], bounds[index + 1]}, writer);
+    for (Extent& extent : writer.finish_run()) {
+      extent.file->verify_sections();
+      // Frees the planes. Only the descriptor is used from here on.
+      extent.file->key_filter.planes = RibbonFilter();
+      extent.file->prefix_filter.planes = RibbonFilter();
+      const std::scoped_lock lock(mutex);
+      extents.push_back(std::move(extent));
+    }
+  });
+  std::vector<std::string> boundaries =
+      choose_boundaries(extents, options.get_min_partition_size());
+  ManifestFiles(file_system)
+      .store_manifest(make_manifest({std::move(extents), std::move(boundaries)}, state));
 }
 
 }  // namespace
@@ -188,7 +221,10 @@ absl::StatusOr<StorageState> validate_rocksdb_directory(const fs::path& director
   const absl::Status status = catch_error([&] {
     const RocksdbReader reader(directory);
     state = reader.read_state();
-    const std::set<fs::path> listed_names = reader.list_table_names();
+    std::set<fs::path> listed_names;
+    for (const rocksdb::LiveFileMetaData& file : reader.list_files()) {
+      listed_names.insert(file.name);
+    }
     std::error_code error;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
       const fs::path& path = entry.path();
@@ -214,13 +250,19 @@ absl::Status verify_rocksdb_file(const fs::path& path) {
 }
 
 absl::Status convert_rocksdb_directory(const fs::path& directory, FileSystem& file_system,
-                                       const TableStoreOptions& options) {
+                                       const TableStoreOptions& options, int thread_count) {
   return catch_error([&] {
-    RocksdbReader reader(directory);
+    const RocksdbReader reader(directory);
     remove_converted_files(file_system);
-    check_source_files(directory, reader, file_system.get_disk_space().value().free_bytes,
+    require_free_space(directory, reader, file_system.get_disk_space().value().free_bytes,
                        options.reserved_disk_size);
-    copy_rows(reader, file_system, options);
+    // Before RocksDB 8.7, an iterator that enters a file at a damaged block skips the rest of its
+    // level without an error.
+    const std::vector<rocksdb::LiveFileMetaData> files = reader.list_files();
+    run_in_parallel(files.size(), thread_count, [&](std::size_t index) {
+      throw_if_error(verify_rocksdb_file(directory / files[index].name));
+    });
+    write_table_files(reader, file_system, options, thread_count);
     throw_if_error(file_system.remove_file(current_file_name));
     throw_if_error(file_system.sync_directory());
   });

@@ -20,7 +20,8 @@ absl::Status verify_rocksdb_file(const std::filesystem::path& path);
 
 // `file_system` refers to `directory`. FailedPrecondition: the disk cannot hold both formats.
 absl::Status convert_rocksdb_directory(const std::filesystem::path& directory,
-                                       FileSystem& file_system, const TableStoreOptions& options);
+                                       FileSystem& file_system, const TableStoreOptions& options,
+                                       int thread_count);
 // Precondition: the converted store has been opened.
 void remove_rocksdb_files(const std::filesystem::path& directory, FileRemover& remover);
 

@@ -50,8 +50,8 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
                                       .max_file_size = choose_max_file_size(options_),
                                       .reserved_disk_size = options_.reserved_disk_size / 2};
     if (tables::is_rocksdb_directory(directory_)) {
-      QUORATE_RETURN_IF_ERROR(
-          tables::convert_rocksdb_directory(directory_, *file_system_, options));
+      QUORATE_RETURN_IF_ERROR(tables::convert_rocksdb_directory(directory_, *file_system_, options,
+                                                                choose_thread_count(options_)));
     }
     options.flush_pacer = &io_->flush_pacer;
     options.merge_pacer = &merge_pacer_;

@@ -91,17 +91,16 @@ std::shared_ptr<const Snapshot> TableStore::take_snapshot(ExpiryState expiry,
 
 RunWriter TableStore::make_writer(WritePacer* pacer, RunNumber run, SequenceNumber sequence_number,
                                   std::uint64_t file_size) {
-  // Keeps the memory that builds a file's filters below max_file_size.
-  constexpr std::uint64_t memory_per_row = 28;
   return {files_,
           {options_.key_prefix_rule, pacer, run, sequence_number, file_size,
-           options_.max_file_size / memory_per_row}};
+           options_.get_max_file_row_count()}};
 }
 
 std::shared_ptr<const Layout> TableStore::store_layout(std::vector<Extent> extents,
                                                        const StorageState& state) {
   throw_if_error(failure_);
-  std::vector<std::string> boundaries = choose_boundaries(extents, options_.max_file_size / 4);
+  std::vector<std::string> boundaries =
+      choose_boundaries(extents, options_.get_min_partition_size());
   auto layout = std::make_shared<const Layout>(std::move(extents), std::move(boundaries));
   uncertain_layouts_.push_back(layout);
   manifest_files_.store_manifest(make_manifest(*layout, state));

@@ -17,6 +17,10 @@
 namespace quorate::tables {
 
 struct TableStoreOptions {
+  // Building a file's filters takes 28 bytes per row.
+  [[nodiscard]] std::uint64_t get_max_file_row_count() const { return max_file_size / 28; }
+  [[nodiscard]] std::uint64_t get_min_partition_size() const { return max_file_size / 4; }
+
   KeyPrefixRule key_prefix_rule;
   // Also bounds the memory and the disk space of a merge step.
   std::uint64_t max_file_size = std::uint64_t{64} << 20U;
