@@ -72,6 +72,8 @@ class Record:
     violations: list[str] = field(default_factory=list)
     # Evidence that a code path ran, such as "kill relay".
     observations: list[str] = field(default_factory=list)
+    # The run starts on an earlier release, so its clients use neither replay nor locks.
+    is_upgrade: bool = False
 
     def select_operations(
         self, workload: str, kind: str = "", outcome: str = ""
@@ -133,6 +135,8 @@ class Client:
     def _apply_settings(self, settings: dict[str, str]) -> None:
         if self.is_weakened:
             settings = settings | {"read_consistency": "prefix"}
+        if self.record.is_upgrade:
+            settings = {name: settings[name] for name in settings if name != "replay_transactions"}
         if self._connection is None or self._connection.closed:
             options = " ".join(f"-c quorate.{name}={value}" for name, value in settings.items())
             self._connection = self.node.open_connection(options=options)

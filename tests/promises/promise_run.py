@@ -144,7 +144,7 @@ def record_run(
     initial_binary_directory: Path | None = None,
 ) -> Record:
     """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
-    record = Record()
+    record = Record(is_upgrade=initial_binary_directory is not None)
     schema = SCHEMA + LONG_SCHEMA if is_long else SCHEMA
     workloads = LONG_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES
     final_queries = FINAL_QUERIES | LONG_FINAL_QUERIES if is_long else FINAL_QUERIES

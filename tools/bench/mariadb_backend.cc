@@ -110,7 +110,12 @@ class MariadbAsyncConnection final : public AsyncConnection {
   std::optional<Reply> poll_reply() override {
     MYSQL* handle = connection_.get();
     if (early_reply_) {
-      mysql_read_query_result(handle);
+      // Galera reports an abort to whichever statement of the transaction comes next.
+      if (mysql_read_query_result(handle) != 0 && is_in_transaction_) {
+        const DatabaseError error = make_error(handle);
+        early_reply_->outcome = error.get_outcome();
+        early_reply_->error_message = error.what();
+      }
       return std::exchange(early_reply_, std::nullopt);
     }
     switch (phase_) {
