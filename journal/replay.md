@@ -71,6 +71,29 @@ request also expires after one second, or at its `statement_timeout`.
 The origin has no estimate of cost any more. It would have to be a time, which a loaded machine
 inflates, and a wrong refusal costs a hot row its throughput, while a wrong attempt costs 5 ms.
 
+## Locks
+
+At first a transaction that held a lock was not replayed, so one `FOR UPDATE` of a parcel put its block
+back at one commit per round trip on the trailer. The request now carries the claim, and only the
+locking statement is retained.
+
+I feared that a reader's exclusive lock would turn the replays of its row into a queue. With 120
+pgbench clients on three sites, each block inserting a row, updating one of three trailers and upserting
+one total (one run of 7 s each, shared machine):
+
+| Beside the scans, one transaction in 300 | Blocks per second | Retries of scans | Retries per reader |
+|---|---|---|---|
+| None | 3,400 | 0 | |
+| Reads a trailer's count and resets it | 2,910 | 0 | 1.8 |
+| The same with `FOR UPDATE` | 3,310 | 0 | 0 |
+
+## Mixed releases
+
+I first let each release decline the other's requests, and took a slower hot row during an upgrade for
+harmless. It was not: under 15,000 writes a second, counters reached a p99 of 4 s and 634 transactions
+failed, and with large data that phase lasts hours. `legacy_forwarding.cc` now converts in both
+directions.
+
 ## A large transaction that loses
 
 A 20 MB `UPDATE` beside small ones was replicated 33 times, and each copy stayed for an hour. A staged

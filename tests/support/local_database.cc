@@ -1,5 +1,6 @@
 #include "support/local_database.h"
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -102,6 +103,8 @@ class LocalSequencer final : public OrderingService {
     return {.counter = submission_count_};
   }
 
+  std::atomic<ClusterVersion> cluster_version = latest_cluster_version;
+
  private:
   static constexpr BootId local_boot{1};
 
@@ -161,6 +164,9 @@ class LocalChannel final : public CommitChannel {
       : sequencer_(std::move(sequencer)) {}
 
   [[nodiscard]] NodeState get_state() const override { return NodeState::synced; }
+  [[nodiscard]] ClusterVersion get_cluster_version() const override {
+    return sequencer_->cluster_version;
+  }
   [[nodiscard]] bool can_serve_stale_reads() const override { return false; }
   void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
     callback(sequencer_->order_write_set(write_set));
@@ -209,6 +215,10 @@ LocalDatabase::~LocalDatabase() = default;
 
 TransactionManager& LocalDatabase::get_transaction_manager() {
   return state_->manager;
+}
+
+void LocalDatabase::set_cluster_version(ClusterVersion version) {
+  state_->sequencer->cluster_version = version;
 }
 
 void LocalDatabase::advance_clock(Duration duration) {

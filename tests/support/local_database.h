@@ -18,6 +18,7 @@ class LocalDatabase {
   [[nodiscard]] TransactionManager& get_transaction_manager();
   // Moves the log's clock, which otherwise follows the system clock, ahead by `duration`.
   void advance_clock(Duration duration);
+  void set_cluster_version(ClusterVersion version);
 
  private:
   struct State;

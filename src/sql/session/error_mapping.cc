@@ -35,7 +35,7 @@ SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catal
         "A lock of the transaction ended when the sequencer changed or this node was unreachable.";
   }
   error.hint = "Nothing was written. Retry the transaction.";
-  if (conflict.is_key_hot) {
+  if (conflict.is_key_hot && !error.table_name.empty()) {
     error.hint +=
         " The row is contended: with quorate.replay_transactions = on, a block that updates it "
         "commits unless a result that it returned has changed.";

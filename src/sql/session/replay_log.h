@@ -39,7 +39,8 @@ class ReplayLog final : public CommandEncoder {
   void prefetch_entries() const;
 
   std::optional<std::string> encode_commands(const CommandList& commands) override;
-  // Replaces the buffered results of the commands that were encoded last.
+  // Replaces the buffered results of the commands that were encoded last. Throws ConflictError if
+  // the replay has written nothing after all.
   void replace_output(std::string_view replay_result);
 
  private:
@@ -62,6 +63,9 @@ class ReplayLog final : public CommandEncoder {
     bool awaits_result = false;
   };
 
+  [[nodiscard]] std::optional<std::string> encode_statements(const CommandList& commands);
+  // See legacy_forwarding.h.
+  [[nodiscard]] std::optional<std::string> encode_legacy_request();
   void send_result(const Entry& entry, const ReplayedResult& result);
 
   StatementEnvironment& environment_;
@@ -70,6 +74,8 @@ class ReplayLog final : public CommandEncoder {
   std::vector<Entry> entries_;
   std::string values_;
   bool is_disabled_ = false;
+  bool has_all_queries_ = true;
+  bool is_request_legacy_ = false;
 };
 
 }  // namespace quorate::sql

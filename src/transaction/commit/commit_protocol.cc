@@ -157,6 +157,9 @@ bool CommitProtocol::select_commands(bool includes_uncontended) {
 }
 
 std::string CommitProtocol::encode_replay_request() const {
+  if (encoded_commands_.starts_with(legacy_request_prefix)) {
+    return encoded_commands_;
+  }
   ReplayRequest request{.timeout = std::min(options_.replay_timeout, max_replay_delay),
                         .retained = make_retained_write_set(workspace_, replayed_commands_,
                                                             retained_sequence_number_),

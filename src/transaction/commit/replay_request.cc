@@ -20,8 +20,11 @@ MutationList decode_mutations(std::string_view mutations) {
 }
 
 bool has_conflict(std::string_view read_set, const MutationList& mutations) {
+  if (read_set.empty() || mutations.empty()) {
+    return false;
+  }
   Decoder reads(read_set);
-  for (decode_read_set_header(reads); !reads.is_at_end() && !mutations.empty();) {
+  for (decode_read_set_header(reads); !reads.is_at_end();) {
     const CertifiedRead read = decode_read(reads);
     const Mutation* next =
         std::ranges::lower_bound(mutations, read.key, is_key_less, &Mutation::key);
@@ -35,6 +38,9 @@ bool has_conflict(std::string_view read_set, const MutationList& mutations) {
 }  // namespace
 
 ReplayRequest ReplayRequest::from_bytes(std::string_view bytes) {
+  if (bytes.starts_with(legacy_request_prefix)) {
+    return {.timeout = Duration::max(), .commands = bytes};
+  }
   ReplayRequest request;
   Decoder decoder(bytes);
   decoder(request);
