@@ -77,7 +77,9 @@ of a turn are two batch intervals, a sync and the client's statements. Fairness 
 last row the p99 rose from 2.5 s to 7.2 s, because nearly all clients end up queued for the busiest row.
 
 The job queue ran 789, 855 and 777 jobs a second with 30 workers, and 30, 31 and 32 with one, in
-alternating runs. Its only abort came with a handover of the sequencer.
+alternating runs. Its only abort came with a handover of the sequencer. PostgreSQL with quorum commit
+ran 935 and 63, in one run each. It is faster for workers in its primary's site, because its locks
+need no quorum, while a claim here waits for a log entry.
 
 On three local nodes with 1.5 million rows and nine clients that update single rows, one run each:
 
