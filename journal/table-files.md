@@ -63,7 +63,8 @@ garbage. Fixed key-range shards with a stack of files each were rejected on pape
 would write 200 files of 75 kB.
 
 **The whole manifest, twice.** An edit log has valid prefixes, which is [how RocksDB lost every file](startup-validation.md).
-At 400 GB the manifest should be about 1 MB, against 32 to 128 MB for the step that rewrites it.
+With 8,000 files, about as many as 400 GB need, the manifest has 440 kB and a commit takes 7 to 11 ms of CPU, for a step
+that writes 32 to 128 MB. Opening that store took 91 to 139 ms. The files were tiny and their inodes cached.
 
 **Filters in planes.** Ten bits for each of 224 million keys are 280 MB, and all caches together had 150 MB. A Bloom
 filter cannot shrink once it is built, and paging it in costs the read that it was to prevent. A homogeneous Ribbon
