@@ -43,6 +43,26 @@ and the retained statements are still independent, since a replay can read other
 execution did. A foreign-key reference to the hot row is no dependency, or every insert of a child row
 would be replayed too.
 
+Every implicit transaction pays for the trace, and for the restart point and message log of
+[implicit-reruns.md](implicit-reruns.md). In one profile of `evening-sort` those functions and the
+look-ups of hot keys were about 2.5% of the SQL threads' samples.
+
+## Rates
+
+Single runs of 8 s with 3,000 connections, on the same shared machine at a load of 55 to 66. Each
+passed its data check without an abort.
+
+| Workload | Offered per second | Committed | p50; p99 in ms |
+|---|---|---|---|
+| `hot-row` | 30,000 | 29,985 | 25; 47 |
+| `trailer-sort --trailers 1` | 10,000 | 9,824; 202 arrivals found no connection | 31; 770 |
+| `trailer-sort` | 30,000 | 20,751, with the replay thread 27% busy | Overloaded |
+
+PostgreSQL 15 with quorum commit ran `trailer-sort` at 172 and 158 a second with 60 and 500 connections,
+and Galera at 225 with 500, on 50,000 parcels. The busiest depot is in a fifth of the blocks, so one commit
+per round trip on that row is their limit. Galera's run with 60 connections failed its check. The likely
+cause was in the benchmark, which ignored an abort that arrived on a filler statement.
+
 ## Volatile values
 
 The old request carried the session's sequence values there and back, and `random()` not at all. Now
@@ -64,12 +84,13 @@ and submits that if it holds.
 ## Slow replays
 
 Each replay is a fiber. One that waits for the disk or uses up its time slice lets the others pass,
-except those that share one of its hot keys: they would make it lose every time. The budget is 5 ms of
-the thread's processor time, not rows. The sequencer cannot tell that a client has left, so every
+except those that share one of its hot keys: they would make it lose every time. The budget is 25 ms of
+the thread's processor time, planning included, and not a count of rows.
+The sequencer cannot tell that a client has left, so every
 request also expires after one second, or at its `statement_timeout`.
 
 The origin has no estimate of cost any more. It would have to be a time, which a loaded machine
-inflates, and a wrong refusal costs a hot row its throughput, while a wrong attempt costs 5 ms.
+inflates, and a wrong refusal costs a hot row its throughput, while a wrong attempt costs 25 ms.
 
 ## Locks
 

@@ -23,7 +23,8 @@ inline constexpr std::chrono::hours fragment_lifetime{1};
 inline constexpr std::size_t max_command_trace_size = std::size_t{64} << 10U;
 // Applies to a replay's commands, to its result and to its writes.
 inline constexpr std::size_t max_replay_size = std::size_t{256} << 10U;
-inline constexpr Duration max_replay_processor_time = std::chrono::milliseconds(5);
+// Leaves room for planning statements that the sequencer has not seen.
+inline constexpr Duration max_replay_processor_time = std::chrono::milliseconds(25);
 // From its arrival at the sequencer. This bounds the work for clients that have left.
 inline constexpr Duration max_replay_delay = std::chrono::seconds(1);
 

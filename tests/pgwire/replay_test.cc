@@ -55,24 +55,26 @@ INSTANTIATE_TEST_SUITE_P(Levels, BlockReplayTest,
 
 TEST_P(BlockReplayTest, AnyUpdateWithAnUnchangedResultCommits) {
   int expected_count = 0;
-  for (const std::string& statements : std::vector<std::string>{
-           increment, increment + " AND n < 50 RETURNING name",
-           "UPDATE trailers SET n = n + 1, weight = weight + 1.25, updated_at = now() WHERE id = 1 "
-           "RETURNING updated_at, statement_timestamp()",
-           "INSERT INTO trailers VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = trailers.n + 1",
-           "SELECT name FROM trailers WHERE id = 1;" + increment,
-           increment + "; SELECT count(*) FROM trailers",
-           "INSERT INTO loads (trailer) VALUES (1) RETURNING id;" + increment,
-           increment + "; INSERT INTO loads (trailer) VALUES (1) RETURNING id",
-           increment +
-               " RETURNING random(), gen_random_uuid(), clock_timestamp(), nextval('loads_id_seq')",
-           "SAVEPOINT s;" + increment + "; RELEASE s",
-           "SELECT FROM trailers WHERE id = 2 FOR UPDATE;" + increment,
-           "SELECT pg_advisory_xact_lock(1);" + increment,
-           increment + "; SAVEPOINT s; INSERT INTO loads DEFAULT VALUES; ROLLBACK TO s",
-           "SELECT set_config('app.step', '1', true);"
-           "UPDATE trailers SET n = n + current_setting('app.step')::int WHERE id = 1;"
-           "SET LOCAL app.step = 5"}) {
+  const std::vector<std::string> blocks = {
+      increment,
+      increment + " AND n < 50 RETURNING name",
+      ("UPDATE trailers SET n = n + 1, weight = weight + 1.25, updated_at = now() WHERE id = 1 "
+       "RETURNING updated_at, statement_timestamp()"),
+      "INSERT INTO trailers VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = trailers.n + 1",
+      "SELECT name FROM trailers WHERE id = 1;" + increment,
+      increment + "; SELECT count(*) FROM trailers",
+      "INSERT INTO loads (trailer) VALUES (1) RETURNING id;" + increment,
+      increment + "; INSERT INTO loads (trailer) VALUES (1) RETURNING id",
+      increment +
+          " RETURNING random(), gen_random_uuid(), clock_timestamp(), nextval('loads_id_seq')",
+      "SAVEPOINT s;" + increment + "; RELEASE s",
+      "SELECT FROM trailers WHERE id = 2 FOR UPDATE;" + increment,
+      "SELECT pg_advisory_xact_lock(1);" + increment,
+      increment + "; SAVEPOINT s; INSERT INTO loads DEFAULT VALUES; ROLLBACK TO s",
+      ("SELECT set_config('app.step', '1', true);"
+       "UPDATE trailers SET n = n + current_setting('app.step')::int WHERE id = 1;"
+       "SET LOCAL app.step = 5")};
+  for (const std::string& statements : blocks) {
     EXPECT_EQ(commit_block(statements), committed) << statements;
     expected_count += 2;
     ASSERT_EQ(read_row(fmt::format("SELECT count(*), min(id) FROM trailers WHERE n = {}",
@@ -89,14 +91,17 @@ TEST_P(BlockReplayTest, AnyUpdateWithAnUnchangedResultCommits) {
 
 TEST_P(BlockReplayTest, ChangedResultIsAConflict) {
   const std::string read = "SELECT n FROM trailers WHERE id = 1;";
-  for (const std::string& statements : std::vector<std::string>{
-           increment + " AND n = 0", increment + " RETURNING n", increment + ";" + read,
-           read + "UPDATE trailers SET n = 50 WHERE id = 1",
-           "SELECT sum(n) FROM trailers;" + increment,
-           "SAVEPOINT s;" + read + "ROLLBACK TO s;" + increment,
-           "SAVEPOINT s;" + increment + " RETURNING n; ROLLBACK TO s;" + increment,
-           "DECLARE c CURSOR FOR " + read + "FETCH c;" + increment,
-           "COPY trailers TO STDOUT;" + increment}) {
+  const std::vector<std::string> blocks = {
+      increment + " AND n = 0",
+      increment + " RETURNING n",
+      increment + ";" + read,
+      read + "UPDATE trailers SET n = 50 WHERE id = 1",
+      "SELECT sum(n) FROM trailers;" + increment,
+      "SAVEPOINT s;" + read + "ROLLBACK TO s;" + increment,
+      "SAVEPOINT s;" + increment + " RETURNING n; ROLLBACK TO s;" + increment,
+      "DECLARE c CURSOR FOR " + read + "FETCH c;" + increment,
+      "COPY trailers TO STDOUT;" + increment};
+  for (const std::string& statements : blocks) {
     EXPECT_EQ(commit_block(statements), aborted) << statements;
   }
 }
