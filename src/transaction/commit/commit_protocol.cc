@@ -12,6 +12,8 @@ namespace {
 
 // A staged commit that the sequencer rejects this often for writes between its keys locks them.
 constexpr int max_staged_rejection_count = 3;
+// Each run of a replay may write other keys, and so meet another lock.
+constexpr int max_replay_resubmission_count = 16;
 constexpr std::size_t max_contended_key_count = 8;
 
 using Access = CommandTrace::Access;
@@ -231,7 +233,9 @@ void CommitProtocol::handle_replay_outcome(Outcome outcome) {
   if (outcome.kind == OutcomeKind::conflict) {
     handle_retained_conflict(std::move(outcome.verdict));
   } else if (outcome.kind == OutcomeKind::snapshot_too_old) {
-    phase_ = Phase::revalidating_retained;
+    phase_ = ++replay_resubmission_count_ <= max_replay_resubmission_count
+                 ? Phase::revalidating_retained
+                 : Phase::revalidating;
   } else if (outcome.kind == OutcomeKind::declined) {
     phase_ = Phase::revalidating;
   } else {

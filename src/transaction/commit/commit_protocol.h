@@ -133,6 +133,7 @@ class CommitProtocol {
 
   CommandList replayed_commands_;
   std::string encoded_commands_;
+  int replay_resubmission_count_ = 0;
   Finish finish_;
 };
 
