@@ -1,5 +1,7 @@
 # Hot rows and starvation
 
+[replay.md](replay.md) describes what has replaced the forwarding and the merged increments below.
+
 First-committer-wins allows one commit per row per round trip, about 60 per second, and the site
 nearest to the sequencer wins them. The busiest depot needs 270 per second.
 

@@ -59,9 +59,10 @@ passed its data check without an abort.
 | `trailer-sort` | 30,000 | 20,751, with the replay thread 27% busy | Overloaded |
 
 PostgreSQL 15 with quorum commit ran `trailer-sort` at 172 and 158 a second with 60 and 500 connections,
-and Galera at 225 with 500, on 50,000 parcels. The busiest depot is in a fifth of the blocks, so one commit
-per round trip on that row is their limit. Galera's run with 60 connections failed its check. The likely
-cause was in the benchmark, which ignored an abort that arrived on a filler statement.
+and Galera at 118 and 199, on 50,000 parcels. The busiest depot is in a fifth of the blocks, and takes one
+commit per round trip there. PostgreSQL first ran at `SERIALIZABLE`, with seven aborts per commit; the
+workload now uses each server's default level. One earlier Galera run failed its check. The benchmark
+ignored an abort that arrived on a filler statement, and both runs passed once it did not.
 
 ## Volatile values
 
