@@ -75,7 +75,9 @@ def main() -> None:
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--filter", default="", help="a regular expression for query names")
     arguments = parser.parse_args()
-    with start_servers(shared_buffers="2GB") as servers:
+    with start_servers(
+        shared_buffers="2GB", default_transaction_isolation="read committed"
+    ) as servers:
         with ThreadPoolExecutor(len(servers)) as pool:
             list(pool.map(partial(load_data, arguments.parcel_count), servers))
         for set_name in ("development", "validation", "holdout"):

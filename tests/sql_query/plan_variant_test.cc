@@ -85,6 +85,16 @@ TEST_F(PlanVariantTest, PlanThatNeedsItsValuesIsNotUsedForOthers) {
   }
 }
 
+TEST_F(PlanVariantTest, AssumptionsOfManyAlternativesAreBounded) {
+  std::string text = "SELECT * FROM t WHERE true";
+  for (int number = 1; number <= 2000; ++number) {
+    text += fmt::format(" AND (${}::int IS NULL OR k = 0)", number);
+  }
+  const PlanPointer plan = plan_statement(text);
+  EXPECT_LE(plan->body->assumptions.guards.size(), 100U);
+  EXPECT_LE(plan->body->assumptions.tables.at(0).selectivities.size(), 100U);
+}
+
 TEST_F(PlanVariantTest, AnalyzeConflictsWithNoWriter) {
   TestClient writer(database);
   writer.run_query("BEGIN; UPDATE t SET v = 0 WHERE id = 1");

@@ -60,7 +60,15 @@ def generate_schema(random: Random) -> str:
     for _ in range(7):
         columns = random.sample(["a", "b", "c", "a", "b", "id", "label"], random.randint(1, 2))
         keys = ", ".join(column + random.choice(DIRECTIONS) for column in columns)
-        predicate = random.choice([*[""] * 6, "WHERE a <> 0", "WHERE b IN (1, 2)", "WHERE c < 20"])
+        predicate = random.choice(
+            [
+                *[""] * 6,
+                "WHERE a <> 0",
+                "WHERE b IN (1, 2)",
+                "WHERE c < 20",
+                "WHERE a NOT IN (0, 1)",
+            ]
+        )
         statements.append(f"CREATE INDEX ON t ({keys}) {predicate}")
     return "; ".join([*statements, "ANALYZE t, s"])
 

@@ -18,6 +18,8 @@ constexpr double unkeyed_scan_penalty = 3000;
 // In a statement that writes, each row that is read and then rejected is a needless conflict.
 constexpr double rejected_row_penalty = 100;
 constexpr std::size_t max_index_union_size = 16;
+// Each costs a pass over all conditions.
+constexpr std::size_t max_considered_union_count = 8;
 // Each merged range has an open cursor.
 constexpr double max_merged_range_count = 100;
 
@@ -72,8 +74,9 @@ class AccessPathPlanner {
         }
       }
     }
-    for (const ExpressionPtr& condition : conditions_) {
-      if (allows_index_union && is_disjunction(condition) && optimizer_.has_search_budget()) {
+    for (std::size_t union_count = 0; const ExpressionPtr& condition : conditions_) {
+      if (allows_index_union && is_disjunction(condition) &&
+          ++union_count <= max_considered_union_count && optimizer_.has_search_budget()) {
         consider_index_union(condition);
       }
     }
@@ -257,8 +260,9 @@ class AccessPathPlanner {
     estimate.row_count =
         std::max(estimate.row_count, std::min(result_row_count_, entries.row_count));
     if (!match.is_covering) {
-      const bool is_sequential = match.scan.index->keys.size() == 1 && filtering_match == nullptr &&
-                                 estimator_.follows_row_order(*match.scan.index->keys[0]);
+      const bool is_sequential =
+          match.scan.index->keys.size() == 1 && match.scan.index->predicate_conjuncts.empty() &&
+          filtering_match == nullptr && estimator_.follows_row_order(*match.scan.index->keys[0]);
       estimate.cost +=
           estimate.row_count * (is_sequential ? sequential_fetch_cost : row_fetch_cost);
     }
@@ -306,6 +310,7 @@ class AccessPathPlanner {
     const Request branch_request = request_.keep_starts_only();
     for (const ExpressionPtr& alternative : condition->arguments) {
       ++optimizer_.step_count_;
+      optimizer_.context_.check_interrupts(static_cast<std::uint32_t>(conditions_.size()));
       ExpressionList conditions;
       append_conjuncts(conditions, alternative);
       conditions.insert(conditions.end(), common_conditions.begin(), common_conditions.end());

@@ -11,6 +11,8 @@ namespace {
 
 constexpr double assumed_column_size = 8;
 constexpr double assumed_distinct_count = 200;
+// Every execution tests them.
+constexpr std::size_t max_guard_count = 100;
 // Even in an empty table, the index that matches more conditions must look cheaper.
 constexpr double min_table_row_count = 10;
 
@@ -258,7 +260,7 @@ double Estimator::estimate_magnitude(const ExpressionPtr& expression, double def
 }
 
 std::optional<bool> Estimator::decide_condition(const ExpressionPtr& condition) {
-  if (!condition->is_foldable) {
+  if (!condition->is_foldable || assumptions_.guards.size() == max_guard_count) {
     return std::nullopt;
   }
   const std::optional<Value> value = values_.try_evaluate(*condition);

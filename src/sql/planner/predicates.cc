@@ -21,11 +21,11 @@ std::optional<Comparison> find_implying_comparison(Comparison known, Comparison 
   return is_upper ? comparison : commute_comparison(comparison);
 }
 
-// The elements of `column <comparison> ANY|ALL (array)`; empty if they are unknown or many.
-ExpressionList list_compared_elements(const Expression& condition, const Expression& column,
-                                      ExpressionKind kind, Comparison comparison) {
+// The values of `column IN (...)`; empty for another condition, or if they are unknown or many.
+ExpressionList list_in_values(const Expression& condition, const Expression& column) {
   constexpr std::size_t max_value_count = 32;
-  if (condition.kind != kind || condition.function.definition->comparison != comparison ||
+  if (condition.kind != ExpressionKind::any_element ||
+      condition.function.definition->comparison != Comparison::equal ||
       !are_expressions_equal(*condition.arguments[0], column)) {
     return {};
   }
@@ -58,36 +58,35 @@ bool does_condition_imply(const Expression& condition, const ExpressionPtr& cons
     return subject.is_slot() && is_null_rejecting(condition, subject.slots);
   }
   // A comparison, also with ANY or ALL of an array, gives one result for values that are equal.
-  const FunctionDefinition* definition = consequence->function.definition;
-  if (definition == nullptr || !definition->comparison ||
-      !consequence->arguments[1]->is_constant()) {
+  const bool is_negated = consequence->kind == ExpressionKind::logical_not;
+  const Expression& test = is_negated ? *consequence->arguments[0] : *consequence;
+  const FunctionDefinition* definition = test.function.definition;
+  if (definition == nullptr || !definition->comparison || !test.arguments[1]->is_constant()) {
     return false;
   }
-  const Expression& subject = *consequence->arguments[0];
+  const Expression& subject = *test.arguments[0];
   const auto holds_for = [&](const ExpressionPtr& value, Comparison comparison) {
-    Expression test = *consequence;
-    test.arguments[0] = value;
-    test.comparison = comparison;
-    return is_known_true(make_expression(std::move(test)));
+    Expression copy = test;
+    copy.arguments[0] = value;
+    copy.comparison = comparison;
+    const ExpressionPtr result = make_expression(std::move(copy));
+    return is_known_true(
+        is_negated ? make_expression(ExpressionKind::logical_not, types::boolean, {result})
+                   : result);
   };
-  if (consequence->kind == ExpressionKind::comparison &&
-      consequence->comparison == Comparison::not_equal &&
-      std::ranges::any_of(
-          list_compared_elements(condition, subject, ExpressionKind::all_elements,
-                                 Comparison::not_equal),
-          [&](const ExpressionPtr& value) { return holds_for(value, Comparison::equal); })) {
-    return true;
+  if (condition.kind == ExpressionKind::logical_not &&
+      consequence->kind == ExpressionKind::comparison && test.comparison == Comparison::not_equal) {
+    return std::ranges::any_of(
+        list_in_values(*condition.arguments[0], subject),
+        [&](const ExpressionPtr& value) { return holds_for(value, Comparison::equal); });
   }
   const std::optional<Restriction> known = match_restriction(condition, subject, subject.slots);
-  const ExpressionList values =
-      known && known->comparison == Comparison::equal
-          ? ExpressionList{known->operand}
-          : list_compared_elements(condition, subject, ExpressionKind::any_element,
-                                   Comparison::equal);
+  const ExpressionList values = known && known->comparison == Comparison::equal
+                                    ? ExpressionList{known->operand}
+                                    : list_in_values(condition, subject);
   if (!values.empty()) {
-    return std::ranges::all_of(values, [&](const ExpressionPtr& value) {
-      return holds_for(value, consequence->comparison);
-    });
+    return std::ranges::all_of(
+        values, [&](const ExpressionPtr& value) { return holds_for(value, test.comparison); });
   }
   if (!known || consequence->kind != ExpressionKind::comparison) {
     return false;

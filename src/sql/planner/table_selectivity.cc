@@ -114,7 +114,7 @@ std::optional<double> TableSelectivity::estimate_condition(const Expression& con
       return estimate_equality(condition, Value::from_bool(true));
     case ExpressionKind::logical_not:
       return arguments[0]->is_slot() ? estimate_equality(*arguments[0], Value::from_bool(false))
-                                     : std::nullopt;
+                                     : negate_if(true, estimate_condition(*arguments[0]));
     case ExpressionKind::is_null:
     case ExpressionKind::is_not_null: {
       const ColumnStatistics* column = find_statistics(*arguments[0]);

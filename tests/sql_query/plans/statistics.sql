@@ -12,6 +12,10 @@ CREATE INDEX ON parcels (day);
 --> CREATE INDEX
 CREATE INDEX open_codes ON parcels (code) WHERE status IN ('lost', 'returned');
 --> CREATE INDEX
+CREATE INDEX open_days ON parcels (day) WHERE status NOT IN ('delivered', 'returned');
+--> CREATE INDEX
+CREATE INDEX open_notes ON parcels (note) WHERE status <> 'delivered';
+--> CREATE INDEX
 INSERT INTO parcels SELECT i, CASE WHEN i % 1000 = 1 THEN 'lost' WHEN i % 23 = 0 THEN 'returned' ELSE 'delivered' END,
   CASE WHEN i % 2 = 0 THEN 1 ELSE i % 2000 END, i % 29, i / 20, md5(i::text), 'note ' || i FROM generate_series(1, 20000) i;
 --> INSERT 0 20000
@@ -47,6 +51,14 @@ EXPLAIN (COSTS OFF) SELECT * FROM parcels WHERE status = 'returned' AND code LIK
 -->   Index Cond: (parcels.code ~~ 'ab%')
 -->   Index Filter: (parcels.code ~~ 'ab%')
 -->   Filter: (parcels.status = 'returned')
+EXPLAIN (COSTS OFF) SELECT * FROM parcels WHERE status = 'lost' ORDER BY day LIMIT 1;
+--> Limit
+-->   ->  Index Scan using open_days on parcels
+-->         Filter: (parcels.status = 'lost')
+EXPLAIN (COSTS OFF) SELECT * FROM parcels WHERE status NOT IN ('delivered', 'lost') AND note = '';
+--> Index Scan using open_notes on parcels
+-->   Index Cond: (parcels.note = '')
+-->   Filter: (NOT (parcels.status = ANY ('{delivered,lost}')))
 -- A writer prefers the smaller read-set to the faster scan.
 EXPLAIN (COSTS OFF) UPDATE parcels SET note = '' WHERE customer_id = 1;
 --> Update on parcels
