@@ -1,0 +1,41 @@
+# Finding wrong answers under concurrency
+
+## Problem
+
+The comparison with PostgreSQL runs one statement at a time, and the history checkers know only their own
+workloads. Between them lay every wrong answer that needs both ordinary SQL and concurrency: a write on a
+lagging node, a rerun, a block that spans another's DDL. All of those had been found one by one.
+
+## Options
+
+These were chosen by reasoning. Only the last section was measured.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The oracle | A second Quorate node that runs one request at a time | PostgreSQL locks where we abort and numbers sequences differently, so most differences would have been permitted ones. The price: a bug that needs no concurrency is in both and passes |
+| How a node lags | 50 ms of emulated round trip to one site, 1 ms between the others | Pausing the process needs no root, but the applier races the statement when it resumes. A switch in the server would be test code in the product |
+| Making two statements interact | Topics: a few templates over the same objects, and a key that usually repeats | Statements drawn from the whole grammar almost never meet |
+| State between cases | Twelve steps share one schema | A reset is thirty statements, and a later step profits from the odd state that earlier ones leave |
+| Sequence gaps | Restarts are multiples of a million, results show only the millions, and uses of `currval` are joined to their draws | Comparing values fails on every permitted gap; ignoring them misses a value from before a restart |
+| The weaker levels | Only writes by key are interleaved there | Plain reads and phantoms may differ from every serial order at those levels. The lagging comparison still runs range writes at all levels, because its change commits first |
+
+## What they found
+
+On 951e4d8, 36 s of seeds gave 18 differences: `setval` applied two or three times, a false 0A000, 22P02 and
+42P01, `FOR UPDATE` that missed an acknowledged row, writes through a replaced view, and writes after a revocation.
+
+With only the rows' certification fixed, 15 differences remained in about 1,600 cases, all from the catalog or the
+result's description. Three of them had not been known: an enum label read through a cast, `to_regclass`, and a new
+table that shadows another on the search path. Certifying every catalog look-up fixed them without naming any.
+
+Once everything passed, I added three topics and a separate round trip for Parse, as most drivers send it. The topics
+found nothing. The round trip found two more: a false 42703 at Parse inside a block, and 0A000 at Execute after a
+Parse on a stale catalog. So the protocol's shape mattered more than the statement's.
+
+One case is left. A driver that prepares and describes a write with `RETURNING *` on a lagging node can get 0A000
+when it executes it, as after concurrent DDL in PostgreSQL. Confirming the description would add a round trip to
+every such write of the drivers that prepare each statement.
+
+Two things were weaker than I expected. Three quarters of the lagging steps meet no conflict, since many changes
+fail or touch another key. And the interleavings found one difference in 288 on the old code, against 17 in about 360
+steps for the other two comparisons: a serial order can explain a write through a view that another block dropped.
