@@ -52,8 +52,18 @@ A set's first run is in bold. The first three rows have one sample per query, th
 | Leading gaps, fetches through a cursor, decoding in place | 0.93; 10.0; 5 | 0.89; 62; 2 | **1.20; 16.4; 6** |
 | Costs of sequential fetches, `NOT IN`, and table files instead of RocksDB | 0.42; 1.5; 0 | 0.58; 2.5; 0 | 0.51; 2.6; 0 |
 
-The last step mixes two causes, and most of its mean is storage's: counts and table scans kept their plans. No
-set has had its first run on the final code. What single changes gained, by the query that needed each, in ms:
+The last step mixes two causes, and most of its mean is storage's: counts and table scans kept their plans.
+So a fourth set, `untuned`, had its first run on that code: **0.87; 13.9; 4** of 22. The target of no query
+above 3 is missed there, by queries of a few milliseconds:
+
+| Query | Ratio | Finding |
+|---|---|---|
+| alphabetical codes | 13.9 | PostgreSQL's plan. It took 0.39 ms instead of 2.6 on a second load; the cause is unknown. |
+| latest of two large customers | 8.1 | PostgreSQL's plan. Stepping backward within blocks is over a third of its time. |
+| latest of a mid-sized customer | 8.2 | Near the break-even point, we sort 1,814 rows where PostgreSQL walks 3,373. |
+| silent devices | 5.4 | 500 range probes, where hashing 772 rows is cheaper. A join now builds its table once the probes have cost as much as the estimated build, which left 328 probes and was not timed again. |
+
+What single changes gained, by the query that needed each, in ms:
 
 | Change | Query | Before | After |
 |---|---|---|---|

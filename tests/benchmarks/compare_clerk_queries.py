@@ -17,6 +17,7 @@ from string import Template
 from compare_queries import Server, compare_statement, start_servers, wait_until_idle
 
 QUERY_DIRECTORY = Path(__file__).with_name("clerk_queries")
+QUERY_SETS = ("development", "validation", "holdout", "untuned")
 LOAD_BATCH_SIZE = 20_000
 VALUE_PATTERN = re.compile(r"\{('[^']*'|[\d.]+)\}")
 
@@ -74,13 +75,14 @@ def main() -> None:
     parser.add_argument("--parcel-count", type=int, default=1_000_000)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--filter", default="", help="a regular expression for query names")
+    parser.add_argument("--sets", nargs="+", default=QUERY_SETS, choices=QUERY_SETS)
     arguments = parser.parse_args()
     with start_servers(
         shared_buffers="2GB", default_transaction_isolation="read committed"
     ) as servers:
         with ThreadPoolExecutor(len(servers)) as pool:
             list(pool.map(partial(load_data, arguments.parcel_count), servers))
-        for set_name in ("development", "validation", "holdout"):
+        for set_name in arguments.sets:
             print_comparison(servers, set_name, arguments)
 
 

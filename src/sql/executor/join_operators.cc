@@ -221,7 +221,10 @@ class LookupOperator final : public HashingOperator {
         direct_(node.children.size() > 1 ? &plan_instance.create_operator(*node.children[1])
                                          : nullptr),
         correlation_key_(node.children[0]->free_slots),
-        merge_cursor_(lookup, input_, frame) {}
+        merge_cursor_(lookup, input_, frame),
+        estimated_build_work_(static_cast<std::uint64_t>(
+            std::clamp<double>(node.children[0]->estimate.get_total_cost(),
+                               min_expected_selective_work, min_selective_work))) {}
 
   void open() override {
     if (!correlation_key_.refresh(frame)) {
@@ -269,12 +272,17 @@ class LookupOperator final : public HashingOperator {
 
   // The build reads rows that no probe asks for, which enlarges the read-set. Index probes are
   // therefore replaced only after thousands of them, or a hundred if the planner expects far
-  // more, and never in a statement that writes.
+  // more or a small build, and never in a statement that writes.
   static constexpr std::uint64_t min_selective_work = 50'000;
   static constexpr std::uint64_t min_expected_selective_work = 1500;
 
   [[nodiscard]] bool expects_build() const {
     return lookup_.expects_build && instance.allows_extra_reads();
+  }
+  [[nodiscard]] std::uint64_t get_min_direct_work() const {
+    return !instance.allows_extra_reads() ? min_selective_work
+           : lookup_.expects_build        ? min_expected_selective_work
+                                          : estimated_build_work_;
   }
   // The work that the build may do for each unit that direct probes have done.
   [[nodiscard]] std::uint64_t get_build_ratio() const { return expects_build() ? 16 : 1; }
@@ -285,8 +293,7 @@ class LookupOperator final : public HashingOperator {
     }
     return state_ != BuildState::abandoned && direct_work_ * get_build_ratio() > 2 * build_work_ &&
            (!lookup_.is_direct_selective ||
-            (direct_work_ >= (expects_build() ? min_expected_selective_work : min_selective_work) &&
-             !instance.is_writing()));
+            (direct_work_ >= get_min_direct_work() && !instance.is_writing()));
   }
 
   void continue_build() {
@@ -317,6 +324,7 @@ class LookupOperator final : public HashingOperator {
   Operator* direct_;
   CorrelationKey correlation_key_;
   MergeCursor merge_cursor_;
+  std::uint64_t estimated_build_work_;
   bool uses_table_ = false;
   BuildState state_ = BuildState::not_started;
   std::uint64_t direct_work_ = 0;

@@ -1,4 +1,4 @@
--- Written last. journal/planner-statistics.md has their first run, and what was changed after it.
+-- Written third. journal/planner-statistics.md has their first run, and what was changed after it.
 -- a customer's open parcels
 SELECT tracking_code, status, due_date FROM parcels WHERE customer_id = {45} AND delivered_at IS NULL ORDER BY due_date, id;
 -- a customer's recent parcels
