@@ -35,3 +35,27 @@ otherwise idle 32-core virtual machine, alternating. The new figures are from th
 
 There was no false election in their measured seconds, with up to 2.2 processors of steal, nor in a minute of overload on a machine
 with a load average of 70.
+
+Seven more runs at `345fe56`, one with 1% loss, had gaps of 105 to 136 ms, and 155 ms once with a processor of steal. None had a false election.
+The killed node was synced 1.2 to 1.4 s after its start. From then on, the worst second's p99 was 41 to 64 ms, and 109 ms once with three
+processors of steal; at `10bfd65` it had been 45 to 391 ms. The storage engine and the handling of logins changed in between, and
+nothing in replication did, so those are the likely causes. The three seconds after the failover, in which the lost node's clients move, are
+still at 50 to 130 ms, and once 230.
+
+## The slow seconds after a link cut
+
+On separate machines, one cut of the link between east and central had four seconds with a p99 of 0.7 to 1.9 s. The route through west has four
+times the round trip, and west's machine then handles several times the packets, on a network that drops them in bursts. The simulated links
+reproduce such a backlog: each burst cut the window to 70% of its use, and it then grew by a sixteenth per 100 ms.
+
+Twelve losses of 5 ms on a 50 ms route at 12 MB/s; and a 20 MB/s link with a 2 ms buffer that is offered 30 MB/s for 6 s:
+
+| After heavy loss, the window keeps | Worst delay, bursts 150 ms apart | 60 ms apart | MB sent for MB delivered, when overloaded |
+|---|---|---|---|
+| 70% | 340 ms | 619 ms | 74 for 43 |
+| **The share that arrived, from 70% to 90%** | 90 ms | 209 ms | 86 for 45 |
+| Up to 95% | 90 ms | 180 ms | 97 for 44 |
+| Up to 100% | 90 ms | 146 ms | 126 for 42 |
+
+A site behind a relay now also gets one copy of the log instead of one per node. Neither change has run on separate machines, so that this
+was the cause there is an inference. With the emulator, which drops no bursts, 40 s with three such cuts had a longest commit gap of 11 ms and a worst second of 287 ms. 183 of its 2.4 million writes failed, on a commit where a replay could be resubmitted without end. The last column shows another weakness: the stream uses little more than a third of such a link.

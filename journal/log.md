@@ -45,3 +45,30 @@ After 2.5 GB had been written at 167 MB/s, `fincore` showed 164 MB of the log in
 ## Stale batches
 
 Unsynced sectors after a torn batch can survive. If the next batch has the same size, an old one lines up behind it with a valid checksum and sequence number. So recovery and truncation cut the file and sync before anything is appended. Half of the crash test's seeds use equal-sized batches to provoke this.
+
+## Recycling
+
+The zero fill was [a fifth of the bytes written](evening-peak.md), so evicted segments are recycled after all. Old rows then follow the tail:
+
+| Option | Verdict |
+|---|---|
+| Rely on the sequence numbers | A row can hold a well-formed batch with any number |
+| Write zeros after each append | Fails when a power loss tears that write just after the batch's end |
+| A trailer with the segment's number on each append | Reads would no longer return contiguous batches |
+| **XOR each checksum with a random mask per segment** | One copy per append. It needs a new header version, so it waits for cluster version 2 |
+
+A recycled file is not in the page cache, so appends are padded to a page; otherwise the kernel would read each page first.
+
+`commit_stages.py stages --parcels 1000000 --duration 16 --memory-budget 2GiB --skip-check` at `345fe56`, with the retention lowered
+to 256 MiB, alternating on an otherwise idle 32-core virtual machine at 60,000 writes a second:
+
+| | Written by five nodes, MB/s | CPU per write, us | Median second's p99, ms | Steal, processors |
+|---|---|---|---|---|
+| Zero fill | 552 / 653 / 589 | 198 / 187 / 193 | 35.6 / 40.2 / 33.8 | 3.0 / 0.07 / 1.0 |
+| **Recycling** | 415 / 477 / 438 | 195 / 181 / 188 | 34.3 / 31.5 / 31.6 | 0.4 / 0.02 / 0.2 |
+
+The latencies are confounded by the steal; the bytes are not. Nothing is recycled until the retention is full, which takes 83 minutes
+at the peak with the default 64 GiB.
+
+Peer records used to put two manifest syncs ahead of a batch every 2 s. Nothing waits for them, so the evicting thread now writes them.
+That was not measured alone. Starting a segment still costs the writer five syncs.

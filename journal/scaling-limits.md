@@ -1,60 +1,27 @@
 # Where one total order stops scaling
 
-**Everything below the first table is arithmetic, not measurement.** The highest rate that a whole
-cluster has run is in [Performance](../docs/performance.md); the limits here lie beyond it. The inputs
-come from different commits and from machines that other work shared, so read a result as right to
-within a factor of two.
-
-## Inputs
-
-A *write* is one transaction of `evening-sort`.
-
-| Measured | Value | Source |
-|---|---|---|
-| SQL at the origin, tracking reads included | 75 to 87 us a write | [evening-peak.md](evening-peak.md) |
-| Protocol thread at 60,000/s | 42% on the sequencer, 23% on a follower; 27% on a follower at 110,000/s | the same |
-| Applier and rerun thread at 60,000/s | 12% and 14% | the same |
-| Certification | 0.87 to 1.45 us | [certification.md](certification.md) |
-| Sequencer's network thread, sending 315 MB/s | 57% to 78%, or 1.8 to 2.5 ns a byte | [transport-cpu.md](transport-cpu.md) |
-| Flush and compaction, 3.7 GB of data | 7.2 us and 752 bytes written a write | [apply-path.md](apply-path.md) |
-| Storage alone, bound by its flush thread | 490,000 writes/s | the same |
-| Log entry | 229 bytes; headers and parity add 15% on the wire | 47.3 million entries in 10.8 GB |
-| Catch-up | 728,000 entries/s | those entries in 65 s |
-| One row, run on the sequencer | 69,000 updates/s | T10 |
+The rates in the first section are measured. **The later sections are arithmetic** from a log entry of 229 bytes, 15% for
+headers and parity, and a catch-up of 728,000 entries a second; read them as right to within a factor of two.
 
 ## Rate
 
-SQL divides among the nodes. The rest is repeated on each: 2 us to apply, 7 us to flush and compact,
-and about 1 us to receive and log. With *n* nodes, a write therefore costs each node 80/*n* + 10 us.
-As a check, five nodes together come to 130 us, and 122 to 129 us was measured at saturation.
+`ordering_benchmark --directory /dev/shm/ordering --nodes N --duration 3` runs the replicas with real links and logs on loopback,
+without SQL, and with a storage that discards the rows. `measure.py capacity --node-count N --rates 60000 --duration 8 --parcels 1000000
+--skip-check` runs whole nodes, with 5, 3, 2 and 2 SQL loops each. Both ran at `345fe56` on one otherwise idle 32-core virtual machine; the
+second only once, with 0.2 to 4 processors of steal.
 
-| Nodes | CPU per write and node | Writes/s with 8 cores each | With 32 cores each |
-|---|---|---|---|
-| 3 | 37 us | 220,000 | 870,000 |
-| 5 | 26 us | 310,000 | 1,200,000 |
-| 9 | 19 us | 420,000 | 1,700,000 |
-| any number | 10 us | 800,000 | 3,200,000 |
-
-On large machines, single threads stop the cluster long before that:
-
-| Thread | Cost per write | Limit, writes/s |
-|---|---|---|
-| Sequencer's protocol thread | 1.45 us (certification alone) to 3.2 us (all that it does beyond a follower), after a fixed 27% | **230,000 to 500,000** |
-| Sequencer's network, five nodes | 1,053 bytes, 1.9 to 2.6 us | 380,000 to 530,000 |
-| Rerun thread | 2.3 us, mostly for indexing every unapplied commit | 430,000 |
-| Flush, on every node | 2 us | 490,000 |
-| Applier, on every node | 2 us in a cluster, 1 us alone | 500,000 to 1,000,000 |
-
-Five limits lie within a factor of two. **This design stops between 250,000 and 500,000 writes a
-second**, four to eight times the evening peak, and removing any one limit gains little.
-
-Three constants count entries, so the time that they cover shrinks as the rate grows:
-
-| | 60,000/s | 150,000/s | 500,000/s | Beyond it |
+| Nodes | Ordering alone, thousand commits/s | `evening-sort` saturated, writes/s | CPU per write there | At 60,000/s |
 |---|---|---|---|---|
-| Conflict index, 268,000 commits | 4.5 s | 1.8 s | 0.5 s | A commit takes a second round trip |
-| Lag of a quorum's storage, 100,000 entries | 1.7 s | 0.7 s | 0.2 s | Ordering pauses |
-| Lag of one node, 400,000 entries | 6.7 s | 2.7 s | 0.8 s | The node leaves `synced` |
+| 3 | 504 / 537 / 516 | 159,000 | 103 us | 158 us |
+| 5 | 524 / 519 / 523 | 166,000 | 116 us | 200 us |
+| 7 | 496 / 521 / 499 | 150,000 | 129 us | 220 us |
+| 9 | 450 / 481 / 468 | 142,000 | 137 us | 256 us |
+
+**One order carries about 500,000 writes a second**, or 120 MB/s of log. Arithmetic had predicted 230,000 to 500,000, and
+only 190,000 to 260,000 for nine nodes. The sequencer has since stopped sending one copy per node: it sends one per site.
+
+Nine whole nodes carry 14% less than five here, because all of them share the same processors and each repeats the applying and
+flushing. Nine separate machines have not been measured on this code.
 
 Conflicts also grow with the rate. 1.1% of the reroutes' commits abort at 60,000/s, and on the same
 10 million parcels that would be about 9% at 500,000/s. A row that only `BEGIN` transactions update
@@ -62,7 +29,7 @@ takes one commit per round trip at any rate, and all reruns together cannot exce
 
 ## Bandwidth
 
-The sequencer sends one copy to every node: 229 x 1.15 = 263 bytes a write and peer. From central,
+Without [compression and forwarding](sequencer-bandwidth.md), the sequencer sends one copy to every node: 229 x 1.15 = 263 bytes a write and peer. From central,
 two copies cross to east and one to west.
 
 | | Bytes per write | At 60,000/s | Fills 1 Gbit/s at | Fills 10 Gbit/s at |
@@ -77,9 +44,7 @@ and rows of 2 kB would stop at 50,000 writes a second.
 
 ## Nodes
 
-More nodes add read capacity in proportion, but write capacity only by the first table, and they
-lower the sequencer's network limit by 1/(*n* - 1): with nine nodes it is 190,000 to 260,000/s, below
-the protocol thread's. **Write capacity stops growing at five to seven nodes.**
+More nodes add read capacity in proportion. They divide a write's SQL, but each repeats about 10 us of it.
 
 Acknowledgements go from all to all. At 2,500 batches a second, five nodes exchange 50,000 a second,
 nine 180,000, and 25 would exchange 1,500,000. If all of a follower's network thread, 25% with four
@@ -122,8 +87,7 @@ In order of gain per unit of work. None of it is built.
 
 | Step | Lifts | Price |
 |---|---|---|
-| Compress each batch once, and encrypt it once for all peers | Bandwidth, and the third of the network thread that is OpenSSL | A key per sender instead of per link |
-| Send one copy per site, relayed inside it | The sequencer's output, from *n* - 1 copies to one per site and local peer | A hop, and the second node depends on the first |
+| Encrypt each batch once for all peers | The third of the network thread that is OpenSSL | A key per sender instead of per link |
 | Log changed columns instead of row images | Bandwidth and log size for wide rows | Applying reads the old row, at 2 to 20 us on every node |
 | Split the conflict index, the applier and the flush by key range | The protocol, apply and flush threads, to about 1,000,000/s | A verdict needs every range of its write-set |
 | Origins send write-sets to all nodes, and the sequencer orders only keys and identifiers | The sequencer's bandwidth; every node still receives every byte | An acknowledgement must cover the payloads, and a new sequencer must find them |
@@ -144,5 +108,5 @@ gives up is what one order now provides for nothing:
   positions, and so do backups, checksums and schema changes.
 - P2's one global order becomes one order per partition.
 
-At 60,000 writes a second and 400 GB, the cluster is a factor of four from the first rate limit and a
+At 60,000 writes a second and 400 GB, the cluster is a factor of eight from the first rate limit and a
 factor of ten from the data limit, so none of this is worth its price yet.
