@@ -40,6 +40,17 @@ RocksDB engines had been deleted by then, on the strength of the failed load. Th
 data within the cap, their memory degrades where the other's exceeds the budget, and their p99 is less than half. In
 the first run, point reads were 12% of a node's samples, io_uring calls 6%, and flushes and merges 10%.
 
+## Storage alone, and after the loss of a site
+
+One node's share of 60,000 writes a second ran for 300 s against storage alone on a virtual machine, with 30 million
+parcels, 360 million events and 1 GB for storage. That is 21 GB on disk, the most that the machine held. It needed 1.26
+reads per own write and wrote 3.9 bytes per byte of mutations, without a stall. An absent key took 5.9 µs of CPU, a parcel
+59 µs and a scan 129 µs, with blocking reads; flushes and merges took 4.5 µs per write.
+
+With two of five nodes killed, the other three carried the rate at a p99 of 200 to 400 ms. Their further connections
+squeezed the caches, and so the filters: reads rose from 1.3 to over 2 per own write, which was the disks' limit. The
+recent tables now shrink to a quarter in that state, which frees about 125 of 900 MB. That has not been measured on the cluster.
+
 ## Costs elsewhere
 
 `tests/benchmarks/storage_costs.py`: one node with a budget of 512 MiB and an ample page cache. One run, with both builds

@@ -79,7 +79,8 @@ void LayerStack::begin_active_table(std::size_t apply_size) {
   if (active_.rows == nullptr) {
     active_.rows = std::make_shared<RecentTable>(get_reserved_size(apply_size), table_size_);
   }
-  flush_threshold_ = std::uniform_int_distribution(table_size_ / 4 * 3, table_size_)(random_);
+  const std::size_t fill_size = retired_.get_fill_size();
+  flush_threshold_ = std::uniform_int_distribution(fill_size / 4 * 3, fill_size)(random_);
   has_active_changes_ = false;
   flush_deadline_ = SteadyClock::now() + max_flush_interval_;
   rebuild_layers();
@@ -315,7 +316,7 @@ void LayerStack::report_flush_failure(absl::Status status) {
 
 void LayerStack::prepare_spare_table_if_due() {
   std::unique_lock lock(mutex_);
-  if (sealed_.empty() && active_.used_size > table_size_ / 2) {
+  if (sealed_.empty() && active_.used_size > retired_.get_fill_size() / 2) {
     lock.unlock();
     retired_.prepare_spare(get_reserved_size(0));
   }
@@ -333,7 +334,8 @@ void LayerStack::populate_active_table() const {
   const std::shared_ptr<RecentTable> rows = active_.rows;
   const std::size_t used_size = active_.used_size;
   lock.unlock();
-  rows->populate(std::min({2 * used_size, used_size + max_populated_ahead_size, table_size_}));
+  rows->populate(
+      std::min({2 * used_size, used_size + max_populated_ahead_size, retired_.get_fill_size()}));
 }
 
 void LayerStack::sweep_cache() {

@@ -25,6 +25,10 @@ class MemoryRegion {
   // Takes the page faults of the first `size` bytes now, unless an earlier call has or the region
   // is spilled. Concurrent users are unaffected.
   void populate(std::size_t size);
+  [[nodiscard]] std::size_t get_populated_size() {
+    const std::scoped_lock lock(population_mutex_);
+    return populated_size_;
+  }
   // Backs the region with huge pages from now on, pages already touched included, where the kernel
   // can. Concurrent users are unaffected.
   void collapse_to_huge_pages();

@@ -40,6 +40,7 @@ class RecentTable {
   void clear();
   // See MemoryRegion.
   void populate(std::size_t size) { region_.populate(size); }
+  [[nodiscard]] std::size_t get_populated_size() { return region_.get_populated_size(); }
   [[nodiscard]] bool has_room_for(std::size_t mutation_byte_count) const;
   // Precondition: has_room_for() the commits, whose sequence numbers exceed all earlier ones.
   // `pause_time` is that of the expiry clock before the first commit.

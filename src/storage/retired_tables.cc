@@ -1,5 +1,7 @@
 #include "storage/retired_tables.h"
 
+#include <algorithm>
+
 #include <spdlog/spdlog.h>
 
 namespace quorate {
@@ -14,7 +16,7 @@ void RetiredTables::prepare_spare(std::size_t reserved_size) {
   if (spare_ == nullptr) {
     lock.unlock();
     auto table = std::make_shared<RecentTable>(reserved_size, memory_limit_);
-    table->populate(memory_limit_);
+    table->populate(fill_size_);
     lock.lock();
     spare_ = std::move(table);
   }
@@ -28,7 +30,8 @@ void RetiredTables::release_memory() {
       continue;
     }
     std::shared_ptr<RecentTable> rows = std::exchange(table.rows, nullptr);
-    if (!table.is_spilled && rows->get_used_size() <= memory_limit_ + memory_limit_ / 4) {
+    if (!table.is_spilled &&
+        std::max(rows->get_used_size(), rows->get_populated_size()) <= fill_size_ / 4 * 5) {
       rows->clear();
       const std::scoped_lock lock(spare_mutex_);
       spare_.swap(rows);

@@ -12,7 +12,7 @@
 namespace quorate {
 
 // Flushed tables that old snapshots may still read. Holding the last reference here keeps the cost
-// of freeing one away from readers. Only take_spare() and get_memory_usage() are thread-safe.
+// of freeing one away from readers. Only take_spare() and the accessors are thread-safe.
 class RetiredTables {
  public:
   RetiredTables(std::filesystem::path spill_directory, std::size_t memory_limit,
@@ -32,6 +32,9 @@ class RetiredTables {
   // Unless there is a spare, makes one with `reserved_size` and takes its page faults.
   void prepare_spare(std::size_t reserved_size);
   [[nodiscard]] std::size_t get_memory_usage() const { return memory_usage_; }
+  // The size that new tables are filled to, at most memory_limit. Larger ones are not reused.
+  [[nodiscard]] std::size_t get_fill_size() const { return fill_size_; }
+  void set_fill_size(std::size_t size) { fill_size_ = size; }
 
  private:
   struct RetiredTable {
@@ -42,6 +45,7 @@ class RetiredTables {
 
   std::filesystem::path spill_directory_;
   std::size_t memory_limit_;
+  std::atomic<std::size_t> fill_size_ = memory_limit_;
   WritePacer& spill_pacer_;
   std::vector<RetiredTable> tables_;
   std::vector<std::shared_ptr<const Snapshot>> snapshots_;

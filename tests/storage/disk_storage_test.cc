@@ -409,6 +409,45 @@ TEST_F(DiskStorageTest, CachesShrinkWhileTheProcessLacksMemoryAndReadsStayCorrec
   storage.reset();
 }
 
+TEST_F(DiskStorageTest, RecentTablesShrinkWhileTheFiltersLackMemory) {
+  std::atomic<std::int64_t> free_byte_count = 0;
+  std::atomic<int> poll_count = 0;
+  DiskStorageOptions options = make_options("shrinking");
+  options.max_flush_interval = std::chrono::hours(1);
+  options.measure_free_memory = [&] { return ++poll_count, free_byte_count.load(); };
+  storage = open_disk_storage(options).value();
+  // Their filters exceed a quarter of the caches' share.
+  std::string mutations;
+  for (int index = 0; index < 300'000; ++index) {
+    append_mutation(mutations, {MutationKind::put, fmt::format("a{:06}", index)});
+  }
+  apply({mutations});
+  const auto wait_for_polls = [&] {
+    for (const int expected_count = poll_count + 4; poll_count < expected_count;) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  };
+  const auto fill_half_of_a_new_table = [&](std::int64_t byte_count) {
+    ASSERT_OK(storage->flush());
+    free_byte_count = byte_count;
+    wait_for_polls();
+    apply({{}});
+    ASSERT_OK(storage->flush());
+    mutations.clear();
+    append_mutation(mutations, {MutationKind::put, "b",
+                                std::string(MemoryPlan(options).recent_table_size / 2, 'v')});
+    apply({mutations});
+  };
+  fill_half_of_a_new_table(-(std::int64_t{1} << 30U));
+  while (storage->get_flushed_position() != state.position) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  fill_half_of_a_new_table(std::int64_t{1} << 30U);
+  wait_for_polls();
+  EXPECT_NE(storage->get_flushed_position(), state.position);
+  storage.reset();
+}
+
 TEST_F(DiskStorageTest, AppliesACommitLargerThanATable) {
   std::string mutations;
   for (int index = 0; index < 100'000; ++index) {
