@@ -169,6 +169,7 @@ std::string_view BlockReader::get_group(std::size_t index) const {
 void BlockReader::seek_row(std::size_t index) {
   unread_rows_ = get_group(index / rows_per_group);
   row_.key = {};
+  earlier_rows_.clear();
   for (next_index_ = index / rows_per_group * rows_per_group; next_index_ <= index;) {
     move_to_next();
   }
@@ -178,11 +179,28 @@ bool BlockReader::move_to_previous() {
   if (next_index_ < 2) {
     return false;
   }
-  seek_row(next_index_ - 2);
+  const std::size_t index = next_index_ - 2;
+  if (earlier_rows_.empty()) {
+    earlier_rows_.reserve(rows_per_group);
+    earlier_keys_.clear();
+    seek_row(index / rows_per_group * rows_per_group);
+    do {
+      earlier_rows_.push_back(row_);
+      earlier_keys_ += row_.key;
+    } while (next_index_ <= index && move_to_next());
+    const char* key = earlier_keys_.data();
+    for (StoredRow& row : earlier_rows_) {
+      row.key = {key, row.key.size()};
+      key += row.key.size();
+    }
+  }
+  row_ = earlier_rows_.back();
+  earlier_rows_.pop_back();
+  next_index_ = index + 1;
   return true;
 }
 
-bool BlockReader::seek_first_at_or_after(std::string_view key) {
+[[gnu::flatten]] bool BlockReader::seek_first_at_or_after(std::string_view key) {
   // Finds the last group that starts at or before `key`, or else the first.
   std::size_t group_index = 0;
   for (std::size_t count = count_groups(trailer_.row_count); count > 1; count -= count / 2) {

@@ -51,7 +51,7 @@ class BlockReader {
   // `contents` must stay valid. Seek before reading a row.
   void open_block(std::string_view contents);
 
-  // Each of these returns false if there is no such row.
+  // Each of these returns false if there is no such row. Between seeks, move in one direction.
   bool seek_first_at_or_after(std::string_view key);
   bool seek_last_before(std::string_view key);
   bool move_to_next();
@@ -74,6 +74,9 @@ class BlockReader {
   std::size_t next_index_ = 0;
   absl::InlinedVector<char, 64> key_buffer_;
   StoredRow row_;
+  // For moving backwards: the current group's rows before row_, and their concatenated keys.
+  std::vector<StoredRow> earlier_rows_;
+  std::string earlier_keys_;
 };
 
 }  // namespace quorate::tables
