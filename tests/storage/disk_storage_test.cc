@@ -298,6 +298,45 @@ TEST_F(DiskStorageTest, NonblockingScansResumeAfterLongSkips) {
   }
 }
 
+TEST_F(DiskStorageTest, NonblockingReadsUseTheFileReaderAndCheckItsResults) {
+  load_rows(no_expiry);
+  DiskStorageOptions options = make_options("node");
+  options.page_cache_size = 0;
+  // The rows do not fit the row cache, so nothing loads them in the background.
+  options.memory_budget = std::size_t{512} << 10U;
+  static std::optional<std::int64_t> forced_result;
+  static int read_count = 0;
+  const FileReader read_files = [](std::span<FileRead> reads) {
+    for (FileRead& read : reads) {
+      ++read_count;
+      read.result = forced_result ? *forced_result
+                                  : pread(read.descriptor, read.buffer.data(), read.buffer.size(),
+                                          static_cast<off_t>(read.offset));
+    }
+  };
+  // A complete read, a short one, a transient error and a bad sector.
+  for (const auto result :
+       std::initializer_list<std::optional<std::int64_t>>{{}, 100, -EAGAIN, -EIO}) {
+    storage.reset();
+    storage = open_disk_storage(options).value();
+    const auto snapshot = storage->get_snapshot();
+    forced_result = result;
+    read_count = 0;
+    const NonblockingScope scope(read_files);
+    if (result == -EIO) {
+      EXPECT_TRUE(absl::IsDataLoss(snapshot->get("a015000", nullptr).status()));
+      continue;
+    }
+    expect_equal_rows(*snapshot, *model->get_snapshot(), "a015000");
+    EXPECT_GT(std::exchange(read_count, 0), 0);
+    for (const ScanDirection direction : {ScanDirection::forward, ScanDirection::reverse}) {
+      EXPECT_EQ(read_rows(*snapshot, {"a0", "a1"}, direction),
+                read_rows(*model->get_snapshot(), {"a0", "a1"}, direction));
+      EXPECT_GT(std::exchange(read_count, 0), 0);
+    }
+  }
+}
+
 TEST_F(DiskStorageTest, BlockingScanReadsAheadInBothDirections) {
   constexpr int row_count = 16'000;
   for (int index = 0; index < row_count; ++index) {
