@@ -12,8 +12,9 @@ TEST(LayerStackTest, CachedRowsOfADiscardedRangeAreAbsentBeforeAndAfterTheSweep)
   const auto database = make_memory_storage();
   const auto cache = std::make_shared<RowCache>(std::size_t{1} << 20U);
   WritePacer pacer;
-  RetiredTables retired({}, 0, pacer);
-  LayerStack layers({.memory_budget = std::size_t{8} << 20U}, retired, pacer);
+  const DiskStorageOptions options{.memory_budget = std::size_t{8} << 20U};
+  RetiredTables retired({}, MemoryPlan(options).recent_table_size, pacer);
+  LayerStack layers(options, retired, pacer);
   StorageState state;
   layers.reset(database->get_snapshot(), cache, state, std::make_shared<ExpiryHistory>());
   const auto apply_and_flush = [&](const Mutation& mutation) {
