@@ -40,6 +40,8 @@ RocksDB engines had been deleted by then, on the strength of the failed load. Th
 data within the cap, their memory degrades where the other's exceeds the budget, and their p99 is less than half. In
 the first run, point reads were 12% of a node's samples, io_uring calls 6%, and flushes and merges 10%.
 
+With five client machines instead of three, the table files saturated at 123,700/s, and had a p99 of 56 ms at 60,000/s.
+
 ## Storage alone, and after the loss of a site
 
 One node's share of 60,000 writes a second ran for 300 s against storage alone on a virtual machine, with 30 million
