@@ -19,6 +19,7 @@ WORKLOAD_SQLSTATES = {
     "foreign-key": "23503",
     "cancel": "57014",
     "rewrite": "55P03",
+    "mutex": "55P03",
 }
 # For each table whose first final column is the writing operation: its workload and kind prefix.
 WRITERS = {

@@ -1,18 +1,21 @@
 """Faults for five emulated nodes. Each method ends its fault, and may leave nodes catching up."""
 
 import contextlib
+import multiprocessing
 import os
 import shutil
 import signal
 import threading
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from random import Random
 
 from cluster import BINARY_DIRECTORY, SITES, Cluster, Node, wait_until
 from promise_checks import REFUSAL_SECONDS
 from promise_record import Client, QuorumLoss, Record
 from promise_workloads import read_counters
+from volume import Volume
 
 
 def insert_probe(client: Client, kind: str, **settings: str) -> None:
@@ -21,7 +24,11 @@ def insert_probe(client: Client, kind: str, **settings: str) -> None:
 
 
 class Faults:
-    def __init__(self, cluster: Cluster, record: Record, generator: Random) -> None:
+    def __init__(
+        self, cluster: Cluster, record: Record, generator: Random, volumes: dict[Node, Volume]
+    ) -> None:
+        """A node in `volumes` loses power whenever it is killed."""
+        self._volumes = volumes
         self.cluster = cluster
         self.record = record
         self.generator = generator
@@ -40,6 +47,16 @@ class Faults:
             node.send_signal(signal.SIGKILL)
         for node in nodes:
             node.wait_for_exit()
+        if self._volumes:
+            self._cut_power(nodes)
+
+    def _cut_power(self, nodes: Sequence[Node]) -> None:
+        # In this process, each of thousands of system calls would wait for the interpreter lock.
+        with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
+            volumes = [self._volumes[node] for node in nodes]
+            generators = [Random(self.generator.random()) for _ in nodes]
+            for _ in executor.map(Volume.lose_power, volumes, generators):
+                self.record.observations.append("power loss")
 
     @contextlib.contextmanager
     def _pause_nodes(self, nodes: Sequence[Node]) -> Iterator[None]:
@@ -275,6 +292,13 @@ class Faults:
             node = self.generator.choice(nodes)
             del self._binary_directories[node]
             self._restart_node(node)
+        if len(nodes) <= 1:
+            wait_until(self._has_latest_version, "every node has the latest cluster_version")
+            self.record.is_upgrade = False
+
+    def _has_latest_version(self) -> bool:
+        statuses = [node.get_status() for node in self.cluster.nodes]
+        return all(status.get("cluster_version", 0) > 1 for status in statuses)
 
     def _restart_node(self, node: Node) -> None:
         """SIGTERM lets an open block finish, and the process exits with status 0."""
@@ -315,3 +339,12 @@ class Faults:
 
 
 FAULT_NAMES = [name for name in vars(Faults) if name[0] != "_" and name != "upgrade_node"]
+# These kill nodes, and remove no data directory, which would be a mount point.
+POWER_LOSS_FAULT_NAMES = [
+    "kill_minority",
+    "kill_all",
+    "restart_bare_quorum",
+    "kill_repeatedly",
+    "overlap_faults",
+    "evict_log",
+]

@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterator
 
-from promise_checks import check_writers
-from promise_record import Record
-from promise_workloads import LEASE_SECONDS
+from promise_checks import check_writers, get_lower_bound, select_increments
+from promise_record import Record, Timeline
+from promise_workloads import COUNTER_COUNT, LEASE_SECONDS
 
 # The deadline of a row is rounded up by at most 2% of its ttl.
 MAXIMUM_LEASE_SECONDS = LEASE_SECONDS * 1.02
+MAXIMUM_LAG_SECONDS = 3
 LONG_WRITERS = {
     "staged_writes": ("staged", ""),
     "cancelled_writes": ("cancel", ""),
@@ -60,6 +61,17 @@ def check_expiry_deadlines(record: Record) -> Iterator[str]:
                 yield f"row {row} is visible {delay:.3f} s late in operation {read.identifier}"
 
 
+def check_read_lag(record: Record) -> Iterator[str]:
+    """A default read sees every commit that was acknowledged MAXIMUM_LAG_SECONDS earlier."""
+    for key in range(COUNTER_COUNT):
+        increments = select_increments(record, key)
+        written = Timeline((each.end_time, each.values.get("n", 0)) for each in increments)
+        for read in record.select_operations("snapshot", outcome="ok"):
+            bound = get_lower_bound(written, read.start_time - MAXIMUM_LAG_SECONDS)
+            if not read.settings and read.values["counters"][key] < bound:
+                yield f"value {bound} of counter {key} is missing in {read}"
+
+
 def check_heavy_writes(record: Record) -> Iterator[str]:
     """P1 for documents and spilled transactions, whose contents must also be intact."""
     yield from check_writers(record, HEAVY_WRITERS)
@@ -72,4 +84,5 @@ LONG_CHECKS: list[Callable[[Record], Iterator[str]]] = [
     check_equal_results,
     check_resends,
     check_expiry_deadlines,
+    check_read_lag,
 ]

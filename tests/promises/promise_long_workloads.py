@@ -19,7 +19,7 @@ CREATE INDEX ON staged_rows (part, n);
 CREATE TABLE staged_writes (operation bigint, part int, row_count int);
 CREATE TABLE cancelled_counter (id int PRIMARY KEY, n bigint);
 CREATE TABLE cancelled_writes (operation bigint);
-CREATE TABLE parcels (id int PRIMARY KEY, scan_count bigint);
+CREATE TABLE scan_counts (id int PRIMARY KEY, scan_count bigint);
 CREATE TABLE scans (id bigint PRIMARY KEY, operation bigint, parcel int);
 CREATE TABLE cells (group_id bigint, position int, version bigint,
     PRIMARY KEY (group_id, position));
@@ -30,7 +30,7 @@ CREATE TABLE rewritten_writes (operation bigint, id int);
 INSERT INTO staged_rows SELECT id, part, 0, 0, repeat('x', 1000)
     FROM generate_series(1, {PARTITION_ROW_COUNT}) id, generate_series(0, 1) part;
 INSERT INTO cancelled_counter VALUES (0, 0);
-INSERT INTO parcels SELECT id, 0 FROM generate_series(0, 99) id;
+INSERT INTO scan_counts SELECT id, 0 FROM generate_series(0, 99) id;
 INSERT INTO rewritten_rows SELECT id, 0 FROM generate_series(1, {REWRITTEN_ROW_COUNT}) id;
 """
 
@@ -45,7 +45,7 @@ LONG_FINAL_QUERIES = {
             (SELECT coalesce(sum(row_count), 0) FROM staged_writes)
         UNION ALL SELECT 'cancel', (SELECT n FROM cancelled_counter),
             (SELECT count(*) FROM cancelled_writes)
-        UNION ALL SELECT 'resend', (SELECT sum(scan_count)::bigint FROM parcels),
+        UNION ALL SELECT 'resend', (SELECT sum(scan_count)::bigint FROM scan_counts),
             (SELECT count(*) FROM scans)
         UNION ALL SELECT 'rewrite', (SELECT sum(n)::bigint FROM rewritten_rows),
             (SELECT count(*) FROM rewritten_writes)
@@ -127,7 +127,7 @@ def resend_scan(client: Client, other_client: Client, generator: Random) -> None
         operation.values["scan"] = scan
         operation.values["is_empty"] = not client.execute_sql(
             "WITH inserted AS (INSERT INTO scans VALUES (%s, %s, %s) ON CONFLICT DO NOTHING "
-            "RETURNING parcel) UPDATE parcels SET scan_count = scan_count + 1 "
+            "RETURNING parcel) UPDATE scan_counts SET scan_count = scan_count + 1 "
             "WHERE id = (SELECT parcel FROM inserted) RETURNING id",
             [scan, operation.identifier, scan % 100],
         )

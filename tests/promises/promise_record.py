@@ -72,7 +72,7 @@ class Record:
     violations: list[str] = field(default_factory=list)
     # Evidence that a code path ran, such as "kill relay".
     observations: list[str] = field(default_factory=list)
-    # The run starts on an earlier release, so its clients use neither replay nor locks.
+    # Until an upgrade raises the cluster version, clients use neither replay nor locks.
     is_upgrade: bool = False
 
     def select_operations(
@@ -142,7 +142,7 @@ class Client:
             self._connection = self.node.open_connection(options=options)
             self._settings = dict(settings)
         for name, value in settings.items():
-            if self._settings[name] != value:
+            if self._settings.get(name) != value:
                 self._connection.execute(f"SET quorate.{name} = '{value}'", prepare=False)
                 self._settings[name] = value
 

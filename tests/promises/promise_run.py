@@ -19,7 +19,7 @@ from typing import Any
 import psycopg
 from cluster import Cluster, Node, wait_until
 from promise_checks import CHECKS
-from promise_faults import FAULT_NAMES
+from promise_faults import FAULT_NAMES, POWER_LOSS_FAULT_NAMES
 from promise_heavy_faults import HEAVY_FAULT_NAMES, HeavyFaults
 from promise_heavy_workloads import (
     HEAVY_FINAL_QUERIES,
@@ -27,6 +27,7 @@ from promise_heavy_workloads import (
     HEAVY_SETTINGS,
     HEAVY_WORKLOADS,
 )
+from promise_locks import LOCK_CHECKS, LOCK_FINAL_QUERIES, LOCK_SCHEMA, LOCK_WORKLOADS
 from promise_long_checks import LONG_CHECKS, check_heavy_writes
 from promise_long_workloads import (
     LONG_FINAL_QUERIES,
@@ -35,6 +36,8 @@ from promise_long_workloads import (
     LONG_TWO_CLIENT_WORKLOADS,
 )
 from promise_record import Client, Record
+from promise_replay import REPLAY_FINAL_QUERIES, REPLAY_SCHEMA, check_replays, load_trailer
+from promise_ttl_changes import TTL_FINAL_QUERIES, TTL_SCHEMA, check_ttl_changes, use_changing_ttl
 from promise_workloads import (
     FINAL_QUERIES,
     SCHEMA,
@@ -42,21 +45,34 @@ from promise_workloads import (
     TWO_CLIENT_WORKLOADS,
     WORKLOAD_NAMES,
 )
+from volume import Volume
 
 CLUSTER_SIZE = 5
 # The fixture has ports for 20 nodes.
 MAXIMUM_REPLACEMENT_COUNT = 15
 SETTINGS = {"drain_timeout": "100s", "log_retention_size": "16MiB"}
+BENCHMARK_OPTIONS = {"connections": 1000, "parcels": 500_000, "retention_mode": "expiry"}
 # Seconds between a client's transactions.
 DEFAULT_MEAN_DELAY = 0.15
 MEAN_DELAYS = {"counter": 0.04, "snapshot": 0.04, "document": 0.25, "spill": 20}
 CLIENT_COUNTS_PER_NODE = {"document": 4}
 FAULT_COUNT_PER_UPGRADE = 3
+# During an upgrade, these start when the cluster version rises.
+VERSIONED_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl}
+FEATURE_WORKLOADS = VERSIONED_WORKLOADS | {"replay": load_trailer}
+FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA
+FEATURE_FINAL_QUERIES = LOCK_FINAL_QUERIES | REPLAY_FINAL_QUERIES | TTL_FINAL_QUERIES
+FEATURE_CHECKS = [*LOCK_CHECKS, check_replays, check_ttl_changes]
 ALL_SINGLE_CLIENT_WORKLOADS = (
-    SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS | HEAVY_WORKLOADS
+    SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS | FEATURE_WORKLOADS | HEAVY_WORKLOADS
 )
 ALL_TWO_CLIENT_WORKLOADS = TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS
-LONG_WORKLOAD_NAMES = [*WORKLOAD_NAMES, *LONG_SINGLE_CLIENT_WORKLOADS, *LONG_TWO_CLIENT_WORKLOADS]
+LONG_WORKLOAD_NAMES = [
+    *WORKLOAD_NAMES,
+    *LONG_SINGLE_CLIENT_WORKLOADS,
+    *LONG_TWO_CLIENT_WORKLOADS,
+    *FEATURE_WORKLOADS,
+]
 
 
 def execute_with_retry(node: Node, sql: str) -> list[Any]:
@@ -104,6 +120,8 @@ class Load:
         mean_delay = MEAN_DELAYS.get(workload, DEFAULT_MEAN_DELAY)
         try:
             while not self._is_stopping.wait(generator.expovariate(1 / mean_delay)):
+                if self._record.is_upgrade and workload in VERSIONED_WORKLOADS:
+                    continue
                 client = get_client(client_index % CLUSTER_SIZE, True)
                 if workload in ALL_SINGLE_CLIENT_WORKLOADS:
                     ALL_SINGLE_CLIENT_WORKLOADS[workload](client, generator)
@@ -119,6 +137,8 @@ class Load:
         """Waits for a success of every frequent workload, and for a commit on every node."""
         first_index = len(self._record.operations)
         expected = {*self._workloads, *(node.name for node in self._cluster.nodes)} - {"spill"}
+        if self._record.is_upgrade:
+            expected -= set(VERSIONED_WORKLOADS)
 
         def has_progressed() -> bool:
             done = [each for each in self._record.operations[first_index:] if each.outcome == "ok"]
@@ -142,12 +162,14 @@ def record_run(
     is_long: bool = False,
     is_heavy: bool = False,
     initial_binary_directory: Path | None = None,
+    has_power_loss: bool = False,
+    benchmark_options: dict[str, object] | None = None,
 ) -> Record:
     """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
     record = Record(is_upgrade=initial_binary_directory is not None)
-    schema = SCHEMA + LONG_SCHEMA if is_long else SCHEMA
+    schema = SCHEMA + LONG_SCHEMA + FEATURE_SCHEMA if is_long else SCHEMA
     workloads = LONG_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES
-    final_queries = FINAL_QUERIES | LONG_FINAL_QUERIES if is_long else FINAL_QUERIES
+    final_queries = FINAL_QUERIES | (LONG_FINAL_QUERIES | FEATURE_FINAL_QUERIES if is_long else {})
     settings = SETTINGS
     if is_heavy:
         schema += HEAVY_SCHEMA
@@ -156,15 +178,20 @@ def record_run(
         settings = SETTINGS | HEAVY_SETTINGS
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
+        volume_stack = stack.enter_context(contextlib.ExitStack())
         cluster = stack.enter_context(Cluster(directory, CLUSTER_SIZE, settings, is_emulated=True))
+        volumes = {node: Volume(node.data_directory) for node in cluster.nodes if has_power_loss}
+        for volume in volumes.values():
+            volume_stack.callback(volume.remove_volume)
         cluster.binary_directory = initial_binary_directory or cluster.binary_directory
         record.process_starts += [(node.name, time.monotonic()) for node in cluster.nodes]
         cluster.initialize_cluster().nodes[0].execute_sql(schema)
         for node in cluster.nodes:
             execute_with_retry(node, FINAL_QUERIES["counters"])
+        benchmark = cluster.start_benchmark(**benchmark_options) if benchmark_options else None
         load = Load(cluster, record, workloads, seed, is_weakened)
         stack.callback(load.stop_clients)
-        faults = HeavyFaults(cluster, record, Random(seed))
+        faults = HeavyFaults(cluster, record, Random(seed), volumes)
         load.wait_for_progress()
         for name in fault_names:
             record.faults.append((name, time.monotonic()))
@@ -174,6 +201,8 @@ def record_run(
             load.wait_for_progress()
         load.stop_clients()
         load.join_clients()
+        if benchmark:
+            (directory / "benchmark.json").write_text(json.dumps(benchmark.collect_report()))
         for node in cluster.nodes:
             record.final_rows[node.name] = {
                 table: execute_with_retry(node, query) for table, query in final_queries.items()
@@ -215,15 +244,22 @@ def main() -> int:
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES + HEAVY_FAULT_NAMES)
     parser.add_argument("--heavy", action="store_true", help="add bulk writes and their faults")
     parser.add_argument("--upgrade-from", type=Path, help="directory of an earlier release")
+    parser.add_argument("--power-loss", action="store_true", help="kills discard unsynced writes")
+    parser.add_argument("--rate", type=int, help="add evening-sort at this many writes per second")
     parser.add_argument("--weaken", action="store_true", help="request weaker guarantees")
     arguments = parser.parse_args()
-    if not arguments.heavy and set(arguments.faults or []) & set(HEAVY_FAULT_NAMES):
-        parser.error(f"the faults {HEAVY_FAULT_NAMES} require --heavy")
+    choices = FAULT_NAMES + (HEAVY_FAULT_NAMES if arguments.heavy else [])
+    choices = POWER_LOSS_FAULT_NAMES if arguments.power_loss else choices
+    if not set(arguments.faults or []) <= set(choices):
+        parser.error(f"with these options, --faults must be among {choices}")
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
     print(f"seed={arguments.seed}")
-    choices = arguments.faults or FAULT_NAMES + (HEAVY_FAULT_NAMES if arguments.heavy else [])
-    names = generate_fault_names(choices, arguments.seed, arguments.duration)
+    benchmark_options = BENCHMARK_OPTIONS | {
+        "rate": arguments.rate,
+        "duration": round(arguments.duration),
+    }
+    names = generate_fault_names(arguments.faults or choices, arguments.seed, arguments.duration)
     if arguments.upgrade_from:
         names = insert_upgrades(names)
     with (directory / "log-tails.txt").open("w") as output, contextlib.redirect_stdout(output):
@@ -235,6 +271,8 @@ def main() -> int:
             is_long=True,
             is_heavy=arguments.heavy,
             initial_binary_directory=arguments.upgrade_from and arguments.upgrade_from.resolve(),
+            has_power_loss=arguments.power_loss,
+            benchmark_options=benchmark_options if arguments.rate else None,
         )
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
@@ -242,7 +280,8 @@ def main() -> int:
     print("successes:", dict(Counter(o.workload for o in record.operations if o.outcome == "ok")))
     print("observations:", dict(Counter(record.observations)))
     violation_count = 0
-    for check in CHECKS + LONG_CHECKS + ([check_heavy_writes] if arguments.heavy else []):
+    heavy_checks = [check_heavy_writes] if arguments.heavy else []
+    for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks:
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")

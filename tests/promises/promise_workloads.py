@@ -71,6 +71,10 @@ def choose_read_settings(generator: Random) -> dict[str, str]:
     return generator.choice([{}, {"read_consistency": "linearizable"}, {"allow_stale_reads": "on"}])
 
 
+def choose_replay_settings(generator: Random) -> dict[str, str]:
+    return generator.choice([{}, {}, {"replay_transactions": "on"}])
+
+
 def increment_counter(client: Client, generator: Random) -> None:
     key = generator.randrange(COUNTER_COUNT)
     kinds = ["implicit", "implicit", "unretried", "block"]
@@ -135,7 +139,8 @@ def transfer_balance(client: Client, generator: Random) -> None:
         return
     source, target = generator.sample(range(ACCOUNT_COUNT), 2)
     amount = generator.randint(1, 60)
-    with client.record_operation("bank", kind) as operation:
+    settings = choose_replay_settings(generator)
+    with client.record_operation("bank", kind, True, **settings) as operation:
         statements = [
             f"UPDATE accounts SET balance = balance - {amount} WHERE id = {source}",
             f"UPDATE accounts SET balance = balance + {amount} WHERE id = {target}",
@@ -162,7 +167,8 @@ def append_ticket(client: Client, generator: Random) -> None:
         queue = -queue * len(TICKET_LOCKS) - lock_index
     count_query = "SELECT count(*) FROM tickets WHERE queue = %s"
     insert = "INSERT INTO tickets (operation, queue, ordinal) VALUES (%s, %s, "
-    with client.record_operation("phantom", kind) as operation:
+    settings = choose_replay_settings(generator)
+    with client.record_operation("phantom", kind, True, **settings) as operation:
         prefix = [operation.identifier, queue]
         if kind == "implicit":
             client.execute_sql(f"{insert} ({count_query}))", [*prefix, queue])
@@ -179,7 +185,8 @@ def append_ticket(client: Client, generator: Random) -> None:
 
 def claim_name(client: Client, generator: Random) -> None:
     kind = generator.choice(["implicit", "on-conflict", "block"])
-    with client.record_operation("unique", kind) as operation:
+    settings = choose_replay_settings(generator)
+    with client.record_operation("unique", kind, True, **settings) as operation:
         name = operation.values["name"] = get_shared_key(0.25)
         if kind == "block":
             client.begin_block(generator.choice(ISOLATION_LEVELS))
@@ -203,7 +210,8 @@ def change_family(client: Client, generator: Random) -> None:
         "delete": f"DELETE FROM parents WHERE id = {parent}",
     }
     kind = generator.choice(list(statements))
-    with client.record_operation("foreign-key", kind) as operation:
+    settings = choose_replay_settings(generator)
+    with client.record_operation("foreign-key", kind, True, **settings) as operation:
         operation.values["parent"] = parent
         if generator.random() < 0.5:
             client.execute_sql(statements[kind])

@@ -20,6 +20,8 @@ def create_record() -> Record:
         Operation(9, "expiry", "read", "node", 7.1, 8, values={"rows": [8]}),
         Operation(10, "document", "write", "node", 0, 1, is_write=True),
         Operation(11, "spill", "write", "node", 0, 1, "failed", "40001", is_write=True),
+        Operation(12, "counter", "implicit", "node", 0, 1, values={"key": 0}),
+        Operation(13, "snapshot", "read", "node", 3.9, 5, values={"counters": [0, 0, 0, 0]}),
     ]
     record = Record(operations)
     record.final_rows["node"] = {
@@ -68,6 +70,10 @@ def expire_late(record: Record) -> None:
     record.select_operations("expiry", "read")[0].start_time = 7.2
 
 
+def exceed_maximum_lag(record: Record) -> None:
+    record.select_operations("snapshot")[0].start_time = 4.1
+
+
 def commit_aborted_spill(record: Record) -> None:
     record.get_rows("spilled_writes").append((11,))
 
@@ -87,6 +93,7 @@ def damage_document(record: Record) -> None:
         (acknowledge_resend_without_original, checks.check_resends),
         (hide_acknowledged_scan, checks.check_resends),
         (expire_late, checks.check_expiry_deadlines),
+        (exceed_maximum_lag, checks.check_read_lag),
         (commit_aborted_spill, checks.check_heavy_writes),
         (damage_document, checks.check_heavy_writes),
     ],
