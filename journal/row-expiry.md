@@ -38,6 +38,8 @@ row's sequence number says which changes came after it, so stored rows did not c
 - **The transaction of the `ALTER`** has one sequence number for rows written before and after it. It
   converts its own earlier writes, and applies the change to what it reads, so that an index built in
   the same block copies the new deadlines.
+- **The clauses of one statement** first ran in turn, so `SET (ttl = '0'), SET (ttl_column = due)` deleted
+  every row by the old column before it named the new one. A review found it. Only their result applies now.
 - **Pausing the log's timestamp** after a restore would have stopped point-in-time restores of the new
   cluster and the detection of hot keys. Only the expiry time pauses. Meanwhile a reader certifies the
   pause's key instead of a deadline, so that resuming aborts it.

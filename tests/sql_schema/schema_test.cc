@@ -298,6 +298,20 @@ TEST_F(TtlTest, NewTtlColumnAppliesToExistingRowsOnline) {
   EXPECT_EQ(list_ids(), "04");
 }
 
+TEST_F(TtlTest, ClausesOfOneStatementApplyTogether) {
+  for (const char* clauses :
+       {"SET (ttl = '1 minute'), RESET (ttl_column)", "SET (ttl = '1 minute'), SET (ttl = '1 day')",
+        "SET (ttl = '1 minute'), RESET (ttl)",
+        "SET (ttl = '0'), SET (ttl_column = due), ADD due timestamptz",
+        "SET (ttl_column = created), SET (ttl = '2 days')"}) {
+    create_table(ttl_options);
+    run_sql(client, "ALTER TABLE t ADD created timestamptz DEFAULT now() - interval '1 day'");
+    run_sql(client, std::string("ALTER TABLE t ") + clauses);
+    EXPECT_EQ(list_ids(), "012349") << clauses;
+    run_sql(client, "DROP TABLE t");
+  }
+}
+
 TEST_F(TtlTest, ChangeCoversItsOwnTransactionAndFollowsSavepoints) {
   create_table(ttl_options);
   run_sql(client,

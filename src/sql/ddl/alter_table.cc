@@ -135,10 +135,6 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
         ObjectDropper(ddl, command.behavior).drop_constraint(table.oid, constraint->oid);
       }
       return;
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
-      return alter_table_options(ddl, table, get_list_items(*command.def),
-                                 command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
     // These tune PostgreSQL's storage and statistics, or restate what always holds here.
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
@@ -177,6 +173,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
 
   // A failed online validation undoes only its own subcommand.
   ddl.allows_online_change &= commands.size() == 1;
+  std::vector<const Command*> option_commands;
   for (const auto& [phase, command] : commands) {
     const Relation& relation = ddl.catalog.get_relation(named->oid);
     if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
@@ -185,8 +182,16 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
       throw_unsupported_command(*command, object_name);
     } else {
       require_relation_kind(relation, RelationKind::table);
-      run_table_command(ddl, relation, *command);
+      if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
+          command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
+        option_commands.push_back(command);
+      } else {
+        run_table_command(ddl, relation, *command);
+      }
     }
+  }
+  if (!option_commands.empty()) {
+    alter_table_options(ddl, ddl.catalog.get_relation(named->oid), option_commands);
   }
 }
 

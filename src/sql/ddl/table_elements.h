@@ -2,6 +2,7 @@
 
 // Columns, constraints, indexes and options, as CREATE TABLE and ALTER TABLE both define them.
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -61,8 +62,10 @@ void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constr
 
 // table_options.cc
 void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options);
-// The same for a table that may have rows. A change of row expiry applies to them too.
-void alter_table_options(DdlContext& ddl, const Relation& table, NodeList options, bool is_reset);
+// Runs all SET and RESET `commands` of one statement. Only the resulting row expiry applies to the
+// table's rows, because an intermediate one could delete them.
+void alter_table_options(DdlContext& ddl, const Relation& table,
+                         std::span<const PgQuery__AlterTableCmd* const> commands);
 // Accepts the options that only tune PostgreSQL's own storage.
 void require_ignorable_option(const PgQuery__DefElem& option);
 void require_default_storage(std::string_view tablespace, std::string_view access_method,

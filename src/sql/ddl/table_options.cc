@@ -55,8 +55,7 @@ void derive_expiry(Relation& table, const EvaluationContext& context) {
   }
 }
 
-void apply_options(Relation& table, NodeList options, bool is_reset,
-                   const EvaluationContext& context) {
+void apply_options(Relation& table, NodeList options, bool is_reset) {
   for (const Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
     const std::string name = option.defname;
@@ -72,7 +71,6 @@ void apply_options(Relation& table, NodeList options, bool is_reset,
   if (is_reset && !table.options.contains("ttl")) {
     table.options.erase("ttl_column");
   }
-  derive_expiry(table, context);
 }
 
 }  // namespace
@@ -101,14 +99,20 @@ void require_default_storage(std::string_view tablespace, std::string_view acces
 void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options) {
   if (!options.empty()) {
     ddl.editor.edit_relation(table_oid, [&](Relation& table) {
-      apply_options(table, options, false, *ddl.context.evaluation);
+      apply_options(table, options, false);
+      derive_expiry(table, *ddl.context.evaluation);
     });
   }
 }
 
-void alter_table_options(DdlContext& ddl, const Relation& table, NodeList options, bool is_reset) {
+void alter_table_options(DdlContext& ddl, const Relation& table,
+                         std::span<const PgQuery__AlterTableCmd* const> commands) {
   Relation new_table = table;
-  apply_options(new_table, options, is_reset, *ddl.context.evaluation);
+  for (const PgQuery__AlterTableCmd* command : commands) {
+    apply_options(new_table, get_list_items(*command->def),
+                  command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
+  }
+  derive_expiry(new_table, *ddl.context.evaluation);
   const std::optional<RowExpiry> expiry = new_table.expiry;
   if (expiry == table.expiry) {
     ddl.editor.put_descriptor(std::move(new_table));
