@@ -110,6 +110,9 @@ confirmations had 0.4% of about 12,000 samples, not counting what is inlined int
 - A commit, the removal of its advisory lock's row and the report are three entries. If the epoch ends
   before the third, the release looks like a loss, and would have closed a connection whose commit
   had succeeded.
+- One simulator seed in 3,000 lost a request of a node that stayed synced. Near its lag limit, a node
+  refused submissions by the clock without ever reporting a change of state. A release refused that
+  way would never have been repeated. Submissions are now refused only in a reported state.
 
 ## Not done
 

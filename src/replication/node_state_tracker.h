@@ -44,6 +44,8 @@ class NodeStateTracker {
 
   // Thread-safe. See Replica.
   [[nodiscard]] NodeState get_state() const;
+  // The state that handle_state_change has last received, without get_state()'s check of the clock.
+  [[nodiscard]] NodeState get_reported_state() const { return state_; }
   [[nodiscard]] bool can_serve_stale_reads() const {
     return has_served_prefix_ && get_state() == NodeState::non_primary;
   }

@@ -233,7 +233,8 @@ void Replica::Implementation::drain_inbox() {
     tracer_.record_submission_wait(thread_.current_time - *time);
   }
   last_drain_time_ = thread_.current_time;
-  const NodeState state = node_state_.get_state();
+  // A refused release of a lock is repeated only when the node is next reported as synced.
+  const NodeState state = node_state_.get_reported_state();
   if (state == NodeState::synced) {
     origin_.add_submissions(std::move(submissions));
     return;
