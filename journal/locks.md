@@ -110,9 +110,13 @@ confirmations had 0.4% of about 12,000 samples, not counting what is inlined int
 - A commit, the removal of its advisory lock's row and the report are three entries. If the epoch ends
   before the third, the release looks like a loss, and would have closed a connection whose commit
   had succeeded.
-- One simulator seed in 3,000 lost a request of a node that stayed synced. Near its lag limit, a node
-  refused submissions by the clock without ever reporting a change of state. A release refused that
-  way would never have been repeated. Submissions are now refused only in a reported state.
+- One simulator seed in 3,000 lost a request just after its node had caught up: the sequencer had not
+  yet heard that the lag was over. A command now counts as that news. The first guess was wrong, but
+  found another gap: near its lag limit a node could refuse a release without a change of state, and
+  so would never repeat it.
+- A blocked write that removed a key took its turn in the exclusive mode, as `DELETE` locks a row in
+  PostgreSQL. But every update of an indexed column removes an entry, so the turns of writers blocked
+  each other's commits. Removals now have a mode of their own that is compatible with all writes.
 
 ## Not done
 

@@ -57,7 +57,7 @@ void LockService::remove_locks_of_unavailable_nodes() {
   std::vector<LockId> lost_ids;
   for (const auto& [id, lock] : table_.get_queues().get_locks()) {
     const BootId boot = lock.request.boot;
-    const bool is_advisory = stored_keys_.contains(id);
+    const bool is_advisory = lock.request.kind == LockKind::advisory;
     if (members_.contains(boot)) {
       const auto lag = lag_start_times_.find(boot);
       if (lag != lag_start_times_.end() &&
@@ -81,6 +81,8 @@ void LockService::remove_locks_of_unavailable_nodes() {
 void LockService::execute_command(std::string_view payload, BootId boot,
                                   const ConflictIndex& conflict_index) {
   LockCommand command = decode_lock_command(payload);
+  // Only a synced node submits, and its heartbeat may say so later.
+  set_lagging(boot, false);
   if (auto* acquisition = std::get_if<LockAcquisition>(&command)) {
     acquire_lock(std::move(*acquisition), boot, conflict_index);
   } else if (const auto* release = std::get_if<LockRelease>(&command)) {

@@ -118,6 +118,15 @@ TEST_F(LockServiceTest, LocksOfAMemberEndIfItKeepsLagging) {
   EXPECT_EQ(advisory->state, LockState::lost);
 }
 
+TEST_F(LockServiceTest, EarlierLagDoesNotCountAgainstANewLock) {
+  service->set_lagging(BootId{1}, true);
+  advance_clock(5s);
+  const Ticket row = acquire_keys(east, "r");
+  service->set_lagging(BootId{1}, true);
+  advance_clock(500ms);
+  EXPECT_EQ(row->state, LockState::granted);
+}
+
 TEST_F(LockServiceTest, LostReleaseIsRepeatedAfterAListing) {
   east.release_lock(acquire_keys(east, "a", {{.kind = LockKind::advisory}})->number);
   commands.clear();
@@ -153,6 +162,16 @@ TEST_F(LockServiceTest, KeyShareLockPreventsOnlyRemoval) {
   EXPECT_EQ(check_write({MutationKind::put, "a"}), VerdictKind::commit);
   EXPECT_EQ(check_write({MutationKind::remove, "a"}), VerdictKind::locked);
   EXPECT_EQ(check_write({MutationKind::remove, "a"}, {{1, 0}}), VerdictKind::commit);
+}
+
+TEST_F(LockServiceTest, TurnOfAWriterDelaysLocksButNoOtherWriter) {
+  for (const MutationKind kind : {MutationKind::put, MutationKind::remove}) {
+    acquire_keys(east, "a", {{.kind = LockKind::write, .mode = get_write_lock_mode(kind)}});
+    EXPECT_EQ(check_write({MutationKind::put, "a"}), VerdictKind::commit);
+    EXPECT_EQ(check_write({MutationKind::remove, "a"}), VerdictKind::commit);
+    EXPECT_EQ(acquire_keys(west, "a", {{}, LockWaitPolicy::no_wait})->state,
+              LockState::unavailable);
+  }
 }
 
 TEST_F(LockServiceTest, FullTableRefusesRequestsAndMalformedOnesHaveNoEffect) {

@@ -153,10 +153,11 @@ bool has_true_deadlock(const std::map<LockId, QueuedLock>& locks) {
 }
 
 LockRequest draw_request(std::mt19937_64& random, std::uint64_t number) {
-  LockRequest request{{1, number},
-                      random() % owner_count,
-                      random() % 2 == 0 ? LockKind::statement : static_cast<LockKind>(random() % 5),
-                      random() % 2 == 0 ? exclusive : static_cast<LockMode>(random() % 8)};
+  LockRequest request{
+      {1, number},
+      random() % owner_count,
+      random() % 2 == 0 ? LockKind::statement : static_cast<LockKind>(random() % 5),
+      random() % 2 == 0 ? exclusive : static_cast<LockMode>(random() % lock_mode_count)};
   for (std::uint64_t count = 1 + random() % 2; count > 0; --count) {
     const auto first = static_cast<char>('a' + random() % 8);
     const auto last = static_cast<char>(random() % 4 == 0 ? first + random() % 4 : first);

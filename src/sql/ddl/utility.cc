@@ -87,7 +87,7 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
     throw_sql_error(SqlState::no_active_sql_transaction,
                     "LOCK TABLE can only be used in transaction blocks");
   }
-  const auto mode = static_cast<LockMode>(statement.mode - 1);
+  const auto mode = static_cast<LockMode>(statement.mode);
   for (const Node* node : QUORATE_NODES(statement, relations)) {
     const Relation& table =
         context.catalog->resolve_relation(get_name(*node->range_var), context.search_path);

@@ -55,8 +55,9 @@ Value lock_advisory_key(const FunctionCall& call) {
 
 std::string_view get_mode_name(LockMode mode) {
   constexpr std::array<std::string_view, lock_mode_count> names = {
-      "AccessShareLock", "RowShareLock",          "RowExclusiveLock", "ShareUpdateExclusiveLock",
-      "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",    "AccessExclusiveLock"};
+      "RowExclusiveLock",         "AccessShareLock", "RowShareLock",          "RowExclusiveLock",
+      "ShareUpdateExclusiveLock", "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",
+      "AccessExclusiveLock"};
   return names.at(static_cast<std::size_t>(mode));
 }
 

@@ -127,6 +127,8 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   write_turn_.reset();
   const bool is_probe = requester_.get_session().blocked_commit_count_++ == 0;
   const BufferedWrite* write = is_staged ? nullptr : writes.find(key, writes.get_position());
+  // A replay may remove a key that the first execution has not written.
+  const MutationKind default_kind = is_staged ? MutationKind::put : MutationKind::remove;
   std::vector<KeyInterval> intervals;
   if (!is_probe) {
     intervals = cover_keys(/*includes_reads=*/false);
@@ -134,7 +136,7 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   intervals.push_back(KeyInterval::from_read({.key = key}));
   std::unique_ptr<LockHandle> handle = requester_.submit_request(
       {{.kind = is_probe ? LockKind::probe : LockKind::write,
-        .mode = get_write_lock_mode(write != nullptr ? write->mutation.kind : MutationKind::put),
+        .mode = get_write_lock_mode(write != nullptr ? write->mutation.kind : default_kind),
         .intervals = std::move(intervals),
         .lifetime = std::min(get_lifetime(get_attempt_duration()), max_client_lifetime)}});
   const LockState state = requester_.wait_for_decision(*handle);
