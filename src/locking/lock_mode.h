@@ -32,7 +32,7 @@ inline constexpr std::size_t lock_mode_count = 9;
 
 // These modes are compatible, or writers that have their turn together would block each other.
 [[nodiscard]] constexpr LockMode get_write_lock_mode(MutationKind kind) {
-  return kind == MutationKind::put ? LockMode::row_exclusive : LockMode::exclusive;
+  return kind == MutationKind::put ? LockMode::row_exclusive : LockMode::removal;
 }
 
 // In ascending order of precedence.

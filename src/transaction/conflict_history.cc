@@ -10,54 +10,66 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t max_bucket_size = 16;
+constexpr std::size_t max_history_count = 1024;
 constexpr std::size_t max_intervals_size = 1024;
 
 }  // namespace
 
-std::size_t SharedConflictHistories::get_bucket_index(std::string_view key) {
-  return absl::Hash<std::string_view>{}(key) % bucket_count;
+std::atomic<int>& SharedConflictHistories::get_bound_count(std::string_view bound) {
+  return bound_counts_[absl::Hash<std::string_view>{}(bound) % bound_counts_.size()];
+}
+
+void SharedConflictHistories::count_bounds(const ConflictHistory& history, int increment) {
+  for (const KeyInterval& interval : history.intervals) {
+    get_bound_count(interval.begin) += increment;
+    get_bound_count(interval.end) += increment;
+  }
+}
+
+ConflictHistory SharedConflictHistories::extract_history(HistoryList::iterator history) {
+  ConflictHistory extracted = std::move(*history);
+  histories_.erase(history);
+  count_bounds(extracted, -1);
+  return extracted;
 }
 
 void SharedConflictHistories::add_history(const ConflictHistory& history) {
   if (encode(history.intervals).size() > max_intervals_size) {
     return;
   }
-  const std::size_t index = get_bucket_index(history.intervals.back().begin);
   const std::scoped_lock lock(mutex_);
-  std::vector<ConflictHistory>& bucket = buckets_[index];
-  if (bucket.size() == max_bucket_size) {
-    bucket.erase(bucket.begin());
+  if (histories_.size() == max_history_count) {
+    extract_history(histories_.begin());
   }
-  bucket.push_back(history);
-  is_bucket_used_[index] = true;
+  count_bounds(histories_.emplace_back(history), 1);
 }
 
 void SharedConflictHistories::remove_history(const ConflictHistory& history) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(
-      buckets_[get_bucket_index(history.intervals.back().begin)],
-      [&](const ConflictHistory& copy) { return copy.owner_number == history.owner_number; });
+  const auto copy = std::ranges::find_if(histories_, [&](const ConflictHistory& candidate) {
+    return candidate.owner_number == history.owner_number &&
+           candidate.abort_time == history.abort_time;
+  });
+  if (copy != histories_.end()) {
+    extract_history(copy);
+  }
 }
 
-std::optional<ConflictHistory> SharedConflictHistories::take_history(std::string_view key) {
-  const std::size_t index = get_bucket_index(key);
-  if (!is_bucket_used_[index].load(std::memory_order_relaxed)) {
+std::optional<ConflictHistory> SharedConflictHistories::take_history(KeyRange range) {
+  if (get_bound_count(range.begin) == 0 && (range.end.empty() || get_bound_count(range.end) == 0)) {
     return std::nullopt;
   }
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
   const std::scoped_lock lock(mutex_);
-  std::vector<ConflictHistory>& bucket = buckets_[index];
-  std::erase_if(bucket, [&](const ConflictHistory& copy) { return copy.is_expired(current_time); });
-  const auto found = std::ranges::find_if(
-      bucket, [&](const ConflictHistory& copy) { return copy.intervals.back().begin == key; });
-  std::optional<ConflictHistory> history;
-  if (found != bucket.end()) {
-    history = std::move(*found);
-    bucket.erase(found);
+  while (!histories_.empty() && histories_.front().is_expired(current_time)) {
+    extract_history(histories_.begin());
   }
-  is_bucket_used_[index] = !bucket.empty();
-  return history;
+  const auto found = std::ranges::find_if(histories_, [&](const ConflictHistory& copy) {
+    return std::ranges::any_of(copy.intervals, [&](const KeyInterval& interval) {
+      return interval.begin == range.begin || interval.end == range.end;
+    });
+  });
+  return found == histories_.end() ? std::nullopt : std::optional(extract_history(found));
 }
 
 }  // namespace quorate

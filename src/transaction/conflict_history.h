@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <list>
 #include <mutex>
 #include <optional>
 #include <string_view>
@@ -17,7 +18,7 @@ namespace quorate {
 // The consecutive aborts of one transaction and its retries.
 struct ConflictHistory {
   int abort_count = 0;
-  // What a retry should lock. The last one holds the key of the last conflict.
+  // What a retry should lock.
   std::vector<KeyInterval> intervals;
   // One abort has wasted enough work to justify a lock.
   bool is_large = false;
@@ -38,20 +39,25 @@ struct ConflictHistory {
 // another session. A mistake only changes who takes a lock. Thread-safe.
 class SharedConflictHistories {
  public:
-  // May evict the oldest history with a similar key.
+  // May evict the oldest history.
   void add_history(const ConflictHistory& history);
   void remove_history(const ConflictHistory& history);
-  // Removes the oldest history whose last interval begins at `key`. Usually one atomic load.
-  [[nodiscard]] std::optional<ConflictHistory> take_history(std::string_view key);
+  // Removes the oldest history with an interval that shares a bound with `range`: a scan that stops
+  // early repeats only the bound at which it starts. Usually two atomic loads.
+  [[nodiscard]] std::optional<ConflictHistory> take_history(KeyRange range);
 
  private:
-  static constexpr std::size_t bucket_count = 256;
+  using HistoryList = std::list<ConflictHistory>;
 
-  [[nodiscard]] static std::size_t get_bucket_index(std::string_view key);
+  [[nodiscard]] std::atomic<int>& get_bound_count(std::string_view bound);
+  void count_bounds(const ConflictHistory& history, int increment);
+  ConflictHistory extract_history(HistoryList::iterator history);
 
-  std::array<std::atomic<bool>, bucket_count> is_bucket_used_{};
+  // By hash: how many bounds of the histories' intervals have it.
+  std::array<std::atomic<int>, 4096> bound_counts_{};
   std::mutex mutex_;
-  std::array<std::vector<ConflictHistory>, bucket_count> buckets_;
+  // Oldest first.
+  HistoryList histories_;
 };
 
 }  // namespace quorate

@@ -50,6 +50,33 @@ TEST_P(ImplicitLockTest, ThirdAttemptLocksAlthoughEachUsesAnotherSession) {
   EXPECT_TRUE(manager.list_locks().empty());
 }
 
+// The conflict is reported on a scan that stops early. With the parameter, the attempt first reads
+// a row that the winners change too, and must lock before that.
+TEST_P(ImplicitLockTest, RetryOfAPartialReverseScanIsRecognizedOnAnotherSession) {
+  const auto commit_winner = [this] {
+    Transaction winner = manager.begin();
+    winner.put(fmt::format("a{}", ++winner_count), "");
+    winner.put("parent", "");
+    winner.commit();
+  };
+  commit_winner();
+  const std::string key = GetParam() ? "parent" : "other";
+  for (SessionLocks& session : pool) {
+    const bool is_last = &session == &pool.back();
+    Transaction attempt =
+        manager.begin({.session_locks = &session, .attempt_kind = AttemptKind::client_retriable});
+    std::ignore = attempt.contains(key);
+    EXPECT_EQ(count_locks(), is_last && GetParam() ? 1U : 0U);
+    EXPECT_TRUE(attempt.scan_prefix("a", ScanDirection::reverse).next());
+    ASSERT_EQ(count_locks(), is_last ? 1U : 0U);
+    attempt.put(key, "");
+    if (!is_last) {
+      commit_winner();
+      EXPECT_THROW(attempt.commit(), ConflictError);
+    }
+  }
+}
+
 TEST_P(ImplicitLockTest, TransactionOnOtherKeysIsNoRetry) {
   lose_attempt(pool[0]);
   lose_attempt(pool[0]);

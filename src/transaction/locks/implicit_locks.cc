@@ -16,6 +16,7 @@ constexpr int min_locking_abort_count = 2;
 // From this many on, it locks all that it has certified, before its first read.
 constexpr int min_covering_abort_count = 4;
 constexpr std::size_t min_large_key_count = 1024;
+constexpr std::size_t max_compared_key_count = 16;
 // Every node's applier indexes the intervals of a request in one step.
 constexpr std::size_t max_cover_size = std::size_t{64} << 10U;
 // A client that pauses between statements delays other writers by at most this much.
@@ -76,7 +77,7 @@ void ImplicitLocks::adopt_matching_history(KeyRange range) {
   if (own_history && overlaps_range(*own_history, range)) {
     history_ = std::move(own_history);
     shared_histories.remove_history(*history_);
-  } else if (std::optional<ConflictHistory> shared = shared_histories.take_history(range.begin)) {
+  } else if (std::optional<ConflictHistory> shared = shared_histories.take_history(range)) {
     history_ = std::make_unique<ConflictHistory>(*std::move(shared));
   } else {
     return;
@@ -209,9 +210,20 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
   if (++history.abort_count >= min_covering_abort_count || is_large) {
     history.intervals = cover_keys(/*includes_reads=*/true);
   }
-  KeyInterval interval = find_read_interval(conflict.key);
-  std::erase(history.intervals, interval);
-  history.intervals.push_back(std::move(interval));
+  const auto add_interval = [&history](KeyInterval interval) {
+    std::erase(history.intervals, interval);
+    history.intervals.push_back(std::move(interval));
+  };
+  add_interval(find_read_interval(conflict.key));
+  // The verdict names one key, but the retry must lock before it reads any that is contended.
+  if (const WriteIndex& index = transaction_.writes.get_index();
+      is_client_retriable && index.estimate_key_count() <= max_compared_key_count) {
+    for (WriteIndex::Reader reader = index.read_entries(); const auto entry = reader.read_next();) {
+      if (is_row_key(entry->key) && transaction_.has_row_changed(entry->key)) {
+        add_interval(KeyInterval::from_read({.key = entry->key}));
+      }
+    }
+  }
   history.is_large = is_large && is_row_key(conflict.key);
   history.has_read_conflict = !transaction_.writes.contains_key(conflict.key);
   history.attempt_duration = get_attempt_duration();
