@@ -117,6 +117,13 @@ confirmations had 0.4% of about 12,000 samples, not counting what is inlined int
 - A blocked write that removed a key took its turn in the exclusive mode, as `DELETE` locks a row in
   PostgreSQL. But every update of an indexed column removes an entry, so the turns of writers blocked
   each other's commits. Removals now have a mode of their own that is compatible with all writes.
+  Fault tests had hung while a replay carried no claim, and so was blocked by its own turn. That cause
+  comes from reading: the hang no longer occurred when it was investigated.
+- Three reroutes of `evening-sort` starved on separate machines. They retry on any connection, and lost
+  on a reverse scan with `LIMIT`, whose certified range starts at a key that the retry does not name.
+  Every contention test had retried on one connection or scanned forwards. A history now matches by
+  either bound, and includes each written row that has changed. With 100 parcels at 1,500 writes a
+  second on three nodes, 33 failures and a p99 of 4.3 s became none and 71 ms (one run each).
 
 ## Not done
 
