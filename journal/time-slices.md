@@ -20,3 +20,12 @@ The guess that narrow scans of cached rows hurt the old p99 was wrong: both vers
 A TLS handshake computes for over a millisecond and cannot yield. It now runs on a low-priority thread beside each loop, and the rest of a login uses the queue above, which replaced a queue of its own.
 
 The same script logs 4,000 clients in to three nodes at once, with TLS and the default SCRAM iterations; the client caches its salted password. In the runs above the write p99 was 44.5, 44.8 and 45.8 ms before, and 66.6, 72.2 and 77.3 ms after: worse. But the site that received no login was as slow as the others, for reads too, and the storm's nine client processes shared eight processors with the load generator. They now run at idle priority.
+
+With that corrected, one build ran with the handshake on the loop and on its own thread, alternately, for 5 s per case. The figures are the write p99 in ms:
+
+| Handshake | Alone | During the storm | In `central`, which received two thirds of it | Storm's duration, s |
+|---|---|---|---|---|
+| On the loop | 30.1, 25.2, 25.1 | 37.9, 34.0, 32.3 | 36.1, 34.0, 31.6 | 6.7, 5.4, 5.0 |
+| On its own thread | 25.7, 25.3, 25.5 | 27.4, 26.8, 26.5 | 19.5, 19.6, 19.2 | 6.4, 5.2, 5.0 |
+
+Alone, `central` has 17 to 18 ms, except in the first run, which lost three processors to steal time. So its p99 rises by at most 1.14 times instead of doubling, and no site's by more than 1.25 times.
