@@ -58,4 +58,4 @@ Twelve losses of 5 ms on a 50 ms route at 12 MB/s; and a 20 MB/s link with a 2 m
 | Up to 100% | 90 ms | 146 ms | 126 for 42 |
 
 A site behind a relay now also gets one copy of the log instead of one per node. Neither change has run on separate machines, so that this
-was the cause there is an inference. With the emulator, which drops no bursts, 40 s with three such cuts had a longest commit gap of 11 ms and a worst second of 287 ms. 183 of its 2.4 million writes failed, on a commit where a replay could be resubmitted without end. The last column shows another weakness: the stream uses little more than a third of such a link.
+was the cause there is an inference. With the emulator, which drops no bursts, 40 s with three such cuts had a longest commit gap of 11 ms and a worst second of 287 ms. 183 of its 2.4 million writes failed, on a commit where contended transactions could starve. The last column shows another weakness: the stream uses little more than a third of such a link.

@@ -189,8 +189,8 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   }
   data_directory.open_stores(compute_offline_resources(configuration, node),
                              DamagePolicy::repair_log);
-  const LogPosition position = std::max(data_directory.get_log().get_state().last_position,
-                                        data_directory.get_storage().get_applied_state().position);
+  const LogPosition position =
+      find_recoverable_position(data_directory.get_log(), data_directory.get_storage());
   if (!position.sequence_number) {
     throw OperationError("data_directory={} holds no data", node.data_directory.string());
   }

@@ -29,16 +29,19 @@ Batch remove_later_entries(const Batch& batch, SequenceNumber last_sequence_numb
   return {header, payload};
 }
 
-absl::Status replay_log(const Log& log, Storage& storage) {
+LogPosition find_recoverable_position(const Log& log, const Storage& storage) {
   const LogState state = log.get_state();
+  const LogPosition applied = storage.get_applied_state().position;
   // A snapshot installed just before a crash supersedes the log. A storage that ends before the
-  // log's base fails below.
-  if (const LogPosition applied = storage.get_applied_state().position;
-      applied.sequence_number >= state.base_position.sequence_number &&
-      !contains_position(state, applied)) {
-    return absl::OkStatus();
-  }
-  const SequenceNumber last_sequence_number = state.last_position.sequence_number;
+  // log's base makes replay_log() fail.
+  const bool is_superseded = applied.sequence_number >= state.base_position.sequence_number &&
+                             !contains_position(state, applied);
+  return is_superseded ? applied : state.last_position;
+}
+
+absl::Status replay_log(const Log& log, Storage& storage) {
+  const SequenceNumber last_sequence_number =
+      find_recoverable_position(log, storage).sequence_number;
   for (SequenceNumber applied;
        (applied = storage.get_applied_state().position.sequence_number) < last_sequence_number;) {
     absl::StatusOr<SharedBytes> bytes =

@@ -23,6 +23,9 @@ absl::Status replay_batches(std::span<const Batch> batches, Storage& storage);
 // Throws DecodeError.
 Batch remove_later_entries(const Batch& batch, SequenceNumber last_sequence_number);
 
+// Where replay_log() leaves the storage.
+[[nodiscard]] LogPosition find_recoverable_position(const Log& log, const Storage& storage);
+
 // Applies every entry of `log` that the storage lacks, whether or not it was stable.
 absl::Status replay_log(const Log& log, Storage& storage);
 
