@@ -47,3 +47,16 @@ drops 3% to 15% of them. Letting one node fetch from the other, or from a second
 
 In the slowest case, 6.1 s, the joiner fetched only 70,000 entries a second for 3 s. Its host stole up to a core,
 and it was sending 30,000 packets a second, apparently refusals to clients that kept retrying it.
+
+## One reply per round trip
+
+Three outstanding requests do not make three replies per round trip, because each request needs the notice
+of the one before. Between sites, 2 MiB per 20 ms was the limit.
+Announcing several ranges ahead would remove it, but needs a new message and reads that may be
+wasted. Instead the donor sizes a reply by the rate limit times the round trip, up to 3.75 MiB, the most that
+can be compressed as one message.
+
+West fetched 385 MB of compressible wide rows from central on the emulated network, with no other load on the
+cluster and a load of 65 on the machine. Three simultaneous pairs took 4.87, 4.98 and 4.97 s before, and
+2.84, 3.00 and 2.78 s after. With the small entries of `evening-sort`, backlogs of under 100 MB were too short
+to show a difference. Applying those took 1.2 us each, which allows 800,000 a second.

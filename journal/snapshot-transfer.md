@@ -75,3 +75,17 @@ central's p99 was 62 ms. That was not investigated.
 The log and storage each had their own loop of 2 MiB truncations. Both now use `RemovedFiles`. Storage
 used to count a file's links before truncating it by name, so a file that lost its other link later
 was freed at once. It now unlinks first, like the log.
+
+## Between sites
+
+A site with one node takes its snapshot over a link that also carries the log.
+
+| Option | Result |
+|---|---|
+| Several donors | Not built. Their files differ, so each would have to send a key range as rows at one agreed position. They would also share the joiner's one link |
+| **zstd level 1 on each chunk, on the donor's background thread** | Chosen. The joiner's transport already decompresses any message, so no format changes |
+
+For 600,000 parcels with 12 events each, 457 MB of RocksDB's files took 311 MB on the link, parity and
+headers included. The table files that replaced them hold the same rows in 374 MB, which took 328 MB. So the
+gain has fallen from 32% to 12%: the benchmark's text is random, and the files are denser. Those single runs
+reached 184 and 129 MB/s on a machine with a load of 65, limited by the donor's thread.

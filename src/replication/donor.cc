@@ -48,6 +48,16 @@ bool is_in_local_site(const GroupMember& group, NodeId node) {
          local_node->descriptor.site == other_node->descriptor.site;
 }
 
+// A joiner learns where its next range starts only from the notice of the previous one, so it gets
+// one reply per round trip.
+std::size_t choose_fetch_size(const ReplicaOptions& options, Duration round_trip_time) {
+  // By default, this stays below max_compressed_message_size.
+  const std::size_t max_size = options.transfer_chunk_size * 15 / 8;
+  const double size =
+      static_cast<double>(options.transfer_bytes_per_second) * to_seconds(round_trip_time);
+  return std::clamp(static_cast<std::size_t>(size), options.transfer_chunk_size, max_size);
+}
+
 // Precondition: `batches` is not empty.
 SequenceNumber find_last_sequence_number(const SharedBytes& batches) {
   std::string_view remaining = batches.get_view();
@@ -118,7 +128,8 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
   pin.last_request_time = parts_.thread.current_time;
   release_checkpoint(pin);
 
-  const std::size_t max_byte_count = parts_.options.transfer_chunk_size;
+  const std::size_t max_byte_count =
+      choose_fetch_size(parts_.options, parts_.group.get_peers().at(joiner).get_round_trip_time());
   std::string cached_bytes;
   for (const Batch& batch :
        parts_.cache.read(first_sequence_number, last_sequence_number, max_byte_count)) {

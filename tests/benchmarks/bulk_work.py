@@ -115,6 +115,7 @@ def read_p99_series(load):
 def measure_work(options, cluster, load, name):
     jobs = WORK[name](options)
     time.sleep(BASELINE_SECONDS)
+    assert load.process.poll() is None, load.log_path.read_text()
     earlier_p99s = read_p99_series(load)
     start_processor_seconds, start_time = read_processor_seconds(cluster), time.monotonic()
     observations = run_jobs(cluster, jobs, 12 if name == "scan" else options.bulk_connections)

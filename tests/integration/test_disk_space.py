@@ -57,9 +57,8 @@ def try_write_blob(connection, key):
 
 def test_full_disks_refuse_new_rows_and_allow_their_removal(start_small_cluster):
     cluster = start_small_cluster(node_count=3)
-    filler_paths = [node.data_directory / "filler" for node in cluster.nodes]
-    for path in filler_paths:
-        path.write_bytes(bytes(DISK_SIZE // 2))
+    for node in cluster.nodes:
+        (node.data_directory / "filler").write_bytes(bytes(DISK_SIZE // 2))
     with cluster.nodes[0].open_connection() as connection:
         with pytest.raises(psycopg.errors.DiskFull, match=r"the disk of node \w+-1 is full"):
             for row_count in itertools.count():
@@ -69,7 +68,8 @@ def test_full_disks_refuse_new_rows_and_allow_their_removal(start_small_cluster)
             assert node.execute_sql("SELECT count(*) FROM blobs") == [(row_count - key,)]
             node.execute_sql("DELETE FROM blobs WHERE id = %s", [key])
         connection.execute("TRUNCATE blobs")
-        wait_until(lambda: try_write_blob(connection, 0), "a row is accepted")
+        for key in range(row_count // 2):
+            wait_until(lambda key=key: try_write_blob(connection, key), "the space is reused")
     cluster.verify_data()
 
 
