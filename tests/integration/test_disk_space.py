@@ -19,7 +19,10 @@ BODY = os.urandom(1 << 20)
 
 @pytest.fixture
 def mount_disk():
-    """A function that mounts a node's data directory with the given arguments of mount."""
+    """A function that mounts a node's data directory with the given arguments of mount.
+
+    Request it before create_cluster, so that the nodes stop before their disks are unmounted.
+    """
     with contextlib.ExitStack() as stack:
 
         def mount_directory(node, *arguments):
@@ -31,7 +34,7 @@ def mount_disk():
 
 
 @pytest.fixture
-def start_small_cluster(create_cluster, mount_disk):
+def start_small_cluster(mount_disk, create_cluster):
     def start_cluster(node_count):
         cluster = create_cluster(node_count=node_count)
         for node in cluster.nodes:
@@ -93,7 +96,7 @@ def test_temporary_files_leave_room_for_commits(start_small_cluster):
 
 
 @pytest.mark.skipif("btrfs" not in Path("/proc/filesystems").read_text(), reason="needs btrfs")
-def test_a_hash_index_on_btrfs_is_never_mapped_writable(create_cluster, mount_disk, tmp_path):
+def test_a_hash_index_on_btrfs_is_never_mapped_writable(mount_disk, create_cluster, tmp_path):
     """A store to such a mapping needs a new block, and gets SIGBUS if the disk is full."""
     cluster = create_cluster(node_count=1)
     node = cluster.nodes[0]
