@@ -72,7 +72,8 @@ class CommitOutcomeUnknownError : public TransactionError {
 // A key or the write-set exceeds its documented size limit.
 class TransactionLimitError : public TransactionError {
  public:
-  explicit TransactionLimitError(const std::string& message) : TransactionError("54000", message) {}
+  explicit TransactionLimitError(const std::string& message, const char* sqlstate = "54000")
+      : TransactionError(sqlstate, message) {}
 };
 
 class WriteMemoryError : public TransactionError {
@@ -80,9 +81,10 @@ class WriteMemoryError : public TransactionError {
   explicit WriteMemoryError(const std::string& message) : TransactionError("53200", message) {}
 };
 
-class DiskFullError : public TransactionError {
+// Like another limit, it cancels an online schema change, which would take all space that is freed.
+class DiskFullError : public TransactionLimitError {
  public:
-  explicit DiskFullError(const std::string& message) : TransactionError("53100", message) {}
+  explicit DiskFullError(const std::string& message) : TransactionLimitError(message, "53100") {}
 };
 
 class StorageReadError : public TransactionError {

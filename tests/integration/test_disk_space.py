@@ -76,6 +76,16 @@ def test_full_disks_refuse_new_rows_and_allow_their_removal(start_small_cluster)
     cluster.verify_data()
 
 
+def test_a_full_disk_cancels_an_index_build(start_small_cluster):
+    node = start_small_cluster(node_count=1).nodes[0]
+    node.execute_sql("INSERT INTO blobs SELECT generate_series(1, 1000)")
+    (node.data_directory / "filler").write_bytes(bytes(DISK_SIZE * 4 // 5))
+    wait_until(lambda: node.get_metrics()["quorate_disk_available_bytes"] == 0, "the disk is full")
+    with pytest.raises(psycopg.errors.DiskFull):
+        node.execute_sql("CREATE INDEX cancelled ON blobs (body)")
+    assert node.execute_sql("SELECT 1 FROM pg_class WHERE relname = 'cancelled'") == []
+
+
 def test_the_retained_log_yields_to_rows(start_small_cluster):
     node = start_small_cluster(node_count=1).nodes[0]
     with node.open_connection() as connection:
