@@ -25,3 +25,16 @@ Those implicit checks apply only inside parsing, planning, parameter decoding an
 What outlives a transaction is charged explicitly. A prepared statement keeps its plan if the node's plan memory has room; otherwise it keeps only its text and types, looks outdated, and takes a plan from the cache at each use. So one client with 20,000 statements slows itself down instead of failing the others. The sessions view holds a copy of the text instead of the last plan. A plan's size is now measured; the old estimate of 64 bytes per character did not see `SELECT *`.
 
 The set-returning JSON functions built all their rows first. They now stream.
+
+## Cases that the first version missed
+
+One connection, a budget of 512 MiB, one run each on a shared machine. The first three runs before the change were stopped after 15 s, while still growing.
+
+| Case | Cause | Peak before | Peak after |
+|---|---|---|---|
+| Cursors with an `IN` list of 50,000 items | A parser thread allocated the tree, so the request was not charged, and was credited when it freed it | 1,031 MiB | 437 MiB, 53200 |
+| `WITH HOLD` cursors with 5,000 items | Only their rows were charged after the commit | 1,396 MiB | 161 MiB, 53200 |
+| A block of 1 MB statements under `quorate.replay_transactions` | The log kept statements too large to replay | 681 MiB | 37 MiB |
+| An array literal of 45 million elements | No check while splitting it | 625 MiB | 363 MiB, 53200 |
+
+Custom settings of idle sessions remain uncounted: 400 sessions with 250 values of 8,000 bytes each took 831 MiB.

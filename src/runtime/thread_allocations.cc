@@ -10,6 +10,8 @@
 namespace quorate {
 namespace {
 
+constinit thread_local std::int64_t transferred_size = 0;
+
 const std::uint64_t* find_thread_counter(const char* name) {
   static constexpr std::uint64_t zero = 0;
   const std::uint64_t* counter = &zero;
@@ -24,7 +26,11 @@ const std::uint64_t* find_thread_counter(const char* name) {
 std::int64_t get_thread_allocated_size() {
   thread_local const std::uint64_t* const allocated = find_thread_counter("thread.allocatedp");
   thread_local const std::uint64_t* const freed = find_thread_counter("thread.deallocatedp");
-  return static_cast<std::int64_t>(*allocated - *freed);
+  return static_cast<std::int64_t>(*allocated - *freed) + transferred_size;
+}
+
+void add_thread_allocated_size(std::int64_t byte_count) {
+  transferred_size += byte_count;
 }
 
 }  // namespace quorate

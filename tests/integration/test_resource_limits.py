@@ -56,6 +56,29 @@ def test_open_cursors_are_counted(node, open_connections):
     assert node.get_metrics()["quorate_request_memory_bytes"] == 0
 
 
+@pytest.mark.parametrize("is_held", [False, True])
+def test_parse_trees_of_cursors_are_counted(open_connections, is_held):
+    [connection] = open_connections(1)
+    connection.autocommit = is_held
+    option = "WITH HOLD" if is_held else ""
+    query = f"SELECT 1 WHERE 1 IN ({'1,' * 20_000}1)"
+    with pytest.raises(psycopg.errors.OutOfMemory):
+        for index in range(200):
+            connection.execute(f"DECLARE c{index} CURSOR {option} FOR {query}")
+    assert index > 0
+
+
+def test_block_does_not_keep_statements_too_large_to_replay(node, open_connections):
+    [connection] = open_connections(1)
+    connection.execute("CREATE TABLE items (id int PRIMARY KEY, body text)")
+    connection.execute("SET quorate.replay_transactions = on")
+    statement = f"UPDATE items SET body = left('{'x' * 1_000_000}', 1) WHERE id = 1"
+    with connection.transaction():
+        for _ in range(40):
+            connection.execute(statement, prepare=False)
+        assert node.get_metrics()["quorate_request_memory_bytes"] < 20 * len(statement)
+
+
 def test_json_elements_are_streamed(node):
     document = "('[' || repeat('1,', 20000000) || '1]')::json"
     assert node.execute_sql(f"SELECT count(*) FROM json_array_elements({document})") == [
@@ -67,6 +90,7 @@ def test_json_elements_are_streamed(node):
     "expression",
     [
         "('[' || repeat('1,', 30000000) || '1]')::jsonb - 0",
+        "('{' || repeat('1,', 45000000) || '1}')::int[]",
         "string_to_array(repeat('abcdefghijklmnopqrstuvwxyz,', 7000000), ',')",
         "repeat('x', 250000000) || repeat('y', 1000)",
     ],

@@ -9,6 +9,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/offload.h"
+#include "runtime/thread_allocations.h"
 #include "runtime/worker_thread.h"
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
@@ -111,10 +112,16 @@ std::vector<ParsedStatement> parse_statements(std::string_view text) {
                                                 WorkerThread("sql-parser")};
   static std::atomic<std::size_t> request_count = 0;
   std::vector<ParsedStatement> statements;
+  std::int64_t tree_size = 0;
   // A fiber, because only its stack is known to be large enough.
   run_offloaded(
       [](Task task) { spawn_fiber(workers[request_count++ % workers.size()], std::move(task)); },
-      [&] { statements = parse_on_this_thread(text); });
+      [&] {
+        statements = parse_on_this_thread(text);
+        tree_size = get_fiber_allocated_size();
+      });
+  // This thread frees the tree, which would otherwise make the request's memory usage negative.
+  add_thread_allocated_size(tree_size);
   return statements;
 }
 

@@ -40,6 +40,15 @@ void open_execution(SessionState& session, Portal& cursor) {
   cursor.has_failed = false;
 }
 
+// The plan, parse tree and parameters, which outlive the transaction and its memory account.
+std::size_t estimate_retained_size(const Portal& cursor) {
+  std::size_t size = cursor.statement->memory_size + estimate_compiled_size(cursor.statement->text);
+  for (const Value& parameter : cursor.parameters) {
+    size += parameter.get_heap_size();
+  }
+  return size;
+}
+
 void require_scrolling(const Portal& cursor) {
   if (!cursor.is_scrollable) {
     throw SqlError(SqlState::object_not_in_prerequisite_state, "cursor can only scan forward")
@@ -127,6 +136,9 @@ void run_declare_command(SessionState& session, Portal& portal) {
   if (is_holdable || is_scrollable) {
     StatementContext& context = session.environment.get_context();
     cursor.has_failed = true;
+    if (is_holdable) {
+      cursor.rows.charge_memory(estimate_retained_size(cursor), context);
+    }
     while (cursor.execution->next()) {
       cursor.rows.append_row(cursor.execution->get_row(), context);
     }

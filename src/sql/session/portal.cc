@@ -9,9 +9,14 @@ void PortalRows::append_row(std::span<const Value> row, const StatementContext& 
   for (const Value& value : row) {
     row_size += value.get_heap_size();
   }
+  charge_memory(row_size, context);
+  rows_.emplace_back(row.begin(), row.end());
+}
+
+void PortalRows::charge_memory(std::size_t byte_count, const StatementContext& context) {
   pool_ = context.memory_pool;
-  byte_count_ += row_size;
-  if (pool_->used_byte_count.fetch_add(row_size) + row_size > pool_->capacity ||
+  byte_count_ += byte_count;
+  if (pool_->used_byte_count.fetch_add(byte_count) + byte_count > pool_->capacity ||
       byte_count_ > context.memory_limit) {
     throw SqlError(SqlState::out_of_memory, "out of memory for the rows of a cursor")
         .with_detail(fmt::format("quorate.statement_memory_limit is {} bytes, and all queries "
@@ -19,7 +24,6 @@ void PortalRows::append_row(std::span<const Value> row, const StatementContext& 
                                  context.memory_limit, pool_->capacity))
         .with_hint("A cursor without SCROLL and WITH HOLD does not store its rows.");
   }
-  rows_.emplace_back(row.begin(), row.end());
 }
 
 void PortalRows::clear() {

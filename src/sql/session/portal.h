@@ -31,6 +31,8 @@ class PortalRows {
 
   // Throws 53200.
   void append_row(std::span<const Value> row, const StatementContext& context);
+  // Counts `byte_count` more bytes until clear(). Throws 53200.
+  void charge_memory(std::size_t byte_count, const StatementContext& context);
   void clear();
   [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
   [[nodiscard]] std::span<const Value> get_row(std::size_t index) const { return rows_[index]; }

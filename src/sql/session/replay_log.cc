@@ -35,7 +35,7 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
                              absl::FunctionRef<ResultSummary()> run_query) {
   Transaction& transaction = *environment_.get_context().transaction;
   const bool has_room =
-      entries_.size() < max_entry_count &&
+      entries_.size() < max_entry_count && portal.statement->text.size() <= max_replay_size &&
       values_.size() + estimate_encoded_size(portal.parameters) <= max_replay_size;
   const CommandId command = !is_disabled_ && has_room && !portal.statement->literal_context
                                 ? transaction.begin_traced_command()

@@ -48,6 +48,7 @@ class ArraySplitter {
     std::vector<Value> elements;
     if (!consume_token('}')) {
       do {
+        check_value_size(elements.size() * sizeof(Value));
         elements.push_back(consume_element());
       } while (elements.size() <= max_array_element_count && consume_token(','));
       if (elements.size() <= max_array_element_count) {
