@@ -230,6 +230,9 @@ void SocketStream::start_tls() {
   // Without read-ahead, a record's header and body take one system call each.
   SSL_set_read_ahead(tls_, 1);
   SSL_set_mode(tls_, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  // libpq may read only 8 KiB of a record, and then polls the socket although OpenSSL holds the
+  // rest. PostgreSQL never sends a larger one.
+  SSL_set_max_send_fragment(tls_, 8192);
   // PostgreSQL clients never resume sessions.
   SSL_set_options(tls_, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_set_num_tickets(tls_, 0);

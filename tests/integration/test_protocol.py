@@ -1,11 +1,12 @@
 """Sends the same messages to Quorate and to PostgreSQL, and requires the same replies."""
 
+import select
 import socket
 import struct
 from collections.abc import Iterator
 
 import pytest
-from cluster import Cluster
+from cluster import DEFAULT_TIMEOUT, Cluster
 from postgres_server import run_postgres
 from wire_client import (
     COPY_DONE,
@@ -356,3 +357,17 @@ def test_refuses_invalid_startup(
     with open_socket(shared_cluster) as client:
         assert client.exchange(request_bytes, "E")[-1] == f"E FATAL {sqlstate}"
         assert client.read_message() == "closed"
+
+
+@pytest.mark.parametrize("row_count", [5, 8])
+def test_asynchronous_libpq_receives_wide_rows_over_tls(
+    shared_cluster: Cluster, row_count: int
+) -> None:
+    with shared_cluster.nodes[0].open_connection(sslmode="require") as connection:
+        handle = connection.pgconn
+        handle.send_query(b"SELECT repeat('x', 6000) FROM generate_series(1, %d)" % row_count)
+        while handle.is_busy():
+            readable_sockets, _, _ = select.select([handle.socket], [], [], DEFAULT_TIMEOUT)
+            assert readable_sockets, "libpq waits for bytes that OpenSSL has already received"
+            handle.consume_input()
+        assert handle.get_result().ntuples == row_count
