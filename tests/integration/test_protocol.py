@@ -371,3 +371,4 @@ def test_asynchronous_libpq_receives_wide_rows_over_tls(
             assert readable_sockets, "libpq waits for bytes that OpenSSL has already received"
             handle.consume_input()
         assert handle.get_result().ntuples == row_count
+        assert handle.get_result() is None
