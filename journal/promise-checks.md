@@ -26,6 +26,9 @@ the recorded run by somebody who wrote none of them showed that it could miss fa
 - With locks and `ttl` changes deliberately used while both releases ran, `LOCK TABLE` and `NOWAIT` did not
   exclude, and a `ttl` change through an old node left one row visible 2.2 s too long. That is release
   0.1.0's behaviour, which lasts until the version rises. The nodes' data stayed equal.
+- **An upgrade run timed out** (`--heavy --upgrade-from`, seed 609886). The last node on release 0.1.0 needed
+  a snapshot, and every donor had table files. It downloaded one, rejected it, and kept retrying. The
+  manual says to upgrade that node. The recorder does not, so this remains a failing run.
 
 ## What did not work
 
