@@ -55,6 +55,16 @@ and began to evict it at 40 MiB.
 - Eviction shared a thread with checkpoints, which wait for a flush, which may wait for space. It now
   has its own.
 
+**Large deletes.** Temporary files gave way before new rows, so on a full disk every `DELETE` whose
+writes spilled got 53100. A transaction that adds no rows now spills down to `transfer_limit`, plus the
+unflushed data, plus twice its encoded size for its own commit. That leaves a margin above the log's
+reserve, and only one transaction per node spills at a time. The limit is a thread-local scope around
+the spill, because a parameter would pass through five classes that have no other use for it.
+
+On a 640 MiB tmpfs with 158 MiB free, and a table of two integers with one secondary index, a `DELETE` of
+300,000 rows commits with a budget of 256 or 512 MiB. One of 400,000 rows is still refused: each buffered
+write has a header several times the size of its key, and the first spill moves all of them.
+
 **Mapped hash indexes.** Allocating a file's blocks does not prevent SIGBUS where an overwrite needs new
 ones, as on btrfs and ZFS. `FS_NOCOW_FL` covers only btrfs without snapshots, and a signal handler
 that remaps the file was too fragile. Except on ext4, XFS and tmpfs, the mapping is now read-only and

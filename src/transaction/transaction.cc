@@ -1,8 +1,10 @@
 #include "transaction/transaction.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "common/assert.h"
+#include "common/removal_spill_scope.h"
 #include "runtime/fiber.h"
 #include "storage/overlay_iterator.h"
 #include "transaction/commit/revalidator.h"
@@ -57,6 +59,17 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
   return state.observe_deadline(key, version, read_set);
 }
 
+// Blocks, so it runs outside a fiber.
+void spill_writes(Transaction::State& state, std::size_t max_tree_size) {
+  std::optional<RemovalSpillScope> scope;
+  if (!state.adds_rows) {
+    // The commit writes the mutations twice: to the log, and to fragments or table files.
+    scope.emplace(2 * state.writes.get_encoded_size() +
+                  state.services.storage.get_statistics().unflushed_byte_count);
+  }
+  state.writes.spill_to_files(state.services.write_memory.spill_directory, max_tree_size);
+}
+
 void add_write(Transaction::State& state, const Mutation& mutation) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
@@ -79,7 +92,7 @@ void add_write(Transaction::State& state, const Mutation& mutation) {
   const std::size_t max_tree_size = std::min(pool.capacity / 4, max_spilling_tree_size);
   if (state.write_memory.is_exempt() && !pool.spill_directory.empty() &&
       writes.is_spill_due(max_tree_size)) [[unlikely]] {
-    run_on_reader_thread([&] { writes.spill_to_files(pool.spill_directory, max_tree_size); });
+    run_on_reader_thread([&] { spill_writes(state, max_tree_size); });
   }
 }
 

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -35,8 +36,8 @@ def mount_disk():
 
 @pytest.fixture
 def start_small_cluster(mount_disk, create_cluster):
-    def start_cluster(node_count):
-        cluster = create_cluster(node_count=node_count)
+    def start_cluster(node_count, **settings):
+        cluster = create_cluster(node_count=node_count, settings=settings)
         for node in cluster.nodes:
             mount_disk(node, "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs")
         cluster.initialize_cluster().nodes[0].execute_sql(CREATE_BLOBS)
@@ -74,6 +75,32 @@ def test_full_disks_refuse_new_rows_and_allow_their_removal(start_small_cluster)
         for key in range(row_count // 2):
             wait_until(lambda key=key: try_write_blob(connection, key), "the space is reused")
     cluster.verify_data()
+
+
+def test_a_delete_spills_to_a_bounded_part_of_the_reserve(start_small_cluster):
+    node = start_small_cluster(node_count=1, memory_budget="256MiB").nodes[0]
+    node.execute_sql("CREATE TABLE items (id int PRIMARY KEY, price int)")
+    node.execute_sql("CREATE INDEX ON items (price)")
+    # One large INSERT would leave temporary files, which are released asynchronously.
+    for offset in range(0, 600_000, 50_000):
+        node.execute_sql(
+            f"INSERT INTO items SELECT {offset} + i, i FROM generate_series(1, 50000) i"
+        )
+
+    def get_free_size():
+        return shutil.disk_usage(node.data_directory).free
+
+    new_data_limit = DISK_SIZE // 4
+    filler_size = get_free_size() - new_data_limit + (1 << 20)
+    (node.data_directory / "filler").write_bytes(bytes(filler_size))
+    with pytest.raises(psycopg.errors.DiskFull) as refusal:
+        node.execute_sql("DELETE FROM items")
+    assert "in smaller transactions, or use TRUNCATE" in refusal.value.diag.message_hint
+    wait_until(lambda: get_free_size() > 0.9 * new_data_limit, "the temporary files are released")
+    # These writes exceed the 32 MiB of memory for uncommitted writes.
+    node.execute_sql("DELETE FROM items WHERE id <= 200000")
+    assert node.execute_sql("SELECT count(*) FROM items") == [(400_000,)]
+    assert "log writes suspended" not in node.read_log()
 
 
 def test_a_full_disk_cancels_an_index_build(start_small_cluster):

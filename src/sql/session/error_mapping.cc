@@ -50,7 +50,8 @@ std::string_view get_hint(SqlState sqlstate) {
     case SqlState::cannot_connect_now:
       return "Use another node.";
     case SqlState::disk_full:
-      return "Nothing was written. Free disk space, or remove data with DELETE, TRUNCATE or DROP.";
+      return "Nothing was written. Free disk space, delete rows in smaller transactions, or use "
+             "TRUNCATE or DROP.";
     case SqlState::transaction_resolution_unknown:
       return "The transaction may have committed, or may still commit after a read has found "
              "nothing. Resend it only if it inserts a unique key that the client chose, so that "
