@@ -15,6 +15,8 @@ Reading the clock for each row would cost a narrow scan a large part of its time
 
 The guess that narrow scans of cached rows hurt the old p99 was wrong: both versions stay within 1.12 times. The median gains about 0.5 ms, and the scans lose a fifth of their rate, to the shorter slices or to other changes between the two commits, which were not separated. The real gain is for wide rows, where a 500 ms timeout now ends the scan above within a second. Scans of data on disk were not measured.
 
+The trim functions searched their list of characters once per trimmed character, so two arguments of 1 MB ran for 11 s under a 3 s timeout. They now hash a list longer than 256 bytes and check for interrupts every 256 characters. `translate` and array containment already hashed, and `strpos`, `replace` and `split_part` use `memmem`, which is linear.
+
 ## Logins
 
 A TLS handshake computes for over a millisecond and cannot yield. It now runs on a low-priority thread beside each loop, and the rest of a login uses the queue above, which replaced a queue of its own.

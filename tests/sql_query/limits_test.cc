@@ -135,6 +135,23 @@ TEST_F(LimitsTest, JoinOfManyTablesIsPlanned) {
   EXPECT_THAT(client.run_query(statement).rows, ElementsAre("2"));
 }
 
+// A quadratic implementation would compare about 10^13 pairs of bytes for each expression.
+TEST_F(LimitsTest, StringFunctionsAcceptTwoLongArguments) {
+  for (const auto& [expression, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"ltrim(a || 'xa', b || 'a')", "xa"},
+           {"rtrim('ax' || a, b || 'a')", "ax"},
+           {"btrim('é' || a || 'èaé', b || 'éa')", "è"},
+           {"btrim((a || 'èa')::bytea, (b || 'éa')::bytea)", "\\xa8"},
+           {"translate(a || 'x', b || 'a', '')", "x"},
+           {"strpos(a || a || 'b', a || 'b')", "3000001"},
+           {"length(replace(a || a || 'b', a || 'b', ''))", "3000000"},
+           {"split_part(a || a || 'bx', a || 'b', 2)", "x"}}) {
+    const QueryResult result = client.run_query(
+        fmt::format("SELECT {} FROM repeat('a', 3000000) a, repeat('b', 3000000) b", expression));
+    EXPECT_THAT(result.rows, ElementsAre(expected)) << expression << result.error_message;
+  }
+}
+
 TEST_F(LimitsTest, TimeoutStopsEveryKindOfLoop) {
   client.run_query("SET statement_timeout = '50ms'");
   for (const char* statement :

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
@@ -92,9 +93,29 @@ template <bool trims_start, bool trims_end>
 Value trim_string(const FunctionCall& call) {
   std::string_view text = call.get_string(0);
   const std::string_view characters = call.get_argument_count() > 1 ? call.get_string(1) : " ";
+  std::size_t step_count = 0;
+  const auto count_step = [&] {
+    constexpr std::size_t interrupt_check_interval = 256;
+    if (++step_count % interrupt_check_interval == 0) {
+      check_interrupts(call);
+    }
+  };
+  // A short list is searched directly; a long one is hashed, which keeps the time linear.
+  constexpr std::size_t max_searched_size = 256;
+  absl::flat_hash_set<std::string_view> units;
+  if (characters.size() > max_searched_size) {
+    for (std::string_view rest = characters; !rest.empty();) {
+      count_step();
+      units.insert(consume_unit(call, rest));
+    }
+  }
+  const auto is_trimmed = [&](std::string_view unit) {
+    count_step();
+    return units.empty() ? characters.find(unit) != not_found : units.contains(unit);
+  };
   while (trims_start && !text.empty()) {
     std::string_view rest = text;
-    if (characters.find(consume_unit(call, rest)) == not_found) {
+    if (!is_trimmed(consume_unit(call, rest))) {
       break;
     }
     text = rest;
@@ -104,7 +125,7 @@ Value trim_string(const FunctionCall& call) {
     while (!is_binary_call(call) && offset > 0 && (text[offset] & 0xC0) == 0x80) {
       --offset;
     }
-    if (characters.find(text.substr(offset)) == not_found) {
+    if (!is_trimmed(text.substr(offset))) {
       break;
     }
     text = text.substr(0, offset);
