@@ -37,4 +37,4 @@ One connection, a budget of 512 MiB, one run each on a shared machine. The first
 | A block of 1 MB statements under `quorate.replay_transactions` | The log kept statements too large to replay | 681 MiB | 37 MiB |
 | An array literal of 45 million elements | No check while splitting it | 625 MiB | 363 MiB, 53200 |
 
-Custom settings of idle sessions remain uncounted: 400 sessions with 250 values of 8,000 bytes each took 831 MiB.
+Custom settings of idle sessions were uncounted too: 400 sessions with 250 values of 8,000 bytes each took 831 MiB. Each copy of the settings above 32 KiB is now charged to a pool for as long as anything refers to it, which covers savepoints and the copy kept for rollback. A full pool refuses only the growth of a custom setting. Refusing every copy would have failed `RESET`, and `COMMIT AND CHAIN` after its commit; other large copies are checked as memory of their transaction instead. A role's stored settings are charged at login but never refuse it. The tests showed that an idle session's restart point kept its previous settings after `RESET ALL`; they are now released when the request ends.

@@ -62,6 +62,51 @@ TEST_F(SessionLimitTest, PreparedStatementsGiveUpTheirPlansAndAreThenRefused) {
   EXPECT_EQ(prepare(client, count), "1 Z(I)");
 }
 
+// The number of large parameters that fit into 32 KiB.
+constexpr int max_uncharged_parameter_count = 4;
+
+std::string set_large_parameter(TestClient& session, int index) {
+  return session.run_query(fmt::format("SET a.b{} = '{}'", index, std::string(8000, 'x')));
+}
+
+// Returns the number of parameters that were accepted.
+int fill_settings_memory(TestClient& session) {
+  int count = 0;
+  while (count < 100 && set_large_parameter(session, count) == "C(SET) Z(I)") {
+    ++count;
+  }
+  EXPECT_EQ(set_large_parameter(session, count), "E(53200) Z(I)");
+  return count;
+}
+
+TEST_F(SessionLimitTest, FullSettingsMemoryRefusesOnlyGrowthOfLargeSettings) {
+  const int count = fill_settings_memory(client);
+  TestClient other(node.engine);
+  EXPECT_EQ(other.run_query("SET app.tenant = '7'"), "C(SET) Z(I)");
+  EXPECT_LE(fill_settings_memory(other), max_uncharged_parameter_count);
+  EXPECT_EQ(client.run_query("SET lock_timeout = 1000; SET a.b0 = 'y'"), "C(SET) C(SET) Z(I)");
+  EXPECT_EQ(client.run_query("RESET ALL"), "C(RESET) Z(I)");
+  EXPECT_EQ(fill_settings_memory(other), count);
+}
+
+TEST_F(SessionLimitTest, SettingsSavedForRollbackStayCharged) {
+  const int count = fill_settings_memory(client);
+  client.run_query("BEGIN; RESET ALL");
+  TestClient other(node.engine);
+  EXPECT_LE(fill_settings_memory(other), max_uncharged_parameter_count);
+  client.run_query("COMMIT");
+  EXPECT_EQ(fill_settings_memory(other), count);
+}
+
+TEST_F(SessionLimitTest, RefusedSetConfigReleasesItsCharge) {
+  const int count = fill_settings_memory(client);
+  client.run_query("DISCARD ALL");
+  EXPECT_THAT(client.run_query("SELECT count(set_config('a.b' || i, repeat('x', 8000), false)) "
+                               "FROM generate_series(1, 50) i"),
+              HasSubstr("E(53200) Z(I)"));
+  EXPECT_EQ(fill_settings_memory(client), count);
+}
+
 TEST_F(SessionLimitTest, StatementWithoutItsPlanStillDetectsAChangedResultType) {
   client.run_query("CREATE TABLE t (a int)");
   const std::string execution = make_bind("s", {}) + make_execute() + sync_message;

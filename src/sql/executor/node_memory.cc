@@ -18,6 +18,7 @@ NodeMemory::NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_fr
     : rows{.capacity = query_memory_size},
       plans{.capacity = query_memory_size / 4},
       prepared_statements{.capacity = query_memory_size / 4},
+      settings{.capacity = query_memory_size / 4},
       // Buffered writes are part of a request's usage, and have as much memory as queries.
       request_share_(static_cast<std::int64_t>(2 * query_memory_size)),
       measure_free_memory_(std::move(measure_free_memory)) {}

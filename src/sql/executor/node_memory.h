@@ -32,6 +32,8 @@ class NodeMemory {
   QueryMemoryPool plans;
   // Names, texts and result types of prepared statements.
   QueryMemoryPool prepared_statements;
+  // Every large copy of a session's settings.
+  QueryMemoryPool settings;
 
  private:
   const std::int64_t request_share_;

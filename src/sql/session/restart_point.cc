@@ -59,6 +59,13 @@ void RestartPoint::forbid_restart() {
   replacements_ = std::vector<Replacement>();
 }
 
+void RestartPoint::finish_request() {
+  forbid_restart();
+  checkpoint_.settings.reset();
+  checkpoint_.initial_settings.reset();
+  checkpoint_.lasting_settings.reset();
+}
+
 bool RestartPoint::is_output_buffered() const {
   return output_position_ >= session_.channel.get_flushed_position();
 }

@@ -35,6 +35,8 @@ class RestartPoint {
   void record_replacement(std::string_view name, std::optional<PreparedStatement> previous);
   // The transaction has committed, or has had an effect that restart_transaction() does not undo.
   void forbid_restart();
+  // As forbid_restart(), and releases the saved settings, which an idle session must not retain.
+  void finish_request();
 
   [[nodiscard]] bool can_restart() const;
   // Undoes everything since the point, the output included. The next attempt reads a linearizable

@@ -327,7 +327,7 @@ void Session::report_current_exception() {
 TransactionStatus Session::finish_request() {
   SessionState& session = *state_;
   session.has_multiple_statements = false;
-  session.restart_point.forbid_restart();
+  session.restart_point.finish_request();
   session.transaction.confirm_releases();
   if (session.reported_settings != session.environment.share_settings()) {
     report_changed_settings(session);

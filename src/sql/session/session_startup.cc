@@ -5,6 +5,7 @@
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
+#include "sql/session/settings_memory.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -118,8 +119,8 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
       channel.send_notice("WARNING", error);
     }
   }
-  environment.use_settings(settings);
-  session.startup_settings = std::move(settings);
+  session.startup_settings = charge_settings(engine.get_state().memory, std::move(settings));
+  environment.use_settings(session.startup_settings);
   for (const auto& [name, value] : request.settings) {
     set_setting(session, name, value, false);
   }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "sql/session/error_mapping.h"
+#include "sql/session/settings_memory.h"
 
 namespace quorate::sql {
 
@@ -216,10 +217,10 @@ std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) 
 }
 
 void SessionTransaction::change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change) {
-  const auto copy_and_change = [change](const Settings& settings) {
+  const auto copy_and_change = [this, change](const Settings& settings) {
     auto copy = std::make_shared<Settings>(settings);
     change(*copy);
-    return copy;
+    return charge_settings(environment_.get_engine().memory, std::move(copy));
   };
   if (!initial_settings_) {
     initial_settings_ = lasting_settings_ = environment_.share_settings();

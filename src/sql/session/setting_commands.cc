@@ -4,6 +4,7 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
+#include "sql/session/settings_memory.h"
 #include "sql/session/statement_runner.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -120,12 +121,21 @@ void warn_outside_block(SessionState& session, std::string_view command_name) {
   }
 }
 
+// Each savepoint can retain a copy of the settings, which counts as memory of the transaction.
+void check_memory_for_settings_copy(SessionState& session) {
+  const std::size_t size = estimate_settings_size(session.environment.get_settings());
+  if (size > uncharged_settings_size) {
+    session.monitor.get_memory().check_usage(size);
+  }
+}
+
 // Keeps the roles, and the modes of the current transaction.
 void reset_all_settings(SessionState& session) {
   const std::shared_ptr<const Settings> previous = session.environment.share_settings();
   if (previous == session.startup_settings) {
     return;
   }
+  check_memory_for_settings_copy(session);
   session.transaction.change_settings(false, [&session](Settings& settings) {
     const Settings current = std::exchange(settings, *session.startup_settings);
     settings.session_role_oid = current.session_role_oid;
@@ -157,6 +167,7 @@ void set_setting(SessionState& session, std::string_view setting_name,
   const std::string name = convert_to_lower_case(setting_name);
   const std::string canonical_value = normalize_setting(
       name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
+  check_memory_for_settings_copy(session);
   if (name == "role" || name == "session_authorization") {
     (name == "role" ? set_role : set_session_authorization)(session, canonical_value, is_local);
     return;
@@ -172,6 +183,14 @@ void set_setting(SessionState& session, std::string_view setting_name,
   is_local = is_local || access == SettingAccess::transaction;
   if (is_local && find_setting_value(*previous, name) == canonical_value) {
     return;
+  }
+  if (definition == nullptr) {
+    const std::optional<std::string_view> old_value = find_setting_value(*previous, name);
+    const std::size_t old_size = old_value ? name.size() + old_value->size() : 0;
+    if (const std::size_t new_size = name.size() + canonical_value.size(); new_size > old_size) {
+      check_settings_growth(session.environment.get_engine().memory, *previous,
+                            new_size - old_size);
+    }
   }
   if (access == SettingAccess::transaction) {
     prepare_transaction_mode_change(session, name, canonical_value);
@@ -296,8 +315,10 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       session.prepared_statements.remove_named_statements();
       session.transaction.get_locks().unlock_advisory_keys();
       session.environment.get_evaluation().variables.sequences = {};
-      session.transaction.change_settings(
-          false, [&session](Settings& settings) { settings = *session.startup_settings; });
+      // Copy assignment would reuse the buffers of the discarded values.
+      session.transaction.change_settings(false, [&session](Settings& settings) {
+        settings = Settings(*session.startup_settings);
+      });
       return "DISCARD ALL";
     case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
       session.environment.get_evaluation().variables.sequences = {};

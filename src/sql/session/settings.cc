@@ -176,7 +176,8 @@ void assign_setting(Settings& settings, std::string_view name, std::string_view 
   if (definition != nullptr && definition->apply != nullptr) {
     definition->apply(settings, value);
   }
-  settings.values.insert_or_assign(std::string(name), std::string(value));
+  // Assigning a short value would keep the previous value's buffer.
+  std::string(value).swap(settings.values[std::string(name)]);
 }
 
 std::optional<std::string_view> find_setting_value(const Settings& settings,
