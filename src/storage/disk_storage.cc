@@ -101,23 +101,27 @@ void DiskStorage::run_maintenance() {
 
 void DiskStorage::resize_caches(Database& database, std::uint64_t database_memory_size) {
   const std::shared_ptr<RowCache> cache = layers_.get_cache();
-  auto size = static_cast<std::int64_t>(memory_plan_.cache_size);
+  const auto planned_size = static_cast<std::int64_t>(memory_plan_.cache_size);
+  std::int64_t available_size = planned_size;
   if (options_.measure_free_memory) {
     const auto usage = static_cast<std::int64_t>(cache->get_memory_usage() + database_memory_size);
-    const std::int64_t available_size = usage + options_.measure_free_memory();
-    // Smaller tables cost some more merging, while missing filters multiply the disk reads. The
-    // tables grow again only when that leaves the caches their whole share.
-    const std::size_t table_size = memory_plan_.recent_table_size;
-    if (available_size < size / 4 * 3 && database_memory_size > cache->get_memory_usage()) {
-      retired_.set_fill_size(table_size / 4);
-    } else if (available_size >= size + static_cast<std::int64_t>(table_size / 2 * 3)) {
-      retired_.set_fill_size(table_size);
-    }
-    size = std::clamp(available_size, size / 4, size);
+    available_size = usage + options_.measure_free_memory();
   }
   // The buckets were sized when the database was opened, perhaps empty.
   const std::size_t bucket_size = cache->get_bucket_memory_size();
-  cache->set_capacity(bucket_size + database.resize_caches(size - bucket_size));
+  const std::size_t shared_size =
+      std::clamp(available_size, planned_size / 4, planned_size) - bucket_size;
+  const std::size_t row_size = database.resize_caches(shared_size);
+  cache->set_capacity(bucket_size + row_size);
+
+  // Smaller tables cost some more merging, while missing filters multiply the disk reads. The
+  // tables grow again only when that leaves the caches their whole share.
+  const std::size_t table_size = memory_plan_.recent_table_size;
+  if (available_size < planned_size / 4 * 3 && row_size < shared_size / 2) {
+    retired_.set_fill_size(table_size / 4);
+  } else if (available_size >= planned_size + static_cast<std::int64_t>(table_size / 2 * 3)) {
+    retired_.set_fill_size(table_size);
+  }
 }
 
 absl::StatusOr<std::shared_ptr<Checkpoint>> DiskStorage::create_checkpoint() {
