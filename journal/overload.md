@@ -62,7 +62,7 @@ between 22,000 and 41,000 a second, so the ratio mostly compared two moments of 
 | Recovery measured the clients' queue | `--queue-timeout 100`. With the 10 s queue, a 20 s burst had 88% and no recovery in 35 s, on three processors |
 | Recovery was the first second with a good median | Three consecutive seconds with a good p99 |
 
-Six bursts then had a goodput of 95% to 109%, and at most 754 of 1,024 MiB; `docs/performance.md` has the
+Six bursts then had a goodput of 95% to 109%, and at most 754 of 1,024 MiB; [the measurements](measurements-with-rocksdb.md#overload) have the
 table. The product needed no change for that.
 
 **What remains of the recovery** is 2 to 5 s for the 10,200 requests in flight, and then compactions. At nice 8

@@ -4,7 +4,7 @@
 
 One machine hides real networks, real power loss and data that does not fit in memory. The first run
 on separate machines carried only 52,000 writes a second, and nobody knew whether the product, the one
-client machine or the network was the limit. The results are in `docs/performance.md`; this entry has
+client machine or the network was the limit. The results are in [the measurements](measurements-with-rocksdb.md); this entry has
 what the runs found and what was tried.
 
 The machines are virtual, on shared hosts. The host's work for a guest's packets and disk requests is

@@ -41,6 +41,8 @@ data within the cap, their memory degrades where the other's exceeds the budget,
 the first run, point reads were 12% of a node's samples, io_uring calls 6%, and flushes and merges 10%.
 
 With five client machines instead of three, the table files saturated at 123,700/s, and had a p99 of 56 ms at 60,000/s.
+The per-table RocksDB has no such figure. It was loaded again without a cap, with 52 retries after outages, and restarted under it;
+within 20 s of the peak, three of its five nodes crashed at one instruction in a compaction thread. The cause was not examined.
 
 ## Storage alone, and after the loss of a site
 
@@ -135,3 +137,12 @@ from 8.4 to 7.4 µs and a parcel from 13.4 to 12.1 µs in that benchmark, on a s
 
 The model test passed 400 other seeds, with and without faults. It caught one real bug: a shortcut in the merging
 cursor kept its flag when the leading run ended, and returned a key twice.
+
+## Shrinking the recent tables
+
+The first rule shrank them only while the files' caches used more memory than the row cache. That depended on which had
+shrunk first, and its test waited for ever in 3 of 40 runs. My guess was a race in the test; retrying there still failed 4 of 40.
+The rule now compares the capacities, and 160 of 160 runs pass.
+
+With the first rule, the loss of a site still gave a p99 of 210 to 1,570 ms per second and up to 34,000 reads a second, and
+one node's peak resident size was 966 MB of a budget of 900. The second rule has not run on separate machines.

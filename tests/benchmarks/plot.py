@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the figures of docs/performance.md from measure.py's output. Needs python3-matplotlib."""
+"""Draws latency and flapping figures from measure.py's output. Needs python3-matplotlib."""
 
 import argparse
 import json

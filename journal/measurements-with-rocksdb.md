@@ -1,6 +1,9 @@
-# Performance
+# Measurements up to 951e4d8
 
-All figures are from `evening-sort` ([Benchmark](benchmark.md)) on five nodes and the emulated
+These runs predate the [table files](table-files.md), replay, locks and fast failover. They are the baseline of
+those changes; [Performance](../docs/performance.md) has the present figures.
+
+All figures are from `evening-sort` ([Benchmark](../docs/benchmark.md)) on five nodes and the emulated
 three-site network: round trips of 12, 20 and 30 ms, 0.1% loss, encrypted peer links, unencrypted client
 connections, every commit synced, and row expiry after 30 s. Unless a section says otherwise, the nodes,
 the clients and the emulator share one 32-core AMD EPYC virtual machine with 125 GiB and one disk; the
@@ -45,7 +48,7 @@ connections. All three runs passed the data check, and no transaction failed. Co
 
 The longest commit gap was 18 / 89 / 41 ms. The five servers used 205 / 194 / 195 us of CPU per write, and the
 clients about 67. The median is 4 to 6 ms above the floor of 12, 12 and 20 ms;
-[the journal](../journal/evening-peak.md#the-roofline) has the roofline.
+[the journal](evening-peak.md#the-roofline) has the roofline.
 
 The host withheld 1.6 / 0.05 / 0.04 processors on average, which `quorate-bench` reports as steal time. **T1 needs
 a host that withholds little**: on another machine, seconds with 4 or more processors of steal had a median p99 of 67 to
@@ -162,7 +165,7 @@ other nodes here; [Large data](#large-data) has snapshots between separate machi
 ## Separate machines
 
 Each node has its own virtual machine (8 AMD EPYC cores, 32 GiB) and a 4-core client machine in its site,
-which connects with TLS. The command is that of [several client machines](benchmark.md#several-client-machines)
+which connects with TLS. The command is that of [several client machines](../docs/benchmark.md#several-client-machines)
 with `--retention-mode expiry --threads 3`. The hosts are shared and steal up to 1.3 of a machine's cores; the
 machines of east-2 and west-1 were replaced for that reason before these runs. The network passes through
 user-space tunnels:
@@ -171,7 +174,7 @@ user-space tunnels:
 |---|---|---|
 | Round trip | 3 ms within a site; 13.5 and 21.5 ms from central | The floors are about 16.5, 16.5 and 24.5 ms, and no read can meet T4 |
 | One pair of machines | 520 Mbit/s for most pairs, up to 1.7 Gbit/s | Caps state transfer and relaying |
-| One machine's output | 110,000 to 130,000 packets a second, behind a queue of 500 | At the peak the sequencer sends 60,000, or 40,000 with [relays](network.md#the-log-between-sites). A pause of the tunnel drops a burst |
+| One machine's output | 110,000 to 130,000 packets a second, behind a queue of 500 | At the peak the sequencer sends 60,000, or 40,000 with [relays](../docs/network.md#the-log-between-sites). A pause of the tunnel drops a burst |
 
 With 10 million parcels and an MTU of 1500, at `ad2ee17`. **T1 and T2 are missed.**
 
@@ -198,7 +201,7 @@ of 92,000 packets a second.
 | Galera, 5 nodes, with 1 million | | 76 at 1,000/s, 171 at 2,000/s | | 2,660; 4,460 with 64 appliers and a send window of 1,024 |
 
 The first row ran before the two machines were replaced, and the others on another cluster of the same kind.
-[The journal](../journal/sequencer-bandwidth.md) compares each change within one run.
+[The journal](sequencer-bandwidth.md) compares each change within one run.
 
 ### Faults at the peak
 
@@ -260,7 +263,7 @@ storage from about 870 to 990 MiB. That is too short to tell a slow leak from ca
 Five machines as above, with 8-core client machines in east and central, because TLS saturates 4-core ones.
 Each node is in a memory control group of a tenth of the data, page cache included, and `memory_budget`
 is half of that. Each figure is one run of 40 to 220 s. Steal time was up to 0.85 of a node's 8 cores.
-[Sizing](sizing.md) extrapolates to 400 GB.
+[Sizing](../docs/sizing.md) extrapolates to 400 GB.
 
 | Data | 5.5 GB | 11.0 GB | 15.4 GB, on `16ae9de` and other machines |
 |---|---|---|---|
@@ -276,7 +279,7 @@ is half of that. Each figure is one run of 40 to 220 s. Steal time was up to 0.8
 The overloaded run at 5.5 GB passed the data check; the others omit it. Start-up time does not grow with
 the data. **T12's latency is missed.** At the peak the SQL loops are saturated, at 245 us per write, of
 which RocksDB's look-ups are 38% and the disk read's system call 22%
-([the journal](../journal/large-data.md) has the profile). With ample memory and a cache that was still
+([the journal](large-data.md) has the profile). With ample memory and a cache that was still
 warming up, the same machines had a p50 of 45 ms and a p99 of 226 ms. The smallest budget is too small
 for the peak: compaction falls behind, nodes leave `synced`, and the resident size, file mappings
 included, passed the budget by 15%. A bulk load of 15 GB under a 1,500 MiB budget also outran compaction,
@@ -335,7 +338,7 @@ runs, and PostgreSQL 15 alternates with the single node.
 | COPY, rows | 393,843 (322,779) | 449,845 (415,790) | 556,148 (410,553) | 496,843 (342,137) |
 
 All nodes sync their logs to one disk here, which slows the writes of the larger clusters.
-[Schema](sql-schema.md#speed-beside-postgresql) has the times of bulk writes and schema changes.
+[Schema](../docs/sql-schema.md#speed-beside-postgresql) has the times of bulk writes and schema changes.
 
 ## Large transactions
 
@@ -350,7 +353,7 @@ On an 8-core AMD EPYC virtual machine, with small commits running beside the lar
 | The same in staged batches of 5 MiB | 4 GiB | 4.9 / 6.4 / 5.9 | At most 139 ms | |
 | 1.6 million in staged batches of 20 MiB | 4 GiB | 3.7 / 4.0 / 4.0 | At most 140 ms; 475 ms on another machine | |
 
-The third row is from this command. [The journal](../journal/large-transactions.md) describes the others.
+The third row is from this command. [The journal](large-transactions.md) describes the others.
 
 ```sh
 tests/benchmarks/measure.py large-transaction --large-mib 1000 --rate 2000 --parcels 100000 --duration 100 \
