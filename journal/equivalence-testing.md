@@ -32,6 +32,10 @@ Once everything passed, I added three topics and a separate round trip for Parse
 found nothing. The round trip found two more: a false 42703 at Parse inside a block, and 0A000 at Execute after a
 Parse on a stale catalog. So the protocol's shape mattered more than the statement's.
 
+The first fix of that 0A000 let a statement's types stay open until its first Bind. The next 3,000 cases passed, and I took
+it for complete. Ten thousand fresh ones had it four more times: the Bind of a discarded attempt had fixed the types, and the
+restart did not undo that.
+
 One case is left. A driver that prepares and describes a write with `RETURNING *` on a lagging node can get 0A000
 when it executes it, as after concurrent DDL in PostgreSQL. Confirming the description would add a round trip to
 every such write of the drivers that prepare each statement.

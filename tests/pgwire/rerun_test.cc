@@ -185,6 +185,14 @@ TEST_F(RerunTest, RerunDescribesTheResultAgainAfterASchemaChange) {
             "1 2 D(1) C(SELECT 1) T D(1,5,new) C(UPDATE 1) Z(I)");
 }
 
+TEST_F(RerunTest, DiscardedAttemptDoesNotFixTheTypesOfAnEarlierPreparedStatement) {
+  client.exchange(make_parse("update", "UPDATE counters SET n = 5 WHERE id = 1 RETURNING *") +
+                  sync_message);
+  client.exchange(make_bind("update", {}) + make_execute());
+  commit_winner("ALTER TABLE counters ADD note text DEFAULT 'new'");
+  EXPECT_EQ(client.exchange(sync_message), "2 D(1,5,new) C(UPDATE 1) Z(I)");
+}
+
 TEST_F(RerunTest, RerunDecodesParametersWithTheNewCatalog) {
   commit_winner("CREATE TYPE state AS ENUM ('a', 'b'); ALTER TABLE counters ADD s state");
   client.exchange(make_statement("UPDATE counters SET s = $1 WHERE id = 1 RETURNING s", {"a"}));

@@ -28,10 +28,12 @@ Portal& resolve_portal(SessionState& session, std::string_view name) {
 }
 
 // Needs an attached transaction.
-void validate_plan(SessionState& session, PreparedStatement& prepared) {
+void validate_plan(SessionState& session, std::string_view name, PreparedStatement& prepared) {
   if (prepared.has_fixed_types) {
     session.environment.revalidate_statement(prepared.statement);
   } else {
+    // A restart retracts the description, so it must not keep the types either.
+    session.restart_point.record_replacement(name, prepared);
     session.environment.plan_statement(prepared.statement);
     prepared.has_fixed_types = true;
   }
@@ -222,7 +224,7 @@ void Session::bind_portal(const BindRequest& request) {
   check_block_state(session, *prepared.statement);
   if (prepared.statement->plan) {
     run_with_snapshot(session, prepared.statement->is_writing,
-                      [&] { validate_plan(session, prepared); });
+                      [&] { validate_plan(session, request.statement_name, prepared); });
   }
   if (const std::size_t required_count = prepared.statement->get_parameter_types().size();
       request.parameters.size() != required_count) {
@@ -253,7 +255,7 @@ void Session::describe_statement(std::string_view name) {
   PreparedStatement& prepared = session.prepared_statements.resolve_statement(name);
   if (prepared.statement->plan && session.transaction.get_status() != TransactionStatus::failed) {
     run_with_catalog(session, {.is_for_write = prepared.statement->is_writing},
-                     [&] { validate_plan(session, prepared); });
+                     [&] { validate_plan(session, name, prepared); });
   }
   const std::shared_ptr<const Plan> plan = describe_result(session, *prepared.statement);
   if (plan) {
