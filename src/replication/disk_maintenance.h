@@ -4,17 +4,15 @@
 #include <optional>
 
 #include "common/disk_reserve.h"
-#include "group/group_member.h"
 #include "log/log.h"
 #include "replication/log_writer.h"
-#include "replication/options.h"
-#include "replication/protocol_thread.h"
+#include "replication/replica_core.h"
 #include "replication/status.h"
 #include "storage/storage.h"
 
 namespace quorate {
 
-// The arguments of Log::evict().
+// The arguments of Log::evict_segments().
 struct EvictionPlan {
   std::uint64_t retention_byte_count = 0;
   SequenceNumber first_required_sequence_number;
@@ -36,10 +34,7 @@ struct DiskUsage {
 // the maintenance executor, where nothing else can delay it.
 class DiskMaintenance {
  public:
-  struct Dependencies {
-    const ReplicaOptions& options;
-    const ProtocolThread& thread;
-    GroupMember& group;
+  struct Dependencies : ReplicaCore {
     Log& log;
     Storage& storage;
     Executor& maintenance_executor;

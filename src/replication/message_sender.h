@@ -3,6 +3,7 @@
 #include <span>
 
 #include "replication/messages.h"
+#include "replication/payload_cache.h"
 #include "transport/network.h"
 
 namespace quorate {
@@ -10,7 +11,8 @@ namespace quorate {
 // Encodes this process's messages, and sends each on its channel.
 class MessageSender {
  public:
-  MessageSender(Network& network, BootId boot) : network_(network), boot_(boot) {}
+  MessageSender(Network& network, BootId boot, PayloadCache& payloads)
+      : network_(network), boot_(boot), payloads_(payloads) {}
 
   void send_message(std::span<const NodeId> destinations, PeerMessage message) const;
   void send_message(NodeId destination, PeerMessage message) const {
@@ -20,6 +22,7 @@ class MessageSender {
  private:
   Network& network_;
   BootId boot_;
+  PayloadCache& payloads_;
 };
 
 }  // namespace quorate

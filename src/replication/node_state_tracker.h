@@ -2,12 +2,10 @@
 
 #include <atomic>
 
-#include "group/group_member.h"
 #include "replication/joiner.h"
 #include "replication/lag_meter.h"
-#include "replication/options.h"
 #include "replication/origin.h"
-#include "replication/protocol_thread.h"
+#include "replication/replica_core.h"
 #include "replication/status_publisher.h"
 
 namespace quorate {
@@ -15,10 +13,7 @@ namespace quorate {
 // Decides whether the node serves clients, and reports that to the group, the origin and the hook.
 class NodeStateTracker {
  public:
-  struct Dependencies {
-    const ReplicaOptions& options;
-    const ProtocolThread& thread;
-    GroupMember& group;
+  struct Dependencies : ReplicaCore {
     const Clock& clock;
     const LagMeter& lag_meter;
     const NodeLoad& load;

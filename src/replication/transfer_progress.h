@@ -2,9 +2,7 @@
 
 #include <optional>
 
-#include "group/group_member.h"
-#include "replication/options.h"
-#include "replication/protocol_thread.h"
+#include "replication/replica_core.h"
 #include "replication/status.h"
 
 namespace quorate {
@@ -13,13 +11,7 @@ namespace quorate {
 // its rate.
 class TransferProgress {
  public:
-  struct Dependencies {
-    const ReplicaOptions& options;
-    const ProtocolThread& thread;
-    const GroupMember& group;
-  };
-
-  explicit TransferProgress(const Dependencies& dependencies) : parts_(dependencies) {}
+  explicit TransferProgress(const ReplicaCore& core) : parts_(core) {}
 
   // A synced node's fetches repair gaps of the live stream, and are not transfers.
   void set_synced(bool is_synced);
@@ -32,7 +24,7 @@ class TransferProgress {
   [[nodiscard]] const std::optional<TransferStatus>& get_status() const { return status_; }
 
  private:
-  Dependencies parts_;
+  ReplicaCore parts_;
   bool is_synced_ = false;
   std::optional<TransferStatus> status_;
   MonotonicTime start_time_;

@@ -8,7 +8,8 @@
 
 namespace quorate::simulation {
 
-// Starts overlapping faults at random times. Each one ends by itself, until freeze().
+// Starts overlapping faults at random times. Each one ends by itself, until
+// make_faults_permanent().
 class FaultInjector {
  public:
   FaultInjector(const Environment& environment, const NodeList& nodes,
@@ -21,7 +22,7 @@ class FaultInjector {
 
   void start();
   // Starts no more faults, and makes the current ones permanent.
-  void freeze();
+  void make_faults_permanent();
   // Ends the faults of `nodes` and of the links among them.
   void repair_nodes(NodeSet nodes);
 

@@ -16,7 +16,7 @@ struct Frame {
   const Value* let_value = nullptr;
 };
 
-// These throw SqlError.
+// The following functions throw SqlError.
 
 // Precondition: !expression.is_leaf().
 [[nodiscard]] Value evaluate_operation(const Expression& expression, Frame& frame);
@@ -55,7 +55,7 @@ struct Frame {
   return true;
 }
 
-// `output` has room for one value per expression.
+// `output` has space for one value per expression.
 inline void evaluate_expressions(const ExpressionList& expressions, Frame& frame, Value* output) {
   for (const ExpressionPtr& expression : expressions) {
     *output++ = evaluate_expression(*expression, frame);

@@ -34,6 +34,8 @@ class MeasuringOperator final : public Operator {
     return has_row;
   }
   void reset() override { statistics_ = {}; }
+  void defer_slots(const SlotSet& early_slots) override { measured_.defer_slots(early_slots); }
+  void complete_row() override { measured_.complete_row(); }
 
  private:
   [[nodiscard]] std::chrono::steady_clock::time_point read_clock() const {
@@ -54,6 +56,7 @@ OperatorPtr make_operator(const PlanNode& node, PlanInstance& instance) {
                      [](const LookupNode&) { return make_lookup_operator; },
                      [](const AggregateNode&) { return make_aggregate_operator; },
                      [](const SortNode&) { return make_sort_operator; },
+                     [](const FallbackNode&) { return make_fallback_operator; },
                      [](const WindowNode&) { return make_window_operator; },
                      [](const ModifyNode&) { return make_modify_operator; },
                      [](const SetOperationNode&) { return make_set_operator; },

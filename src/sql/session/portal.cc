@@ -33,7 +33,7 @@ void PortalRows::clear() {
   }
 }
 
-bool Portal::advance() {
+bool Portal::advance_row() {
   if (is_past_end) {
     return false;
   }

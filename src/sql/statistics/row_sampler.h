@@ -19,7 +19,7 @@ struct SamplingEffort {
 
 struct RowCountEstimate {
   double row_count = 0;
-  // Of the first key column. Zero if too few of its values were seen.
+  // Zero if the sample has too few values of the first key column.
   double first_column_distinct_count = 0;
 };
 

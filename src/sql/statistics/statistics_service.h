@@ -27,11 +27,12 @@ struct CachedStatistics {
 };
 
 // The statistics of the tables that this node's plans have asked about. They exist only in the
-// node's memory, so collecting them writes nothing and conflicts with nobody. Thread-safe.
+// node's memory, so collecting them writes nothing and causes no conflict. Thread-safe.
 // See journal/planner-statistics.md.
 class StatisticsService {
  public:
-  explicit StatisticsService(SchemaService& schema_service);
+  // `memory` must outlive the service.
+  StatisticsService(SchemaService& schema_service, QueryMemoryPool& memory);
   ~StatisticsService();
 
   [[nodiscard]] static StatisticsService& from_context(const StatementContext& context);
@@ -62,7 +63,8 @@ class StatisticsService {
   std::condition_variable state_changed_;
   // By a hash of the table's definition.
   std::map<std::size_t, StatisticsPointer> statistics_;
-  std::size_t memory_size_ = 0;
+  // Changed only under mutex_.
+  QueryMemoryPool& memory_;
   std::set<Oid> requested_table_oids_;
   std::atomic<bool> is_stopping_ = false;
   // Starts with the first request.

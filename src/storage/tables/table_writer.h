@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,11 @@ class SectionWriter {
   // `pacer` may be null.
   SectionWriter(TableContext& context, FileNumber number, WritePacer* pacer);
 
-  Section append_section(std::string_view contents);
+  Section append_section(std::string_view contents) {
+    return append_section(std::span(&contents, 1));
+  }
+  // The contents are the concatenation of `parts`.
+  Section append_section(std::span<const std::string_view> parts);
   [[nodiscard]] std::uint64_t get_size() const { return written_size_ + buffered_size_; }
   // Syncs the contents, but not the name. Precondition: the size is a multiple of page_size.
   std::shared_ptr<File> finish_file();
@@ -31,7 +36,8 @@ class SectionWriter {
   WritePacer* pacer_;
   std::shared_ptr<File> file_;
   bool uses_direct_io_;
-  PageBuffer buffer_{WritePacer::piece_size};
+  // A direct write costs a virtual machine about as much CPU time for 1 MiB as for a quarter.
+  PageBuffer buffer_{(uses_direct_io_ ? 4 : 1) * WritePacer::piece_size};
   std::size_t buffered_size_ = 0;
   std::uint64_t written_size_ = 0;
 };
@@ -72,7 +78,7 @@ class TableWriter {
   std::vector<std::uint32_t> block_offsets_{0};
   std::vector<KeyHash> key_hashes_;
   std::vector<KeyHash> prefix_hashes_;
-  // Of last_key_, by the two functions of prefix_rule_.
+  // The prefix sizes of last_key_, by the two functions of prefix_rule_.
   std::size_t prefix_size_ = 0;
   std::size_t table_prefix_size_ = 0;
   std::uint64_t table_offset_ = 0;

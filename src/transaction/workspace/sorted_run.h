@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 #include <span>
 #include <string>
@@ -21,9 +20,9 @@ namespace quorate {
 class SortedRun {
  public:
   // Copies the entries, with their keys and small mutations, until `read_next` returns nullopt.
-  // Blocks on `directory`, and needs about 10 MiB of memory for any number of entries.
+  // Blocks on options.directory, and needs about 10 MiB of memory for any number of entries.
   SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_next,
-            const std::filesystem::path& directory);
+            const SpillOptions& options);
 
   [[nodiscard]] std::size_t get_entry_count() const { return entry_count_; }
   [[nodiscard]] std::string_view get_key(std::size_t index) const {
