@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(quorate VERSION 0.2.0 LANGUAGES CXX)
+project(quorate VERSION 0.1.0 LANGUAGES CXX)
 
 option(QUORATE_BUILD_TESTS "Build the tests and microbenchmarks" OFF)
 set(QUORATE_SANITIZERS "" CACHE STRING "Value of -fsanitize, or empty")
@@ -27,6 +27,4 @@ if(QUORATE_BUILD_TESTS)
   find_package(GTest REQUIRED)
   include(GoogleTest)
   quorate_add_subdirectories(tests)
-  quorate_add_subdirectories(tests/unit)
-  quorate_add_subdirectories(tests/cluster)
 endif()

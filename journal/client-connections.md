@@ -68,24 +68,3 @@ difference either way. Both deserve a run on a quiet machine:
   78 at 500 us.
 - jemalloc with `thp:always,metadata_thp:auto,background_thread:true`: 2,524 page faults in the SQL
   threads over 6 s, against 7,624 and 2,841 in two runs without it.
-
-## Memory and logins with TLS
-
-A node with a 900 MB budget holds 2,040 connections, or 3,400 after a site's loss, and their memory is taken from the key filters. We compared a node's anonymous memory with 100 and with 4,100 benchmark connections, each with 13 prepared statements, and listed OpenSSL's allocations through `CRYPTO_set_mem_functions`.
-
-| Per connection | Before | After |
-|---|---|---|
-| Idle, in the process | 24.0 KiB | 18.9 KiB |
-| Of that, the handshake's two P-384 keys, which OpenSSL keeps | 4.3 KB | X25519 keys instead |
-| Of that, the input buffer | 2 KiB | None while idle |
-| Of that, OpenSSL's `SSL` object, cipher contexts and session | 12 KB | The same |
-| The kernel's socket, file and epoll entry, by the slab sizes | 3.9 KB | The same |
-| A fiber's stack during a request, and its page table | 12 to 24 KiB, and 4 KiB | The same, but returned later |
-| The server's CPU time per handshake, on a busy machine | 4.6 ms | 0.9 ms |
-| The libpq client's CPU time per login, with its 13 statements | 6.7 ms | 4.5 ms |
-
-The server used to follow the system's preference for key exchange groups, and this machine's puts P-384 first. It now accepts PostgreSQL 18's two groups. A client that offers P-384 first needs one more round trip, and one that supports neither group is refused, as by PostgreSQL.
-
-The fiber pool never shrank. One pause of the commits gives every connection a fiber, which by the table is 40 to 80 MB for good. The pool now frees one stack per 256 requests while it has a spare one, so at the peak it returns about 50 a second, and a steady load creates none.
-
-What remains is mostly OpenSSL's. Kernel TLS would not free the `SSL` object, and these kernels lack it. A record layer of our own, keyed by OpenSSL's handshake, would save about 12 KB and, by the profile, up to 10 us per request. We did not write one, because TLS belongs in a library.

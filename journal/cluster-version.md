@@ -16,7 +16,7 @@ briefly stale after a restart, so it cannot decide what goes into a log that eve
 | How an old program with its data is refused | The version becomes the format version of the log's metadata, which that program already checks | |
 | How one with an empty disk is refused | The handshake fails with a reason that it logs. New releases identify themselves by ALPN, which old ones ignore | A higher `protocol_version`, which old nodes refuse during the upgrade. Refusing by the announced message version, which could ban a new process for its predecessor's |
 
-`tests/cluster/promises/run.py --upgrade-from` with release 0.1, one run with a replaced node and overlapping faults, found no violation.
+`promise_run.py --upgrade-from` with release 0.1, one run with a replaced node and overlapping faults, found no violation.
 
 ## A mistake
 

@@ -42,76 +42,3 @@ is flat: system calls and context switches are half of it, and only certificatio
 next batches without a round trip through the protocol thread, and direct I/O. By the stages above, each can gain 0.1 to 0.2 ms.
 
 Switching ten variants every second on a machine shared with compilers showed nothing: the noise was 20 ms.
-
-## Fewer batches and wake-ups
-
-At 200 writes a second, a follower's protocol thread used 9% of a core for 1,280 wake-ups, and its log thread 210 us per sync. So on
-these virtual machines the count of batches sets the cost, not their entries. A batch also gained nothing from leaving before the previous
-sync had ended: it only waited at the disk instead of at the sequencer.
-
-One build switched between the variants every 2 or 3 s, in random order, 8 to 12 times each. Each row adds to the one above.
-"Three nodes" share an otherwise idle 8-core machine behind the emulator, at 18,000 writes a second; CPU is the sum of their protocol,
-network, log and apply threads, in percent of a core. "Five machines" have 8 cores each and carry 60,000 a second.
-
-| Variant | Three nodes: CPU | p50, ms | Median second's p99 | Five machines: west's protocol thread |
-|---|---|---|---|---|
-| Before | 184 | 16.3 | 31.2 | 41 |
-| **Batches every 0.8 ms instead of 0.4; deferred events; no wait before sending** | 151 | 16.1 | 30.5 | 36 |
-| **Fewer acknowledgements to nodes that have a nearer quorum** | 146 | 15.8 | 27.5 | 34 |
-| **No compression below 4 KiB**, which exempts submissions | 141 | 16.1 | 30.1 | 32 |
-| Reports leave up to 2 ms early, behind a block. Not kept | 138 | 15.9 | 29.7 | 31 |
-| No cycle limit on followers | 136 | 15.8 | 27.4 | 31 |
-| **No cycle limit at all** | 140 | 16.0 | 27.6 | 31 |
-
-An earlier run separated the first step: the interval alone took the CPU from 194 to 174, and deferred events to 167. With 1 ms it was 157, at
-0.2 ms more ordering time. Deferred events are the arrival of a submission and the end of an apply task: under load they wait for the next
-packet instead of waking the protocol thread. The applier has a second task queued, so that it does not wait for that.
-On the five machines, the latencies of all variants were within the noise of 1 ms.
-
-The cycle limiter is gone. It no longer saved anything, because the batch interval now limits the same wake-ups.
-
-## Time slices
-
-A scheduler trace showed the pipeline's threads waiting up to 4 ms, one timer tick, behind flushes and SQL loops, although half of the processors
-were idle. The method is the same, with three nodes and 0.3 processors of steal:
-
-| Scheduling | p50, ms | Median second's p99 | Sum of east's stages |
-|---|---|---|---|
-| Unchanged | 19.5 | 35.5 | 17.5 |
-| **Slices of 0.1 ms for the protocol, network, log and apply threads** | 18.9 | 36.5 | 17.0 |
-| Those threads at nice -10, which needs a privilege | 18.8 | 34.4 | 16.9 |
-| Flushes and merges in `SCHED_IDLE` | 19.3 | 38.0 | 17.5 |
-| Both slices and `SCHED_IDLE` | 19.1 | 37.1 | 17.2 |
-
-I had expected the p99 to fall, and only the median did. On five machines with idle cores, slices changed nothing.
-
-## What packet loss costs
-
-Nothing that can be measured. Every block of the stream carries parity on each hop, submissions and forwarded batches included. A lost
-acknowledgement is replaced by the next, 0.8 ms later, and every node but west has a fourth one to spare. Three nodes at 12,000 writes a second:
-
-| Loss | Retransmitted packets per second | p99 in east, central and west, ms |
-|---|---|---|
-| 0 | 0 | 31.6, 29.3, 41.0 |
-| 0.1% | 0 | 35.1, 32.8, 48.9 |
-| 1% | 0 | 30.2, 29.4, 41.5 |
-| 0.1%, data directories in memory, on another machine | 0 | 20.1, 19.6, 28.4 |
-
-The tail is the virtual disk and the scheduler.
-
-## The floor of the median
-
-At 200 writes a second, where nothing queues, east's median is already 2.4 ms above its 12 ms: 0.55 for the client and the SQL, 0.75 for the
-emulator and four hand-offs, 0.7 for the sync, and 0.3 for the other stages. So 2.5 ms under load would leave 0.1 ms for all batching. With the
-data directories in memory it is 2.6 ms at 12,000 a second.
-
-A sync of 9 kB took 500 to 1,000 us and 120 to 200 us of CPU on a busy machine, buffered or with `O_DIRECT` and `O_DSYNC` alike, so direct I/O was not built.
-
-## Not built
-
-| Idea | Why not |
-|---|---|
-| Apply a stable entry before the node's own sync | It would hide a slow local disk, but revalidation, backups and forced recovery rely on the log holding all that is applied |
-| Start a segment without its five syncs | They take [3 ms](log.md) every 4.6 s at the peak, so they delay fewer than 0.1% of the commits. The header needs the end of the previous segment, so they cannot be done ahead |
-| Replace the forwarder's resend by the follower's fetch | One of five retransmitters would go, but the nearest donor is the failed forwarder. The others act on different losses: of a block, of a submission in a dropped queue, of a log range and of a snapshot chunk |
-| One failure detector | Three remain, with different evidence: a direct link's packets choose the route, a peer's packets on any route start an election, and answered heartbeats decide the view. [Failover](failover.md) has the reasons |

@@ -104,23 +104,3 @@ The promises' long run never reached relayed batches, interrupted snapshots or s
   `COMMIT` started, which leaves a failed block, and the recording client assumed that the block had ended.
   An 8 MB comment after `COMMIT` reproduces that on Quorate and on PostgreSQL 15 alike. The client now rolls
   back after 57014 if the server reports a failed block. No check changed.
-
-## One library for both suites
-
-The fault suite and the promise checks were written independently, so each had its own transaction
-record, recording client, client threads and fault primitives, and the benchmarks had a third set of
-primitives. They now share `tests/library`. The workloads and the checkers stay separate, because their
-independence is what makes two suites useful.
-
-| Difference | Decision |
-|---|---|
-| Only the promise checks required a node to be running before a kill, and waited until a paused process had stopped | Both suites do. The fault suite could restart a node that had exited by itself without noticing |
-| The fault suite took a node's boot time before it connected | Both use the latest process start before the transaction, which is never earlier |
-| The promise client ignored every error of a `ROLLBACK` | Both ignore only `OperationalError` |
-| The promise client sets four session settings and sleeps 0.2 s after a refusal | A subclass keeps that, so that the fault suite still runs on the server's defaults |
-| Power loss runs in the test's process in one suite, and in a process pool in the other | Both remain. Choosing one would have changed the other suite's random draws and timing |
-| Both check quorum losses, with different rules | Both checks remain |
-
-With `--weaken`, nine checks of the merged promise run reported violations, as they must. List-append
-clients that recorded linearizable reads without requesting them failed 4 of 6 short network tests before
-the merge, and 4 of 7 after it: a stale read needs a node that lags on that key at that moment.

@@ -40,8 +40,3 @@ its acknowledgement arrived. The sequencer kept its quorum through a third node 
 so it could not learn that the entry was stable, and served reads without it for as long as that node
 was catching up. The history now holds the highest entry that *may* be stable, counting each
 unreachable node as having acknowledged everything. With all nodes reachable, nothing changes.
-
-A second wrong guess: that a reachable node reports what it has acknowledged. One simulator seed in 30,000 had the same lost
-acknowledgement, but that follower then promised a later epoch and became reachable again. A promise clears the acknowledged position,
-so the sequencer lowered its bound, and served reads that were 3.1 s old. A restart does the same. The bound now counts each reachable
-node's synced log, from which a stable entry never disappears, and counts a node with a new disk as unreachable.

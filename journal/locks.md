@@ -125,71 +125,9 @@ confirmations had 0.4% of about 12,000 samples, not counting what is inlined int
   either bound, and includes each written row that has changed. With 100 parcels at 1,500 writes a
   second on three nodes, 33 failures and a p99 of 4.3 s became none and 71 ms (one run each).
 
-## Three thousand waiters
-
-- **An unrelated `CREATE TABLE` stopped a hot row for a minute.** A running statement keeps its catalog, so
-  it could not advance its snapshot past any change of the catalog. Every waiter got its turn, lost, and
-  queued again. It now advances, and gets 40001 only if it has used or later uses a changed key. The changed
-  keys are listed at the advance, because a look-up in the catalog must not wait for the disk.
-- **A count that guards an insert filled the table.** Each blocked writer asked for its own key inside the
-  range, and the two new bounds each copied the range's queue. Commits got 53200. The sequencer now widens
-  such a request to its segment, which has the same holders.
-
-With both fixes (440deb6), five emulated nodes and their clients shared 8 processors. No block needed more than
-three attempts. Blocks on other rows ran at 3,000 a second, with a p99 of 27 ms when alone.
-
-| Blocks | 10 clients, per second | 3,000 clients | p99 of other rows beside those, ms |
-|---|---|---|---|
-| Read one row and write it | 61 / 61 / 59 | 54 / 52 / 53 | 30 / 35 / 31 |
-| A count that guards an insert | 62 / 61 / 60 | 56 / 56 / 54 | 27 / 30 / 35 |
-
-On the 32-core machine, without the other rows' load, the row with 3,000 clients committed 56, 57 and 63 times a second, in three
-consecutive periods of 15 s of one run.
-
-The job queue on the 8 processors ran 911, 913 and 888 jobs a second with 30 workers, and 33, 33 and 32 with one. PostgreSQL
-ran 882 and 54, in one run each. On a busy machine, Galera ran 159, 159 and 155 with four aborts per job, and 27.
-
-One pgbench process did not finish, once, in an experimental build that locked after five losses. Its cluster
-was gone before I looked, and more than 30 further runs of that script finished. The cause is unknown.
-
-## A change of sequencer
-
-Row locks ended with every epoch. I had planned to let the old sequencer pass them on, which would cover only
-a handover. But grants are log entries, so the new sequencer's own copy of the table is exact at its opening
-entry, after a crash too. It inherits the granted locks if it has been synced since a complete report, because
-a snapshot skips reports. The price is that the locks of a dead sequencer's clients now last for 1 s.
-
-The simulator's commits now take implicit locks and wait for their turns. A replay without its claim, the
-suspected cause of the hang above, is a planted bug, and is found at once as a commit that its own lock blocks.
-That shows the mechanism, but not that it caused that hang. An outdated copy was planted too, and was not found
-in 30,000 seeds, so only a unit test covers that rule.
-
-## An advisory lock that never ended
-
-One simulator seed in a million (`mixed`, 700557966, at e4c412c) timed out with a lock still granted. The first
-guess was an inherited row lock whose release was not yet stable. It was wrong: a dump of the table showed an
-advisory lock of a boot that had ended. Each sequencer counts that lock's 5 s from its own start, and the
-sequencer changed every 1.9 s, without end and without any fault.
-
-The cause was in the election. In each handover, a node without weight saw the old sequencer resign before it
-saw the successor's request. It ranked first, stood for a still later epoch and deposed the successor. Then it
-returned the role to the old sequencer, which began the next handover. A follower that loses its sequencer now
-defers, as it does to a better candidate, if a peer whose log is at least as high has promised a later epoch.
-With that rule enabled only from the epoch in which the cycle began, the same history passes. The price is 300
-to 600 ms if that candidate fails, about as long as the nodes that promised it wait anyway.
-
-The 5 s still restart with each sequencer. A lock that ends late is safe, and the log holds no time of absence.
-
-## Many locks
-
-| Case | Cause | Before; after |
-|---|---|---|
-| `FOR UPDATE` of 1.5 million rows | Nothing quadratic. Three point reads per row, each 40 us while the load is still a staged commit. Batches are now compared by scans | 120 s; 4.5 s |
-| 8,000 rows locked one by one at `READ COMMITTED` | Each grant compared all earlier rows. Beyond 16 KiB, the snapshot now advances only after the transaction has grown by a quarter | 13.8 s; 2.1 s of processor time |
-| 10,000 advisory locks, then 10,000 more | None: each is one commit | 8.6 s and 8.1 s, unchanged |
-
 ## Not done
 
+- Row locks end with every change of sequencer, a planned handover included. The old sequencer could
+  pass them on.
 - A large update's implicit lock covers its scattered rows with ranges, so it delays writers of the
-  rows between them. Exact keys would need a table that grants and releases in several steps, or
-  their release would stop every commit of the cluster.
+  rows between them. Exact keys would need a table that grants and releases in several steps.

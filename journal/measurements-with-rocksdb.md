@@ -222,7 +222,7 @@ cut-off sites' clients included, and 1,946 failed with an unknown outcome. The l
 During one cut of the link, four seconds had a p99 of 0.7 to 1.9 s.
 
 Three earlier runs of 6 to 10 minutes at the peak went through site cuts and every fault below. The clients of
-`tests/cluster/faults` and `tests/cluster/promises` ran beside them and recorded 628,000 transactions. Their checkers
+`tests/faults` and `tests/promises` ran beside them and recorded 628,000 transactions. Their checkers
 found no violation of P1 to P5, and the benchmark's 82 million writes passed its data check. A cut-off
 node refused writes within 2.5 s. The table is the last run, `16ae9de` with 2 million parcels. Gaps are
 counted in intervals of 100 ms.
@@ -338,7 +338,7 @@ runs, and PostgreSQL 15 alternates with the single node.
 | COPY, rows | 393,843 (322,779) | 449,845 (415,790) | 556,148 (410,553) | 496,843 (342,137) |
 
 All nodes sync their logs to one disk here, which slows the writes of the larger clusters.
-[Schema](../docs/sql-performance.md#writes-and-schema-changes) has the times of bulk writes and schema changes.
+[Schema](../docs/sql-schema.md#speed-beside-postgresql) has the times of bulk writes and schema changes.
 
 ## Large transactions
 

@@ -18,7 +18,7 @@ unrelated counter for 30 s, and for 48 s after their clients had left.
 | Option | Result |
 |---|---|
 | Replay the client's raw messages in a session on the sequencer, and compare a hash of the output | Covers every command, but the sequencer would parse, bind and format for every hot commit of the cluster, on one thread. Not built. The origin does this, to restart an implicit transaction |
-| Replay every statement | Built. It remains for a snapshot that the conflict index no longer covers |
+| Replay every statement | Built. It remains as the second attempt |
 | **Replay the statements that use a hot key, and those connected to them through written keys** | Chosen |
 
 Both were measured with `trailer-sort` on 1 million cached parcels, five nodes on the emulated network,
@@ -63,80 +63,6 @@ and Galera at 118 and 199, on 50,000 parcels. The busiest depot is in a fifth of
 commit per round trip there. PostgreSQL first ran at `SERIALIZABLE`, with seven aborts per commit; the
 workload now uses each server's default level. One earlier Galera run failed its check. The benchmark
 ignored an abort that arrived on a filler statement, and both runs passed once it did not.
-
-## The second changed key
-
-On five machines with 8 processors each, `trailer-sort` saturated at 47,000 blocks a second. A block
-that replayed its depot could also have lost on a trailer or a parcel that was not yet hot. The
-sequencer then rejected it, and the origin asked again for all four statements. At 40,000 a second
-that added 7% to the requests, far more than the p99 allows. It also fed itself, because a longer wait
-means more such conflicts.
-
-| Option | Result |
-|---|---|
-| Send a second, whole request along as a fallback | Not built. With data beyond memory it reads the parcel from the disk while the depot's replays wait |
-| Certify each statement first, and run only the changed ones | Not built. It searches the index for the hot keys too, which have nearly always changed |
-| **Run the hot statements. If a retained key has changed, add its statements and run again** | Chosen |
-
-A changed row is in the sequencer's memory, so the added statements do not wait for the disk. The price
-is the text of all statements in every request, about 900 bytes in all, and a second execution for a few percent. By itself it
-raised the time per replay from 16.5 to 17.4 us (one run each). The result names the changed key, or it
-would never become hot.
-
-## The limit of one thread
-
-`trailer-sort` cannot show this limit on those machines; see the next section. So 4,500 to 6,000 pgbench
-clients on the other nodes ran its two hot updates as one autocommit statement, in a closed loop. Variants
-alternated within each group, with 8 s per run.
-
-| Variant | Thousand replays a second | Microseconds each |
-|---|---|---|
-| With conditional groups (c8afcfa) | 93 / 98 | 9.8 / 9.4 |
-| Unapplied commits indexed by hash; the tree is filled only for scans (cd08f04) | 102 / 98 | 9.2 / 9.6 |
-| One range for a replay's catalog reads, and no search for catalog keys (2782ba2) | 110 / 119 | 8.4 / 7.9 |
-| A later build: **one thread** | 123 / 114 / 121 | 7.7 / 8.2 / 7.9 |
-| The same, with the request decoded on the protocol thread and prefetched, and a spinning mutex | 121 / 124 / 131 | 7.8 / 7.8 / 7.3 |
-| Another group: that variant | 141 / 113 / 118 | 6.9 / 8.2 / 8.0 |
-| **Two threads** (6840cbc) | 145 / 130 / 129 | 11.9 / 12.9 / 12.8 |
-
-The hash index gains little here, where a commit has two keys. In `trailer-sort`, with four, indexing fell
-from 11% to 3% of the thread. The catalog's gain surprised me. Its keys are most of a small read-set, and
-by arithmetic the filter of the conflict index passed 7% of them to a search of the generations.
-
-I expected two threads to gain a half. They took turns on shared keys through one queue, and the second
-started only with a backlog. But a quarter of a replay is under the orderer's mutex, and the conflict
-index then probably moves between the processors' caches. They gained 8% for 75% more processor time, so that
-commit was reverted, and the prefetching with it. A shorter scheduler slice for the thread changed nothing.
-
-## What limits `trailer-sort` on virtual machines
-
-I took the replay thread for the bottleneck, and it was at first: 14 to 17 us per replay, twice the time
-above, because it shares the caches and processors with the SQL loops. Now it is 60% busy at saturation.
-
-- **Clients on their own machines** saturate at 44,000 to 49,000 a second. A block is 12 packets, and each
-  machine's network goes through one tunnel thread. That thread is then 87 to 98% busy on every server, and
-  a ping within the site takes 13 to 22 ms instead of 3. Even when idle, six such round trips and a commit
-  from the west take 40 ms.
-- **Clients on the servers** at first saturated at 51,000 to 54,000, with two threads each. With three they
-  carry 60,000, but take 2 of each machine's 8 processors.
-
-The runs below are from 440deb6, with clients on the servers and 15 or 20 s each. None had an abort or a
-failure. Only the first checked its data, and passed. The hosts were quieter during the full-size runs, in
-which a replay took 6 to 7 us instead of 11 to 13.
-
-| Data | Blocks per second | p99 in ms |
-|---|---|---|
-| Cached, one trailer | 10,000 | 32 / 34 / 43 |
-| Cached | 40,000 | 245 / 60 / 70 |
-| Cached | 50,000 | 4,850 / 239 / 182; the first carried 48,300 |
-| Cached | 60,000 | 1,098 |
-| 12 GB under a cap of 1.2 GB | 30,000 | 35 / 31 / 32 |
-| The same | 40,000 | 48 / 70 / 51 |
-| The same | 60,000 | 218 / 371 / 154 |
-
-In the last row the replay thread is 37% busy. In its worst run, the sequencer ordered its own commits in 4.5 ms
-at the p99. The wait is on the origins in the east, whose four SQL loops are 73 to 84% busy, on machines with
-6.4 to 7.1 busy processors. In a profile of an origin, sending replies took 17% and building the request 3.5%.
 
 ## Volatile values
 

@@ -84,47 +84,3 @@ for the table files would help.
 read-set was sorted and merged again and again. It now remembers 4,096 recent reads. With the inline
 comparison, 300,000 rows took 1,212 ms instead of 1,628, in one simultaneous pair. PostgreSQL took 182
 and 377 ms beside them. What remains is two tree insertions per row, and staging.
-
-## A second pass
-
-With TLS clients, the SQL loops took 70 to 90 us per write on 8-core virtual machines: 33% in the kernel, 39% in Quorate and 15% in OpenSSL. A request already makes one `recv` and one `send`. Callgrind counted 66,500 instructions in user space for a scan's transaction, so the loops retire about one instruction in two cycles. A hundred instructions held 37% of Quorate's samples and three quarters of OpenSSL's, which means data misses. A dependent load took 8 ns within 1,024 pages, 157 ns within 8,192 small pages, 41 ns within the same memory on huge pages, and 361 to 558 ns within 1 GiB.
-
-Three changes together cut that transaction to 61,000 instructions. By their profiles:
-
-| Change | Instructions |
-|---|---|
-| OpenSSL's error queue is cleared only if it has an entry | 4,400 fewer |
-| One-byte varints are inline | About 1,000 fewer, although the old functions had taken 3,800: the work moved into their callers |
-| An idle connection frees its input buffer | About 100 more |
-
-Prefetching was tried more widely. One run switched the variants in random order every 0.2 s, on three machines at 20,000 writes a second each. The figures are differences from the unchanged code in us per write, each with a standard error of about 0.9.
-
-| Variant | SQL loops | Kept |
-|---|---|---|
-| Prefetch the first KiB of each larger block that OpenSSL kept from the handshake, found through `CRYPTO_set_mem_functions` | -1.3, -1.0, -2.5 | No: 1% of a write, for a hook in every allocation of the library |
-| Prefetch only the `SSL` object, the BIO and the cipher contexts | 0.0, -0.6, +0.2 | No |
-| Prefetch the next connection of a batch while serving one | -0.8, -0.2, 0.0 | No |
-| Resume completed fibers in the next iteration, prefetching one ahead | -0.5, +0.3, -2.1 | No; but resuming inside the signal was removed, since the delay costs nothing |
-| Do not prefetch the table of prepared statements | -0.2, +1.1, +0.1 | Yes: the prefetch depended on Abseil's layout |
-| Account for the last statement before the commit's wait | -0.9, -0.7, -0.3 | No |
-
-We had expected 4 to 5 us from each of the first three. Presumably the page walks are the limit, and prefetching does not overlap them.
-
-ThinLTO with a position-dependent program ran beside the ordinary build in a two-node cluster, on three machines and in both orders. Its SQL loops took 2.7, -0.2, 1.8, 1.4, 2.7 and 0.1 us less, of about 75. That is under 1% of a write's whole cost, so the release build stays the one that the tests run.
-
-### The load generator
-
-The client took 62 to 67 us per write in the same run, of which 59% is the kernel, including the servers' side of the loopback interface.
-
-| Variant | Client, us per write | Kept |
-|---|---|---|
-| OpenSSL reads ahead, so a record takes one `recv` instead of two | -1.2, -0.5, -0.9 | Yes |
-| Prefetch the next three connections | -1.3, -2.2, -2.2 | Yes |
-| Release OpenSSL's buffers after each use | +1.4, 0.0, +0.1 | No |
-| jemalloc with huge pages, in a separate run | No gain | No |
-| Poll every 400 us instead of 200 | -5.8, -3.1, -6.1 | No: it adds 0.25 ms to every wait |
-| Reuse the most recently idle connection | -3.5, -4.3, -4.3 | No: most connections would stay unused, which is an easier workload |
-
-### What limits the rate
-
-In a closed loop on a 32-core machine, five nodes reached 153,000 writes a second at 126 us each, and the client took 45 us, with 1.4 processors of steal. The SQL loops were 37% of the machine's samples, the client 21%, flushes and merges 11%, the peer network 4%, applying 4% and the protocol threads 3%; 15% was idle. So 200,000 a second would need 34 such processors.

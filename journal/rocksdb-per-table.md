@@ -43,33 +43,6 @@ After it had finished and merged without a cap, it ran under the cap with a budg
 runs it carried 60,000 writes a second at a p99 of 157 ms on 3.5 to 4.7 cores per node, and saturated at
 95,300 a second. The leveled layout had carried 54,200 with a budget of 600 MB.
 
-## The deciding comparison
-
-That first comparison gave the table files 1.20 times this design's rate, from one run each, and the rule asked for 1.25.
-So this engine was put back into the tree of `9ac8ac5` by reverting `6e32502`, which makes the two programs differ in
-nothing else. Both ran on the same five 8-core machines within 25 minutes: 12 million parcels with 12 events each, a cap of
-1.2 GB, a budget of 900 MB, and 10,200 TLS clients. The size is three quarters of the usual one, so that both
-directories fit the disks. This engine was loaded and fully compacted without the cap, and the table files under it. Each run
-restarted the nodes, warmed up for 20 s and measured 40 s, without the data check.
-
-Its first run reached 85,100 a second, and one node crashed again. The address is in RocksDB 7.8's
-`UniversalCompactionBuilder::PickCompaction()`, and the same node crashed there once more. We had set the experimental option
-`incremental`. Without it no node crashed in four runs, but a merge of the whole events table then needs its size in free space. The
-crashed node needed a snapshot, so these runs followed those of the table files instead of alternating with them.
-
-| | Per-table RocksDB | Table files |
-|---|---|---|
-| Saturation, thousand writes a second | 99.1 / 98.5 / 94.0 | 135.2 / 124.2 / 126.1 |
-| The limit there | SQL threads, at 3.4 of their 4 cores | The disks, at 27,000 to 38,000 reads a second |
-| Cores per node at 60,000/s | 3.6 to 4.5 | 2.6 to 3.3 |
-| Reads a second at 60,000/s | 12,200 to 14,100 | 15,100 to 16,400 |
-| Write p99 there in east, central and west, ms (one run) | 78, 116, 89 | 69, 59, 166 |
-| On disk after the load, GB | 9.2, and up to 16 while compacting | 7.6 |
-
-**The medians differ by 1.28 times, and the table files' worst run is 1.25 times the other's best.** That meets the rule, narrowly. Neither
-p99 decides anything: the hosts were busy, and each has one bad site. RocksDB reads less, probably because the page cache uses the quarter
-of the cap that the budget leaves, which direct reads do not. Its options remain untuned apart from the one above.
-
 ## What it could not do
 
 Resident filters cannot shrink, so they exceed a small budget instead of degrading. An iterator hides

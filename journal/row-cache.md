@@ -42,41 +42,3 @@ answers only 16% of the reads, so no policy can gain much here.
 
 It took 0.9 to 1.0 us per write-set of two rows in every run, and 0.10 of a core at 60,000 a second in a
 cluster, of about 3 cores per node. It was left alone.
-
-## Equal gains at the margin
-
-`storage_benchmark` now counts reads by cause. At full size, 1.36 reads per own write were 1.00 for parcels, 0.31 for scans,
-0.03 for absent keys and 0.02 for merges. An own write reads 1.10 parcels and scans 0.15 times. With one read per scan
-and a perfect cache of 250 MB, which answers a third of the reads of parcels, **the floor is 0.88.**
-
-The caches answered only a tenth of the parcels, because filters took seven eighths of their memory. The eighth plane of
-the events' filter is 27 MB and prevents 44 reads a second; the same memory prevents about 350 in the row cache.
-
-| Change, at an eighth of the size and 52 MB of caches | Parcels | Absent keys |
-|---|---|---|
-| Before, with 34 MB | 0.990 | 0.082 |
-| A plane must beat an assumed gain of the row cache of 1/8 | 0.938 | 0.023 |
-| Flushed rows enter only a cache that is a quarter empty, and shrinking ages rows by one use | 0.940 | 0.022 |
-| **An assumed gain of 1/3** | 0.906 | 0.044 |
-
-My guess for the low hit rate was the third row, and it was wrong: the row cache simply had 7 MB. The rule stays because
-the next change makes the capacity fluctuate. A simulation of the eviction policy gave 24% of hits for a cache of 5% of the
-rows, 27% with a frequency sketch that sees the writes, and 30% for an oracle. The sketch was not built.
-
-**The caches borrow what the process leaves free.** Their plan assumed that clients take two fifths of the budget. A TLS
-connection really takes 25 kB, and 22 kB of stack while it runs: 3,400 busy ones are 160 MB.
-
-**Shrinking evicts by address.** The clock frees scattered rows, which leaves the allocator's slabs in use, so the process
-does not shrink and the next poll takes more, until the filters pay. A large reduction now empties whole regions of 256 KiB.
-One node with 600 MiB and a full row cache then took 7,500 idle connections: storage went from 325 to 175 MiB, and the
-process's anonymous memory from 442 to 460 MiB. The address rule was not measured by itself.
-
-| Smaller change | Gain |
-|---|---|
-| Indexes omit the offsets of page-sized blocks | A third of the indexes, by arithmetic: 11 MB at full size |
-| A filter's planes are interleaved in memory, and a cached block is prefetched | An absent key from 4.4 to 4.2 µs, a parcel from 12.8 to 12.2 µs; one run side by side at half the size |
-| A file keeps a weak reference to its index, and an ineffective block cache admits one point read in eight | The two caches were 3.6% of the SQL threads' samples; not measured again |
-
-**What is left.** At full size the row cache gets 45 to 110 MB. Each further 25 MB is about 1% of the reads. Its buckets
-take 35 MB, because they are sized before the filters exist; resizing them needs a second cache and a handover. Populating the
-spare recent table on demand would free 43 MB, and cost about as much in page faults as it saves in reads.

@@ -55,12 +55,3 @@ restart. Tables written by the earlier release were lengthened and shortened cor
 If the earlier release changed a `ttl`, nothing records which rows have which one. `RESET (ttl)` followed
 by `SET` repairs that. The history of an index is removed with the index. Until then a read pays two
 divisions for each change since its row was written.
-
-## Writes during a first ttl
-
-A first `ttl` gives all rows one deadline, computed at the statement. The promise check saw two rows expire 21 and 39 ms early: they were
-written between that statement and its commit. In a block that stays open for longer than the `ttl`, such a row vanished at once.
-
-Counting from the commit instead would need no lock, but it has two traps. The block itself could see a row as expired, reuse its key, and then
-revive its index entries. And the block's own earlier writes are converted at the statement, so a row and its untouched index entry would get
-different deadlines. The statement now locks the table against writers, and computes the deadline after the grant. Those writers were aborted by its commit anyway.

@@ -21,30 +21,7 @@ second only once, with 0.2 to 4 processors of steal.
 only 190,000 to 260,000 for nine nodes. The sequencer has since stopped sending one copy per node: it sends one per site.
 
 Nine whole nodes carry 14% less than five here, because all of them share the same processors and each repeats the applying and
-flushing.
-
-On separate 8-core machines, with 4 million cached parcels and 10,200 clients in a closed loop for about 20 s, in thousand writes a second:
-
-| Nodes | At `87e51f5` | At `853da29`, alternating | At `5d5bebd` |
-|---|---|---|---|
-| 3 | 99 | | |
-| 5 | 139 | 143 / 142 | |
-| 9 | 129 | 137 / 140 | 135, and one site refused clients |
-
-Nine carry 97% of what five do. In both cases the limit is the test network: its single-threaded tunnel on the sequencer's machine uses 96 to 97% of
-a core, and doubles a ping's round trip. The sequencer's network thread is next, at 51% with five nodes and 70% with nine. The limit of three nodes was not
-examined.
-
-I had expected the sequencer's four copies of the log, against two with five nodes, to matter. These variants switched every 3 s within one run of nine
-nodes, and none was kept:
-
-| Variant | Thousand writes a second |
-|---|---|
-| Unchanged | 147 |
-| A forwarder in the sequencer's own site too, so three copies | 145 |
-| Submissions every 0.8 ms instead of 0.4 | 148 |
-| Both | 147 |
-| Both, and submissions compressed from 1,280 bytes | 144 |
+flushing. Nine separate machines have not been measured on this code.
 
 Conflicts also grow with the rate. 1.1% of the reroutes' commits abort at 60,000/s, and on the same
 10 million parcels that would be about 9% at 500,000/s. A row that only `BEGIN` transactions update
@@ -69,7 +46,7 @@ and rows of 2 kB would stop at 50,000 writes a second.
 
 More nodes add read capacity in proportion. They divide a write's SQL, but each repeats about 10 us of it.
 
-Acknowledgements go from all to all, although [less often to distant nodes](commit-pipeline.md#fewer-batches-and-wake-ups). Without that, at 2,500 batches a second, five nodes exchange 50,000 a second,
+Acknowledgements go from all to all. At 2,500 batches a second, five nodes exchange 50,000 a second,
 nine 180,000, and 25 would exchange 1,500,000. If all of a follower's network thread, 25% with four
 peers, grew with the peers, it would saturate at 17 nodes. The limit of nine weighted nodes is below
 that, and also keeps the check of a configuration change at 1,024 subsets.

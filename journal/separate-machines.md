@@ -105,20 +105,3 @@ much later. The load with the small budget then ran without a handover.
 | `3f30edf` | 17.6 | Both, and blocks aligned to pages | Holds 60,000/s |
 
 The changes were not measured one at a time on these machines.
-
-## Three nodes after the loss of a site
-
-At full size, the first runs gave p99s of 200 to 1,500 ms, which we blamed on key filters that the further connections had squeezed. Three
-of the four causes were elsewhere. Each row adds to the one above, and is a single run of 70 to 90 s with the loss after about 20 s.
-
-| Change | Lost site | Connections per node | Most reads a second | p99 of the remaining sites' clients, ms |
-|---|---|---|---|---|
-| None | Central | 6,128 | 37,000 | 1,057 and 201 |
-| The benchmark no longer migrates its spare connections, and two copies of the log go directly | Central | 3,524 | 34,000 | 134 and 149 |
-| The new merge policy and caches | East | | 36,000 | 150 and 117 |
-| The benchmark spreads the lost site's arrivals evenly; one node had received three fifths | East | | 29,700 | 120 and 124 |
-
-Six SQL threads instead of four gave 136 and 100 ms in the third row, and 89 and 102 in the fourth, with less steal. With all five nodes, two
-alternating pairs of runs showed no gain (85 and 54 ms against 55 and 56, the first with 1.3 cores of steal), and 7% more CPU. The default stays at half of the processors.
-
-The lost site's own clients cannot reach 100 ms. A third of them go to west, where a reroute's four round trips alone take 120 ms.

@@ -78,23 +78,6 @@ the change: the host stole 0.22 and then 0.03 of the sequencer's cores, and comp
 third run had relays, 34 drops a second and a p99 of 160 ms, with 0.48 cores stolen. So the packets no longer set
 the tail at the peak, but a busy host still does.
 
-A wrong guess came later. In a full-size run, one pause of the sequencer's host turned the relays on for two minutes, and
-west's ordering stage went from 23 to 25 ms to 28 to 32. So `22d284f` required a second burst. But that relay was a starved
-machine, whose acknowledgement west needs with or without a relay. One build then switched the variants every 10 s for three minutes
-at the full-size peak, with under 0.2 cores of steal. Each cell is the median second's p50, and the mean of the seconds' p99, in ms.
-
-| Copies from the sequencer | An east node | The other | Sequencer | Its neighbor | West |
-|---|---|---|---|---|---|
-| Four | 27.0, 51.8 | 25.5, 50.0 | 24.1, 52.5 | 24.1, 42.6 | 32.5, 53.6 |
-| Three | 28.2, 49.9 | 25.6, 45.1 | 25.8, 50.6 | 24.5, 43.8 | 32.8, 55.6 |
-| **Two** | 27.2, 50.2 | 25.1, 43.2 | 22.7, 42.1 | 24.2, 40.9 | 31.6, 48.0 |
-
-On machines that ever overflow, the shorter queue at the sequencer repays the hop. Their bursts were 4 minutes apart, so one
-burst again suffices, and it now counts for 15 minutes. A network that never drops a burst keeps the direct copies.
-
-With central lost, east's sequencer still relayed west's copy through its neighbor, although every commit then needs
-west. That saved one copy of two, and added a link whose round trip was 15 ms under that load. Two copies now go directly.
-
 A batch names its epoch and position, so its route cannot affect safety. The fallback does not leave the gap
 to the follower's fetch, because the nearest donor is the failed relay, which stays reachable for 500 ms. The
 sequencer resends from the follower's last acknowledgement instead.

@@ -85,26 +85,3 @@ timeout before it stands. The same million seeds then passed.
 ## The Spin model
 
 The first version did not finish in 100 s. Three reductions brought the two searches to 1.5 and 2.1 million states: data entries only in the first epoch, no record of acknowledgements that precede the opening entry, and forgetting who acknowledged what is already stable. All eleven removed rules still give counterexamples.
-
-## Real packets
-
-When forwarding and compression moved into the transport, they left the simulator. Imitating them on whole messages would have tested the imitation. The
-transport's protocol performs no I/O, so the scenario `datagrams` runs it as it is. A seed costs five times as much, so the other scenarios still use whole messages.
-In 50 seeds, a forwarder was chosen 61 times and 9,225 messages were decompressed. It has found no bug.
-
-## A million seeds at `e4c412c`
-
-Seven of 1,000,000 fresh seeds failed, all on progress.
-
-| Seeds | Cause | Change |
-|---|---|---|
-| 3 | A closed segment had a damaged header. Recovery truncated the log exactly before it, read that header again, and stopped the node once more | A truncation removes a segment unread if it keeps none of its entries |
-| 1 | A follower of weight 0 deposed a handover's successor every 1.9 s | [It defers its candidacy](locks.md) |
-| 3 | In `datagrams`, chunks of 700 bytes carried transactions of 6,000 bytes at one reply per round trip. The catch-ups were correct, but too slow for the allowed 60 s. With the lock clients stopped too, they took 58, 66 and 71 s | None. Not counting the time of a converging catch-up made them pass, but that check is less strict, so it was not kept |
-
-Our first guess for the last three was a congestion window or a stalled route. A log line per reply refuted it. The default chunk is 2 MiB.
-
-The next million, at `bbe3c37`, had one more such `datagrams` timeout, which was not examined, and one violation of P1 (`rollback`, seed 900168175). A node
-restarted without a quorum, and so reported the low stable position that it had recovered. Its peer lowered its record of that node's disk to match. The
-disk was then rolled back in place to that position, nobody noticed, and the two nodes elected a log without two decided entries. The record of one incarnation now never decreases.
-With that change, 210,000 fresh seeds and 70,000 of `rollback` passed.

@@ -89,25 +89,3 @@ For 600,000 parcels with 12 events each, 457 MB of RocksDB's files took 311 MB o
 headers included. The table files that replaced them hold the same rows in 374 MB, which took 328 MB. So the
 gain has fallen from 32% to 12%: the benchmark's text is random, and the files are denser. Those single runs
 reached 184 and 129 MB/s on a machine with a load of 65, limited by the donor's thread.
-
-## At the peak, to its end
-
-Single runs on five 8-core virtual machines with 16 million parcels, a cap of 1.2 GB and 60,000 writes a second. The p99 is that of
-the slowest client machine's median second, first with the joiner down and then during the transfer.
-
-| Joiner and donor | Size | MB/s | Paced UDP on that path, when idle | p99, ms |
-|---|---|---|---|---|
-| Within east, with the queue limit varied | 11 GB | 168 | 142 and more | About 78 throughout |
-| Within central, from the sequencer | 13.0 GB | 125 | Over 200 | 69, 76 |
-| West from central, with one thread that reads and compresses | Not finished | 66 | 155 to 182 | 139, 142 |
-| **The same with a thread for each** | 12.3 GB | 118 | | 163, 174 |
-
-West's own clients, which fail over to other sites, set the p99 of the last two rows, so those rows would hide a rise elsewhere.
-
-An earlier run had reached only 39 MB/s, and I expected to find the congestion window at its minimum. It never was. Paths between
-these machines carry from 37 to over 200 MB/s, and a transfer on a path of 54 MB/s ran at 47.
-
-Between sites, the donor's one thread waited 0.6 ms for each read of 128 KiB and then compressed it. Compression now has its own
-thread, which was 57% busy. That donor's machine then dropped 380 packets a second, so its network device is the next limit. In
-central the donor dropped nothing, and its machine sent 173 MB/s with the log and its clients' replies. The limit there was not
-identified. Choosing the donor by the rate of its path was not built.

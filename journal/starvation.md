@@ -62,46 +62,6 @@ range. A range can be a table, so a node ends such a reservation once 32 commits
 | Let the retry read at a future time | The commit must still land between two deadlines |
 | **Round deadlines up to a multiple of `ttl` / 50, at most 10 s** | Chosen. Rows expire in groups, and nothing expires in between |
 
-## Which locks, and when
-
-Nine applications ran as pgbench scripts with 500 clients and default settings, on five nodes with the
-emulated network. All of it shared one machine with 8 processors, which limits the faster ones. Runs took 8
-to 14 s, and repeated runs differ by about 10%. Each cell has transactions per second and the p99 in seconds.
-
-| Policy | Reads a hot row, inserts elsewhere | sysbench, skewed | TPC-B, 10 branches | TPC-C new-order, 20 warehouses |
-|---|---|---|---|---|
-| PostgreSQL 15 with quorum commit, `READ COMMITTED` | 815; 9.4 | 2,213; 0.5 | 282; 9.1 | 328; 0.4 |
-| Before: lock the lost keys exclusively, after two losses or behind a queue | 3,438; 1.7 | 919; 2.9 | 290; 2.6 | 576; 1.2 |
-| Keys that were only read are shared (de65432) | 7,098; 0.23 | 1,014; 2.6 | 284; 2.4 | 604; 1.5 |
-| No rule for a queue, and all written keys too | 7,120; 0.41 | 1,240; 2.6 | 433; 2.8 | 551; 1.0 |
-| All used keys, after two losses | 6,541; 0.35 | 1,364; 1.3 | 406; 2.6 | 572; 1.2 |
-| All used keys, after five losses | 6,942; 0.21 | 1,690; 1.5 | 432; 2.1 | 570; 1.0 |
-| **All used keys, after two losses on one row or four on any** | 7,435; 0.35 | 2,086; 1.2 | 434; 2.4 | |
-
-The last row is from a later build. Three runs of 440deb6 had 1,754, 1,845 and 1,584 for sysbench, and eight
-shorter ones on new clusters had 1,296 to 1,477. No transaction failed, and the chosen policy needed at most five attempts.
-
-- **A partial lock wastes a turn.** The retry can wait for its branch, and then lose on its teller.
-- **Locking after one loss behind a queue** looked free, because such an attempt cannot win. But a queue of
-  requests for several keys leaves rows idle, and attempts without a lock use those gaps.
-- **Five losses** were as good or better everywhere, but many clients give up after three attempts.
-- **Two requests, one per mode,** were not built: the granted half would stop writers while the other waits.
-  One request now has both modes.
-- **With replay,** shared locks on the warehouse cut TPC-C from 2,227 to 1,650, because they stopped the
-  replayed payments. Such a block now locks only its writes until the fourth loss, and reaches 1,944.
-
-At first the shared locks raised the most attempts from 8 to 12. I suspected that retries took each other's
-histories, and fixed that, without an effect. The cause was a lock that expired while its holder's commit
-waited for another, which counted as a stall and cleared the history.
-
-With replay, TPC-B ran 11,237 a second, transfers between Zipf-distributed accounts 11,542 (PostgreSQL: 95),
-and an upsert of a counter 14,719 (559). Reservations with `FOR UPDATE` ran about 680 either way (350).
-
-One case stays slow with replay: a block that reads a hot row and then waits for `FOR UPDATE` on another.
-The first row has changed by then, so the block gets 40001 although a replay would repair it. TPC-C in that
-form runs 701 new-orders a second, 282 by default, and 324 on PostgreSQL. Letting the snapshot advance would
-show the client a state that never existed, so it was not built.
-
 ## What remains
 
 The 1.1% of reroutes that abort once are real conflicts, which P2 requires. A retry on another node is

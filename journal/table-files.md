@@ -42,8 +42,7 @@ the first run, point reads were 12% of a node's samples, io_uring calls 6%, and 
 
 With five client machines instead of three, the table files saturated at 123,700/s, and had a p99 of 56 ms at 60,000/s.
 The per-table RocksDB has no such figure. It was loaded again without a cap, with 52 retries after outages, and restarted under it;
-within 20 s of the peak, three of its five nodes crashed at one instruction in a compaction thread.
-[A later comparison](rocksdb-per-table.md#the-deciding-comparison) found the cause, and met the rule with a ratio of 1.28.
+within 20 s of the peak, three of its five nodes crashed at one instruction in a compaction thread. The cause was not examined.
 
 ## Storage alone, and after the loss of a site
 
@@ -68,11 +67,6 @@ side by side on a busy machine. The builds also differ outside storage. Each cel
 | 10,000 tables of 400 rows | 29, 30 | 9.3, 3.8 | 576, 431 | 197, 163 | 2.7, 1.7 |
 
 RocksDB's space includes replaced files that await their gradual deletion; ours does not, because they are unlinked first.
-
-After the changes of [the merge policy](merge-policy.md), two runs side by side with 5d5bebd showed no cost for these workloads
-beyond their variation: 2,128 and 2,244 MB written against 2,245 and 2,079 for the first; 3,584 and 3,971 against 3,531 and 3,183
-for the second, whose last merge did or did not run; and 563 and 526 against 399 and 531 for the third. Scans of 4 million rows
-took 0.4 to 1.3 times PostgreSQL's CPU time in `compare_queries.py`.
 
 ## Decisions
 
@@ -103,15 +97,14 @@ timer and the guess whether a loop is busy went with RocksDB.
 interleaves them with flushes and discards on a simulated disk.
 
 **Snapshots hold files.** So a merge keeps one version of a key and uses the latest expiry time. The price is that a
-snapshot which outlives a merge of the base run keeps a second copy of that table. A snapshot follows merges only
-while no later expiry time has been announced; that used to rest on the flusher's taking one snapshot per flush.
+snapshot which outlives a merge of the base run keeps a second copy of that table.
 
 **Conversion in place, by key range.** One thread converted 80 MB/s on the cluster, or 85 minutes for 400 GB. Four threads
 took 4.3 and 4.6 s for 0.8 GB of narrow rows, where one took 11.0 and 13.5 s, alternating on a busy machine. Serving from
 RocksDB during the conversion would have kept both engines in the program.
 
 **No compression.** The files take 10 GB for 12 GB of rows. By their sizes, parcels are about five sixths of the flushed bytes, so packing
-events into columns would hardly lower the writes. [A byte costs the disk less than compressing it would](merge-policy.md).
+events into columns would hardly lower the writes. LZ4 was not tried, and is the next thing to try for them.
 
 ## Each parameter by itself
 

@@ -6,8 +6,6 @@ The first working version held the latency floor but used 2.5 cores for five nod
 
 ## Limiting the cycle rate
 
-The limiter has [since been removed](commit-pipeline.md#fewer-batches-and-wake-ups); `8a0f578` has it.
-
 Under load the thread now sleeps between cycles and handles whatever has accumulated. Senders then never have to wake it, and messages to one peer share a packet. `transport_benchmark`, 0.1% loss, 3,000 batches a second, one 3 s run each at load 5:
 
 | Interval | Transport cores | Emulator cores | West p50, ms |
@@ -45,16 +43,3 @@ At 150,000 transactions of 450 bytes a second, the sequencer's network thread se
 | 2% | Parity |
 
 Every packet is encrypted once per destination. [Compression and relays](sequencer-bandwidth.md) have since cut those packets. Encrypting a block once for all destinations under a per-sender key, and a sending thread per peer, were not built.
-
-## The transport alone, at the peak
-
-`transport_benchmark --rate 60000` ran replication's message pattern on five nodes behind the emulator, without disks or SQL.
-On a 32-core AMD EPYC virtual machine, at 0.1% loss:
-
-| Site | Floor | p50 | p99, machine one-third busy | p99, machine overloaded by other work |
-|---|---|---|---|---|
-| central | 12 ms | 14 ms | 14 to 16 ms | 20 to 26 ms |
-| east | 12 ms | 14 ms | 15 to 16 ms | 21 to 30 ms |
-| west | 20 ms | 22 ms | 23 to 25 ms | 30 to 38 ms |
-
-The five nodes' network threads use 1.3 to 2.2 cores together. Results at 1% loss are the same within the noise. Cutting one link delays the commits that used it by about 100 ms.

@@ -4,7 +4,6 @@
 #include <array>
 #include <bit>
 #include <deque>
-#include <span>
 #include <vector>
 
 #define XXH_INLINE_ALL
@@ -22,8 +21,6 @@ constexpr std::size_t min_generation_count = 8;
 constexpr std::size_t max_filter_line_count = 8192;
 // A write-set is searched once for each of them that follows its snapshot.
 constexpr std::size_t max_span_commit_count = 16;
-// The keys of smaller mutations are certified one at a time.
-constexpr std::size_t min_bulk_mutations_size = std::size_t{16} << 10U;
 
 // An upper bound on each key's last write: the lesser of two slots of one cache line, chosen by
 // hash. It clears almost every key of a recent snapshot with one memory access.
@@ -33,25 +30,15 @@ class LastWriteFilter {
       : lines_(std::bit_floor(
             std::clamp<std::size_t>(memory_limit / sizeof(Line), 1, max_filter_line_count))) {}
 
-  void record_write(std::string_view key, SequenceNumber sequence_number) {
+  void record(std::string_view key, SequenceNumber sequence_number) {
     const Position position = locate_key(key);
     Line& line = lines_[position.line_index];
     line.first[position.first_index] = line.second[position.second_index] = sequence_number;
-    last_write_ = sequence_number;
-    if (key.starts_with(catalog_key_prefix)) {
-      last_catalog_write_ = sequence_number;
-    }
   }
-  // False implies that no commit after `snapshot` has written `key`.
-  [[nodiscard]] bool may_be_written_after(std::string_view key, SequenceNumber snapshot) const {
-    // Most keys of a read-set are the catalog's, and a replay's snapshot is usually the latest.
-    if ((key.starts_with(catalog_key_prefix) ? last_catalog_write_ : last_write_) <= snapshot) {
-      return false;
-    }
+  [[nodiscard]] SequenceNumber get_upper_bound(std::string_view key) const {
     const Position position = locate_key(key);
     const Line& line = lines_[position.line_index];
-    return std::min(line.first[position.first_index], line.second[position.second_index]) >
-           snapshot;
+    return std::min(line.first[position.first_index], line.second[position.second_index]);
   }
   [[nodiscard]] std::size_t get_memory_usage() const { return lines_.size() * sizeof(Line); }
 
@@ -72,8 +59,6 @@ class LastWriteFilter {
   }
 
   std::vector<Line> lines_;
-  SequenceNumber last_write_;
-  SequenceNumber last_catalog_write_;
 };
 
 // See ConflictIndex::record_spans().
@@ -83,7 +68,7 @@ struct SpanCommit {
   std::size_t memory_usage = 0;
 };
 
-// The indexed commits after one snapshot.
+// The indexed commits after one snapshot. The keys of the reads must outlive it.
 class IndexedHistory final : public CommitHistory {
  public:
   IndexedHistory(const std::deque<Generation>& generations,
@@ -95,77 +80,47 @@ class IndexedHistory final : public CommitHistory {
         snapshot_(snapshot) {}
 
   std::optional<Verdict> find_conflict(const CertifiedRead& read) override {
-    if (intersects_spans(read)) {
-      return Verdict{.kind = VerdictKind::snapshot_too_old};
-    }
-    return make_verdict(
-        read.kind == ReadKind::range ? find_range_conflict({read.key, read.range_end})
-        : read.kind == ReadKind::key ? find_key_conflict(read.key, &RecordedKey::last_write)
-                                     : find_key_conflict(read.key, &RecordedKey::last_removal));
-  }
-
-  // Like find_conflict() for each key. So many keys saturate the LastWriteFilter, so they pass one
-  // generation's Bloom filter at a time, which stays in the processor's cache meanwhile.
-  [[nodiscard]] std::optional<Verdict> find_bulk_conflict(
-      std::span<const std::string_view> keys) const {
-    if (std::ranges::any_of(keys, [this](auto key) { return intersects_spans({.key = key}); })) {
-      return Verdict{.kind = VerdictKind::snapshot_too_old};
-    }
-    const std::vector<Generation::FilterProbe> probes(keys.begin(), keys.end());
-    return make_verdict(search_generations([&](const Generation& generation) {
-      const RecordedKey* conflict = nullptr;
-      for (std::size_t index = 0; conflict == nullptr && index < probes.size(); ++index) {
-        if (generation.may_contain_key(probes[index])) [[unlikely]] {
-          conflict = find_change(generation, keys[index], &RecordedKey::last_write);
-        }
-      }
-      return conflict;
-    }));
-  }
-
- private:
-  static std::optional<Verdict> make_verdict(const RecordedKey* conflict) {
-    if (conflict == nullptr) {
-      return std::nullopt;
-    }
-    return Verdict{VerdictKind::conflict, std::string(conflict->get_key()), conflict->last_write};
-  }
-
-  [[nodiscard]] bool intersects_spans(const CertifiedRead& read) const {
     for (auto commit = span_commits_.rbegin();
          commit != span_commits_.rend() && commit->sequence_number > snapshot_; ++commit) {
       if (commit->spans.intersects(read)) {
-        return true;
+        return Verdict{.kind = VerdictKind::snapshot_too_old};
       }
     }
-    return false;
+    const RecordedKey* recorded =
+        read.kind == ReadKind::range ? find_range_conflict({read.key, read.range_end})
+        : read.kind == ReadKind::key ? find_key_conflict(read.key, &RecordedKey::last_write)
+                                     : find_key_conflict(read.key, &RecordedKey::last_removal);
+    if (recorded == nullptr) {
+      return std::nullopt;
+    }
+    return Verdict{VerdictKind::conflict, std::string(recorded->get_key()), recorded->last_write};
   }
 
+ private:
   // Each of these returns a key that conflicts, or null.
-  [[nodiscard]] const RecordedKey* find_change(const Generation& generation, std::string_view key,
-                                               SequenceNumber RecordedKey::* change) const {
-    const auto found = generation.get_keys().find(Generation::SearchKey(key));
-    return found != generation.get_keys().end() && found->recorded->*change > snapshot_
-               ? found->recorded
-               : nullptr;
-  }
-
-  [[nodiscard]] const RecordedKey* find_key_conflict(std::string_view key,
-                                                     SequenceNumber RecordedKey::* change) const {
-    if (!filter_.may_be_written_after(key, snapshot_)) {
+  const RecordedKey* find_key_conflict(std::string_view key, SequenceNumber RecordedKey::* change) {
+    if (unwritten_range_.contains(key) || filter_.get_upper_bound(key) <= snapshot_) {
       return nullptr;
     }
-    const Generation::FilterProbe probe(key);
-    return search_generations([&](const Generation& generation) {
-      return generation.may_contain_key(probe) ? find_change(generation, key, change) : nullptr;
+    const Generation::SearchKey search_key(key);
+    std::string_view next_key = key_space_end;
+    const RecordedKey* conflict = search_generations([&](const Generation::KeySet& keys) {
+      const auto found = keys.lower_bound(search_key);
+      if (found == keys.end()) {
+        return static_cast<RecordedKey*>(nullptr);
+      }
+      next_key = std::min(next_key, found->get_key());
+      return found->get_key() == key && found->recorded->*change > snapshot_ ? found->recorded
+                                                                             : nullptr;
     });
+    unwritten_range_ = {key, next_key};
+    return conflict;
   }
 
   // Only the one generation that spans the snapshot can hold keys in `range` that do not conflict.
   [[nodiscard]] const RecordedKey* find_range_conflict(KeyRange range) const {
     const Generation::SearchKey begin(range.begin);
-    return search_generations([&](const Generation& generation) -> const RecordedKey* {
-      const Generation::KeySet& keys = generation.get_keys();
+    return search_generations([&](const Generation::KeySet& keys) -> const RecordedKey* {
       for (auto found = keys.lower_bound(begin);
            found != keys.end() && found->get_key() < range.end; ++found) {
         if (found->recorded->last_write > snapshot_) {
@@ -180,7 +135,7 @@ class IndexedHistory final : public CommitHistory {
     for (auto generation = generations_.rbegin();
          generation != generations_.rend() && generation->get_last_sequence_number() > snapshot_;
          ++generation) {
-      if (const RecordedKey* conflict = search(*generation)) {
+      if (const RecordedKey* conflict = search(generation->get_keys())) {
         return conflict;
       }
     }
@@ -191,6 +146,8 @@ class IndexedHistory final : public CommitHistory {
   const std::deque<SpanCommit>& span_commits_;
   const LastWriteFilter& filter_;
   SequenceNumber snapshot_;
+  // Learned from the last search. It lets the consecutive keys of a bulk load skip theirs.
+  KeyRange unwritten_range_{.end = {}};
 };
 
 // Such a commit would evict its own first keys, so recording the others would only take time.
@@ -235,7 +192,7 @@ struct ConflictIndex::State {
 
   void begin_generation() {
     sealed_memory_usage += generations.back().get_memory_usage();
-    generations.emplace_back(generation_size);
+    generations.emplace_back();
     while (generations.size() > 1 &&
            sealed_memory_usage + span_memory_usage + generation_size + filter.get_memory_usage() >
                memory_limit) {
@@ -248,15 +205,15 @@ struct ConflictIndex::State {
 
 ConflictIndex::ConflictIndex(SequenceNumber horizon, std::size_t memory_limit)
     : state_(new State{.horizon = horizon, .memory_limit = memory_limit}) {
-  state_->generations.emplace_back(state_->generation_size);
+  state_->generations.emplace_back();
 }
 
 ConflictIndex::ConflictIndex(ConflictIndex&&) noexcept = default;
 ConflictIndex& ConflictIndex::operator=(ConflictIndex&&) noexcept = default;
 ConflictIndex::~ConflictIndex() = default;
 
-Verdict ConflictIndex::certify_write_set(std::string_view read_set, std::string_view mutations,
-                                         WallTime timestamp) const {
+Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutations,
+                               WallTime timestamp) const {
   Decoder reads(read_set);
   const ReadSetHeader header = decode_read_set_header(reads);
   if (timestamp >= header.earliest_expiry) {
@@ -271,22 +228,19 @@ Verdict ConflictIndex::certify_write_set(std::string_view read_set, std::string_
   if (std::optional<Verdict> verdict = history.find_first_conflict(reads.get_remaining())) {
     return *std::move(verdict);
   }
-  std::vector<std::string_view> bulk_keys;
   for (const Mutation& mutation : MutationReader(mutations)) {
     validate_mutation(mutation);
     if (mutation.kind == MutationKind::discard_range) {
       continue;
     }
-    if (mutations.size() >= min_bulk_mutations_size) {
-      bulk_keys.push_back(mutation.key);
-    } else if (std::optional<Verdict> verdict = history.find_conflict({.key = mutation.key})) {
+    if (std::optional<Verdict> verdict = history.find_conflict({.key = mutation.key})) {
       return *std::move(verdict);
     }
   }
-  return bulk_keys.empty() ? Verdict() : history.find_bulk_conflict(bulk_keys).value_or(Verdict());
+  return {};
 }
 
-void ConflictIndex::record_mutations(std::string_view mutations, SequenceNumber sequence_number) {
+void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_number) {
   const SequenceNumber last_sequence_number =
       std::max(state_->horizon, state_->generations.back().get_last_sequence_number());
   QUORATE_ASSERT(sequence_number > last_sequence_number,
@@ -303,8 +257,8 @@ void ConflictIndex::record_mutations(std::string_view mutations, SequenceNumber 
     if (state_->generations.back().get_memory_usage() > state_->generation_size) {
       state_->begin_generation();
     }
-    state_->generations.back().record_mutation(mutation, sequence_number);
-    state_->filter.record_write(mutation.key, sequence_number);
+    state_->generations.back().record(mutation, sequence_number);
+    state_->filter.record(mutation.key, sequence_number);
   }
 }
 

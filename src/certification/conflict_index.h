@@ -25,13 +25,13 @@ class ConflictIndex {
   ~ConflictIndex();
 
   // Decides on the two parts of a WriteSet that would be ordered next, in a batch stamped with
-  // `timestamp`. Throws DecodeError on malformed input; after a `commit` verdict,
-  // record_mutations() and storage accept `mutations`.
-  [[nodiscard]] Verdict certify_write_set(std::string_view read_set, std::string_view mutations,
-                                          WallTime timestamp) const;
+  // `timestamp`. Throws DecodeError on malformed input; after a `commit` verdict, record() and
+  // storage accept `mutations`.
+  [[nodiscard]] Verdict certify(std::string_view read_set, std::string_view mutations,
+                                WallTime timestamp) const;
   // Copies the keys. Precondition: sequence_number exceeds every earlier one and the horizon.
-  void record_mutations(std::string_view mutations, SequenceNumber sequence_number);
-  // As record_mutations(), for a commit of which only spans that contain its keys are
+  void record(std::string_view mutations, SequenceNumber sequence_number);
+  // As record(), for a commit of which only spans that contain its keys are
   // known. An earlier snapshot is too old for a write-set that reads or writes within them.
   void record_spans(KeyIntervalSet spans, SequenceNumber sequence_number);
 

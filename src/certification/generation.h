@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory_resource>
 #include <string_view>
-#include <vector>
 
 #include <absl/container/btree_set.h>
 
@@ -55,36 +54,20 @@ class Generation {
   };
   using KeySet = absl::btree_set<Slot, KeyOrder>;
 
-  // A key's word and bits in the Bloom filters of all generations.
-  struct FilterProbe {
-    explicit FilterProbe(std::string_view key);
-
-    std::uint32_t hash = 0;
-    std::uint64_t mask = 0;
-  };
-
-  // `expected_size` is the memory usage at which the next generation begins.
-  explicit Generation(std::size_t expected_size);
-
   [[nodiscard]] static std::size_t get_memory_usage_of(std::string_view key);
 
-  void record_mutation(const Mutation& mutation, SequenceNumber sequence_number);
+  void record(const Mutation& mutation, SequenceNumber sequence_number);
 
-  [[nodiscard]] bool may_contain_key(FilterProbe probe) const {
-    return (filter_words_[probe.hash & (filter_words_.size() - 1)] & probe.mask) == probe.mask;
-  }
   [[nodiscard]] const KeySet& get_keys() const { return keys_; }
   [[nodiscard]] SequenceNumber get_last_sequence_number() const { return last_sequence_number_; }
   [[nodiscard]] std::size_t get_memory_usage() const { return memory_usage_; }
 
  private:
   std::pmr::monotonic_buffer_resource arena_{4096};
-  // Its size is a power of two.
-  std::vector<std::uint64_t> filter_words_;
   KeySet keys_;
   KeySet::iterator last_recorded_ = keys_.end();
   SequenceNumber last_sequence_number_;
-  std::size_t memory_usage_ = filter_words_.size() * sizeof(std::uint64_t);
+  std::size_t memory_usage_ = 0;
 };
 
 }  // namespace quorate

@@ -103,7 +103,7 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   const BackupDescription& description = backup.get_description();
   // What remains of a damaged archive is a valid prefix, and the rest is fetched again.
   if (log.get_base_position() != description.manifest.state.position) {
-    require_ok(log.reset_to_position(description.manifest.state.position));
+    require_ok(log.reset(description.manifest.state.position));
   }
   require_ok(log.write_metadata(encode(description.cluster_id)));
 
@@ -118,8 +118,8 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   do {
     const std::vector<Batch> batches = fetcher.fetch_batches(last + 1);
     if (!batches.empty()) {
-      require_ok(log.append_batches(batches));
-      require_ok(log.sync_batches());
+      require_ok(log.append(batches));
+      require_ok(log.sync());
       last = batches.back().get_last_position().sequence_number;
     }
     // A short answer means that the archive is current; a pause lets the next one be large.

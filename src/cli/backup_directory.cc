@@ -60,7 +60,7 @@ void BackupDirectory::create_backup(
   const auto log_files = require_value(open_posix_file_system(path / "log"));
   const auto log = require_value(Log::open(*log_files));
   require_ok(log->write_metadata(encode(description.cluster_id)));
-  require_ok(log->reset_to_position(description.manifest.state.position));
+  require_ok(log->reset(description.manifest.state.position));
 
   const std::string body = encode(description, checksum.get_value());
   write_file_atomically(*files, manifest_name,

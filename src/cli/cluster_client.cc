@@ -60,15 +60,14 @@ absl::StatusOr<std::string> ClusterClient::exchange_bytes(const std::string& nod
                               fmt::format("node {}: {}", node_name, get_message(status)));
   };
   if (!connection) {
-    auto connected =
-        AdminClient::connect_to_node(*credentials_, node_name, address, connect_timeout);
+    auto connected = AdminClient::connect(*credentials_, node_name, address, connect_timeout);
     if (!connected.ok()) {
       return name_node(connected.status());
     }
     connection = *std::move(connected);
   }
   absl::StatusOr<std::string> response =
-      connection->send_request(encode(admin_protocol_version, request), timeout);
+      connection->call(encode(admin_protocol_version, request), timeout);
   if (!response.ok()) {
     connection.reset();
     return name_node(response.status());

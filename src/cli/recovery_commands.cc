@@ -47,7 +47,7 @@ void read_archive(const Log& log, SequenceNumber position, SequenceNumber last,
                   absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) {
   for (bool continues = true; continues && position < last;) {
     std::vector<Batch> batches =
-        parse_batches(require_value(log.read_batches(position + 1, replay_byte_count)));
+        parse_batches(require_value(log.read(position + 1, replay_byte_count)));
     position = batches.back().get_last_position().sequence_number;
     continues = handle_batches(batches);
   }
@@ -93,7 +93,7 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
   const ClusterId cluster_id{generate_random_id()};
   require_ok(seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(),
                           storage, mutations));
-  require_ok(storage.flush_commits());
+  require_ok(storage.flush());
   data_directory.clear_flag(DirectoryFlag::diverged);
   data_directory.clear_flag(DirectoryFlag::recovery_incomplete);
   fmt::print(
@@ -137,11 +137,11 @@ void restore_backup(const Configuration& configuration, const std::string& node_
   Storage& storage = data_directory.get_storage();
 
   const CheckpointManifest& manifest = backup.get_description().manifest;
-  require_ok(storage.begin_incoming_checkpoint(manifest).status());
+  require_ok(storage.begin_staging(manifest).status());
   backup.read_checkpoint([&](std::uint64_t offset, std::string_view chunk) {
-    require_ok(storage.store_checkpoint_chunk(offset, chunk));
+    require_ok(storage.stage_chunk(offset, chunk));
   });
-  require_ok(storage.install_incoming_checkpoint());
+  require_ok(storage.install_staged_checkpoint());
   read_archive(backup.get_log(), manifest.state.position.sequence_number, limit.sequence_number,
                [&](std::vector<Batch>& batches) {
                  const auto end = std::ranges::find_if(

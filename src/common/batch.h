@@ -57,7 +57,7 @@ class Batch {
   SharedBytes bytes_;
 };
 
-// Both take concatenated batches, as Log::read_batches() returns them, keep those through
+// Both take concatenated batches, as Log::read() returns them, keep those through
 // last_sequence_number, and share the buffer. They throw DecodeError.
 std::vector<Batch> parse_batches(SharedBytes bytes,
                                  SequenceNumber last_sequence_number = {~std::uint64_t{0}});

@@ -6,7 +6,6 @@
 //
 //   void serialize(auto& archive) { archive(first_field, second_field); }
 
-#include <array>
 #include <bit>
 #include <chrono>
 #include <concepts>
@@ -45,11 +44,10 @@ class Encoder {
   static bool has_trailing_fields(bool is_present) { return is_present; }
 
   void write_varint(std::uint64_t value) {
-    if (value < 0x80 && output_.size() < output_.capacity()) [[likely]] {
-      output_.push_back(static_cast<char>(value));
-    } else {
-      write_long_varint(value);
+    for (; value >= 0x80; value >>= 7U) {
+      output_.push_back(static_cast<char>(value | 0x80U));
     }
+    output_.push_back(static_cast<char>(value));
   }
   void write_fixed(std::integral auto value) {
     output_.append(reinterpret_cast<const char*>(&value), sizeof(value));
@@ -57,16 +55,6 @@ class Encoder {
   void write_raw(std::string_view bytes) { output_.append(bytes); }
 
  private:
-  // Not inlined, so that write_varint() is.
-  [[gnu::noinline]] void write_long_varint(std::uint64_t value) {
-    std::array<char, 10> bytes{};
-    std::size_t size = 0;
-    for (; value >= 0x80; value >>= 7U) {
-      bytes[size++] = static_cast<char>(value | 0x80U);
-    }
-    bytes[size++] = static_cast<char>(value);
-    output_.append(bytes.data(), size);
-  }
   void write(std::unsigned_integral auto value) { write_varint(value); }
   void write(std::signed_integral auto value) {
     const auto wide = static_cast<std::int64_t>(value);
@@ -139,8 +127,15 @@ class Decoder {
   [[nodiscard]] bool has_trailing_fields(bool /*is_present*/) const { return !is_at_end(); }
 
   std::uint64_t read_varint() {
-    const auto first_byte = read_fixed<std::uint8_t>();
-    return first_byte < 0x80 ? first_byte : read_long_varint(first_byte);
+    std::uint64_t value = 0;
+    for (unsigned shift = 0; shift < 64; shift += 7) {
+      const auto byte = read_fixed<std::uint8_t>();
+      value |= std::uint64_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) {
+        return value;
+      }
+    }
+    throw DecodeError("varint is longer than 10 bytes");
   }
   template <std::integral T>
   T read_fixed() {
@@ -163,18 +158,6 @@ class Decoder {
   }
 
  private:
-  // Not inlined, so that read_varint() is.
-  [[gnu::noinline]] std::uint64_t read_long_varint(std::uint8_t first_byte) {
-    std::uint64_t value = first_byte & 0x7FU;
-    for (unsigned shift = 7; shift < 64; shift += 7) {
-      const auto byte = read_fixed<std::uint8_t>();
-      value |= std::uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80) {
-        return value;
-      }
-    }
-    throw DecodeError("varint is longer than 10 bytes");
-  }
   void require_remaining(std::size_t byte_count) const {
     if (byte_count > remaining_.size()) [[unlikely]] {
       throw_truncated(byte_count);
@@ -192,13 +175,10 @@ class Decoder {
   template <typename T>
   static T narrow_integer(auto wide) {
     const auto narrow = static_cast<T>(wide);
-    if (static_cast<decltype(wide)>(narrow) != wide) [[unlikely]] {
-      throw_out_of_range(wide);
+    if (static_cast<decltype(wide)>(narrow) != wide) {
+      throw DecodeError(fmt::format("integer {} is out of range", wide));
     }
     return narrow;
-  }
-  [[noreturn, gnu::noinline]] static void throw_out_of_range(auto value) {
-    throw DecodeError(fmt::format("integer {} is out of range", value));
   }
 
   template <std::unsigned_integral T>

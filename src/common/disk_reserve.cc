@@ -1,8 +1,11 @@
 #include "common/disk_reserve.h"
 
 #include <algorithm>
+#include <optional>
 
 #include <sys/statvfs.h>
+
+#include "common/removal_spill_scope.h"
 
 namespace quorate {
 namespace {
@@ -11,6 +14,9 @@ constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
 
 // From this size of the disk on, the limits up to pinned_log_limit are 256, 384, 768 and 1024 MiB.
 constexpr std::uint64_t large_disk_size = 3072 * mebibyte;
+
+// Set within a RemovalSpillScope.
+thread_local std::optional<std::uint64_t> removal_pending_byte_count;
 
 }  // namespace
 
@@ -22,8 +28,15 @@ DiskReserve::DiskReserve(std::uint64_t total_bytes)
       temporary_data_limit(pinned_log_limit + std::min(total_bytes / 40, 1536 * mebibyte)),
       log_retention_limit(temporary_data_limit + 2 * log_write_limit) {}
 
-bool has_space_for_temporary_data(int descriptor, std::uint64_t byte_count,
-                                  std::optional<std::uint64_t> removal_pending_byte_count) {
+RemovalSpillScope::RemovalSpillScope(std::uint64_t pending_byte_count) {
+  removal_pending_byte_count = pending_byte_count;
+}
+
+RemovalSpillScope::~RemovalSpillScope() {
+  removal_pending_byte_count.reset();
+}
+
+bool has_room_for_temporary_data(int descriptor, std::uint64_t byte_count) {
   struct statvfs usage{};
   if (fstatvfs(descriptor, &usage) != 0) {
     // The write that follows reports an error of the disk.

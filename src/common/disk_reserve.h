@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 namespace quorate {
 
@@ -10,8 +9,8 @@ struct DiskSpace {
   std::uint64_t free_bytes = 0;
 };
 
-// The free bytes at which each user of a node's disk is refused, in ascending order. See
-// docs/disk-space.md.
+// The free bytes at which each user of a node's disk gives way, in ascending order. See
+// "Disk space" in docs/operations.md.
 struct DiskReserve {
   explicit DiskReserve(std::uint64_t total_bytes);
 
@@ -23,17 +22,13 @@ struct DiskReserve {
   std::uint64_t new_data_limit;
   // The log that joiners and archivers have pinned is evicted.
   std::uint64_t pinned_log_limit;
-  // Temporary files cannot grow. This leaves space for the storage's unflushed data too.
+  // Temporary files cannot grow. This leaves room for the storage's unflushed data too.
   std::uint64_t temporary_data_limit;
   // The log is evicted before it reaches its retention size, and bulk writes slow down.
   std::uint64_t log_retention_limit;
 };
 
 // False if `byte_count` further bytes on the disk of `descriptor` would cross temporary_data_limit.
-// A transaction that adds no rows passes the bytes that the log and the storage have yet to write.
-// It may then use the free space down to transfer_limit plus those.
-[[nodiscard]] bool has_space_for_temporary_data(
-    int descriptor, std::uint64_t byte_count,
-    std::optional<std::uint64_t> removal_pending_byte_count = std::nullopt);
+[[nodiscard]] bool has_room_for_temporary_data(int descriptor, std::uint64_t byte_count);
 
 }  // namespace quorate

@@ -44,7 +44,7 @@ void DiskQueue::store_peer_record(NodeId node, const PeerRecord& record) {
 }
 
 void DiskQueue::append_batch(const Batch& batch) {
-  log_.append_batch(batch);
+  log_.append(batch);
   pending_write_.batches.push_back(batch);
   unwritten_byte_count_ += batch.get_bytes().size();
 }
@@ -67,7 +67,7 @@ void DiskQueue::truncate_after(SequenceNumber sequence_number) {
 }
 
 void DiskQueue::reset_log(LogPosition position, View view) {
-  log_.reset_to_position(position, std::move(view));
+  log_.reset(position, std::move(view));
   for (const Batch& batch : pending_write_.batches) {
     unwritten_byte_count_ -= batch.get_bytes().size();
   }

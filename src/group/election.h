@@ -55,7 +55,6 @@ class Election {
   [[nodiscard]] bool is_electorate_complete(bool is_unanimous,
                                             NodeTable::StatusPredicate predicate) const;
   [[nodiscard]] bool has_better_candidate() const;
-  [[nodiscard]] bool has_peer_promised_later_epoch() const;
   [[nodiscard]] View make_elected_view(bool is_unanimous);
 
   GroupContext& context_;

@@ -191,12 +191,8 @@ SequenceNumber GroupMember::compute_stable_upper_bound() const {
                                : get_peers().at(sequencer_).get_status().last_position;
   const auto get_upper_bound = [&](const ViewNode& node) {
     const auto observation = context_.nodes.observe_node(node.id);
-    if (!observation || !node.is_voter || observation->status->incarnation != node.incarnation) {
-      return last_ordered_position.sequence_number;
-    }
-    // After a promise or a restart, a node no longer reports what it has acknowledged.
-    return std::max(observation->acknowledged_position.sequence_number,
-                    observation->status->durable_sequence_number);
+    return (observation ? observation->acknowledged_position : last_ordered_position)
+        .sequence_number;
   };
   return std::max(get_cluster_stable_sequence_number(),
                   std::min(last_ordered_position.sequence_number,
@@ -283,14 +279,6 @@ void GroupMember::detect_rollback(const PeerRecord& own_record, NodeId sender) {
   log_.discard_acknowledgement();
 }
 
-bool GroupMember::is_in_local_site(NodeId node) const {
-  const View& view = get_log().get_latest_view();
-  const ViewNode* local_node = view.find_node(get_identity().node);
-  const ViewNode* other_node = view.find_node(node);
-  return local_node != nullptr && other_node != nullptr &&
-         local_node->descriptor.site == other_node->descriptor.site;
-}
-
 void GroupMember::handle_peer_role(NodeId sender, const Peer& peer) {
   const MemberStatus& status = peer.get_status();
   if (election_.should_promise(status)) {
@@ -339,7 +327,6 @@ void GroupMember::update_own_status() {
       .service = service_status_,
       .successor = handover_.get_successor(),
       .supported_cluster_version = latest_cluster_version,
-      .host_delay = context_.nodes.compute_host_delay(),
   };
   // Outdated reachability would make a minority serve clients.
   own_status.has_quorum =
@@ -380,8 +367,6 @@ void GroupMember::send_heartbeats() {
              .destination_record = peer.get_record(),
              .epoch_end = log_.find_epoch_end_for(peer),
              .stream_start = membership_.get_stream_start(node),
-             .is_destination_distant = has_quorum_within(
-                 peer.get_round_trip_time() - context_.options.distant_acknowledgement_interval),
              .has_extension = peer.has_sent_extension() ||
                               get_log().get_stable_view().cluster_version > ClusterVersion::v1}});
   }
@@ -437,8 +422,9 @@ void GroupMember::evaluate_candidate() {
 
 void GroupMember::evaluate_sequencer() {
   if (const std::optional<std::string_view> reason = handover_.find_resignation_reason()) {
-    // The others may be electing a successor, whom a candidacy with a longer log would depose.
-    if (handover_.get_successor() || election_.select_next_epoch() > get_promised_epoch() + 1) {
+    // The others' promises to the successor can arrive before the successor's own request. A
+    // candidacy now would depose it.
+    if (handover_.get_successor()) {
       election_.defer_candidacy();
     }
     resign_role(*reason);

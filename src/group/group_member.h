@@ -97,9 +97,6 @@ class GroupMember {
   [[nodiscard]] MonotonicTime get_last_quorum_time() const {
     return context_.last_quorum_time.value_or(MonotonicTime());
   }
-  [[nodiscard]] bool has_quorum_within(Duration round_trip_time) const {
-    return context_.nodes.has_quorum_within(context_.get_latest_view(), round_trip_time);
-  }
   [[nodiscard]] bool is_verified() const { return log_.is_verified(); }
   [[nodiscard]] bool is_disk_stalled() const {
     const GroupOptions& options = context_.options;
@@ -120,8 +117,7 @@ class GroupMember {
   [[nodiscard]] SequenceNumber get_cluster_stable_sequence_number() const {
     return log_.get_cluster_stable_sequence_number();
   }
-  // The highest entry that may be stable, if unreachable nodes and lost disks have acknowledged
-  // everything.
+  // The highest entry that may be stable, if unreachable nodes have acknowledged everything.
   [[nodiscard]] SequenceNumber compute_stable_upper_bound() const;
   [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const {
     return context_.nodes.get_peers();
@@ -129,7 +125,6 @@ class GroupMember {
   [[nodiscard]] std::string get_node_name(NodeId node) const {
     return context_.nodes.get_node_name(node);
   }
-  [[nodiscard]] bool is_in_local_site(NodeId node) const;
 
  private:
   void handle_heartbeat(NodeId sender, BootId sender_boot, const Heartbeat& heartbeat);

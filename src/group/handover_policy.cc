@@ -7,13 +7,6 @@ namespace {
 
 // A handover pauses commits for a few round trips, so a small gain in distance is not worth one.
 constexpr Duration min_handover_distance_gain = std::chrono::milliseconds(5);
-// A host is slow if its delay exceeds twice the successor's by this much.
-constexpr Duration min_host_delay_gain = std::chrono::milliseconds(3);
-// How long a host must be slow or fast for that to count.
-constexpr Duration host_observation_duration = std::chrono::seconds(3);
-// The same for a host that has been slow ever since it became the sequencer. Under overload every
-// sequencer is, and the role would move back and forth. See journal/slow-sequencer.md.
-constexpr Duration overload_observation_duration = std::chrono::minutes(5);
 // After a failed handover, the sequencer orders for this many election timeouts.
 constexpr int handover_retry_factor = 4;
 
@@ -24,9 +17,6 @@ void HandoverPolicy::reset() {
   closer_node_time_.reset();
   higher_promise_time_.reset();
   stall_time_.reset();
-  slow_host_time_.reset();
-  fast_host_time_.reset();
-  has_host_been_fast_ = false;
 }
 
 bool HandoverPolicy::has_persisted(bool condition, Duration duration,
@@ -35,19 +25,8 @@ bool HandoverPolicy::has_persisted(bool condition, Duration duration,
   return condition && context_.current_time - *start_time >= duration;
 }
 
-bool HandoverPolicy::has_failed_recently(const Peer& peer) const {
-  return peer.has_failed_after(context_.current_time - context_.options.handover_stability_period);
-}
-
-bool HandoverPolicy::is_host_too_slow(const Peer& successor) {
-  const MemberStatus& own_status = context_.nodes.get_own_status();
-  const MemberStatus& status = successor.get_status();
-  const bool is_slow = own_status.host_delay > 2 * status.host_delay + min_host_delay_gain;
-  has_host_been_fast_ |= has_persisted(!is_slow, host_observation_duration, fast_host_time_);
-  const Duration duration =
-      has_host_been_fast_ ? host_observation_duration : overload_observation_duration;
-  return has_persisted(is_slow, duration, slow_host_time_) && !has_failed_recently(successor) &&
-         status.distance < own_status.distance + min_handover_distance_gain;
+bool HandoverPolicy::was_lost_recently(const Peer& peer) const {
+  return peer.was_lost_after(context_.current_time - context_.options.handover_stability_period);
 }
 
 std::optional<std::string_view> HandoverPolicy::find_resignation_reason() {
@@ -91,7 +70,7 @@ std::optional<NodeId> HandoverPolicy::find_successor() const {
     if (peer.is_reachable() && view.has_voter(node, status.incarnation) && view.has_weight(node) &&
         status.promised_epoch == context_.get_promised_epoch() && status.service.is_synced &&
         !status.service.is_leaving && !status.is_disk_stalled) {
-      const std::tuple rank(has_failed_recently(peer), status.distance + status.host_delay, node);
+      const std::tuple rank(was_lost_recently(peer), status.distance, node);
       best_rank = std::min(best_rank.value_or(rank), rank);
     }
   }
@@ -108,13 +87,12 @@ void HandoverPolicy::update_handover() {
   if (!successor ||
       current_time < handover_deadline_ + handover_retry_factor * options.election_timeout) {
     closer_node_time_.reset();
-    slow_host_time_.reset();
     return;
   }
   const MemberStatus& own_status = context_.nodes.get_own_status();
   const Peer& peer = context_.nodes.get_peers().at(*successor);
   const bool is_closer =
-      !has_failed_recently(peer) &&
+      !was_lost_recently(peer) &&
       peer.get_status().distance + min_handover_distance_gain < own_status.distance;
   // A flapping link changes the distances without any node being lost.
   const Duration closer_duration =
@@ -132,8 +110,6 @@ void HandoverPolicy::update_handover() {
     start_handover(*successor, "it has no weight");
   } else if (has_persisted(is_closer, closer_duration, closer_node_time_)) {
     start_handover(*successor, "that node is closer to the others");
-  } else if (is_host_too_slow(peer)) {
-    start_handover(*successor, "its host delays all of its messages");
   }
 }
 

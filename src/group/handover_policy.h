@@ -33,9 +33,7 @@ class HandoverPolicy {
   // Returns true once `condition` has held without interruption for `duration`.
   [[nodiscard]] bool has_persisted(bool condition, Duration duration,
                                    std::optional<MonotonicTime>& start_time) const;
-  [[nodiscard]] bool has_failed_recently(const Peer& peer) const;
-  // True if this node's host has long been slower than that of `successor`, which is as close.
-  [[nodiscard]] bool is_host_too_slow(const Peer& successor);
+  [[nodiscard]] bool was_lost_recently(const Peer& peer) const;
 
   GroupContext& context_;
   NodeId successor_;
@@ -43,10 +41,6 @@ class HandoverPolicy {
   std::optional<MonotonicTime> closer_node_time_;
   std::optional<MonotonicTime> higher_promise_time_;
   std::optional<MonotonicTime> stall_time_;
-  std::optional<MonotonicTime> slow_host_time_;
-  std::optional<MonotonicTime> fast_host_time_;
-  // The host has been fast as the sequencer, so the role's own work does not explain a delay.
-  bool has_host_been_fast_ = false;
 };
 
 }  // namespace quorate

@@ -14,7 +14,7 @@ LogIndex::LogIndex(LogPosition base_position, std::vector<LogPosition> epoch_sta
       views_(std::move(views)),
       timestamp_(timestamp) {}
 
-void LogIndex::append_batch(const Batch& batch) {
+void LogIndex::append(const Batch& batch) {
   const BatchHeader& header = batch.get_header();
   QUORATE_ASSERT(header.first_sequence_number == last_position_.sequence_number + 1 &&
                      header.epoch >= last_position_.epoch,
@@ -39,7 +39,7 @@ void LogIndex::truncate_after(SequenceNumber sequence_number) {
   }
 }
 
-void LogIndex::reset_to_position(LogPosition base_position, View view) {
+void LogIndex::reset(LogPosition base_position, View view) {
   base_position_ = last_position_ = base_position;
   epoch_starts_.clear();
   views_.clear();

@@ -19,10 +19,10 @@ class LogIndex {
            LogPosition last_position, std::deque<View> views, WallTime timestamp);
 
   // Precondition: the batch continues the log. Throws DecodeError for a malformed view.
-  void append_batch(const Batch& batch);
+  void append(const Batch& batch);
   // Precondition: sequence_number is at least the base and every stable sequence number.
   void truncate_after(SequenceNumber sequence_number);
-  void reset_to_position(LogPosition base_position, View view);
+  void reset(LogPosition base_position, View view);
   // Ignores a position before the current base.
   void advance_base(LogPosition base_position);
   // Forgets the views that can no longer come back.

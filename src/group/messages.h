@@ -50,7 +50,7 @@ struct ServiceStatus {
   // Its storage is too slow or stalled, so it should not be the sequencer.
   bool is_lagging = false;
   bool is_leaving = false;
-  // This field is sent in the heartbeat's extension.
+  // In the heartbeat's extension.
   NodeLoad load;
 
   void serialize(auto& archive) {
@@ -94,10 +94,8 @@ struct MemberStatus {
   // Set by a sequencer that has stopped ordering so that this node can open the next epoch.
   NodeId successor;
 
-  // These fields are sent in the heartbeat's extension.
+  // In the heartbeat's extension.
   ClusterVersion supported_cluster_version = ClusterVersion::v1;
-  // What the node's host currently adds to all of its round trips.
-  Duration host_delay{0};
 
   void serialize(auto& archive) {
     archive(cluster_id, incarnation, is_restored, role, promised_epoch, durable_promised_epoch,
@@ -136,8 +134,6 @@ struct Heartbeat {
   std::optional<EpochEnd> epoch_end;
   // From a sequencer: the first entry that it sent live to the destination; zero if it sends none.
   SequenceNumber stream_start;
-  // In the extension. The sender has a nearer quorum, so it rarely waits for the destination.
-  bool is_destination_distant = false;
   // False for a destination that may run release 0.1, which cannot decode the extension's fields.
   // They then arrive with their default values.
   bool has_extension = false;
@@ -147,8 +143,7 @@ struct Heartbeat {
             stream_start);
     has_extension = archive.has_trailing_fields(has_extension);
     if (has_extension) {
-      archive(status.supported_cluster_version, status.service.load, status.host_delay,
-              is_destination_distant);
+      archive(status.supported_cluster_version, status.service.load);
     }
   }
 };

@@ -43,16 +43,6 @@ bool NodeTable::has_voter_quorum(const View& view, StatusPredicate predicate) co
   });
 }
 
-bool NodeTable::has_quorum_within(const View& view, Duration round_trip_time) const {
-  return view.is_quorum([&](const ViewNode& node) {
-    const std::optional<Observation> observation = observe_node(node.id);
-    return observation && node.is_voter && observation->status->service.is_synced &&
-           !observation->status->is_disk_stalled &&
-           (node.id == identity_.node ||
-            peers_.at(node.id).get_round_trip_time() <= round_trip_time);
-  });
-}
-
 Duration NodeTable::compute_distance(const View& view) const {
   Duration distance{0};
   for (const ViewNode& node : view.nodes) {
@@ -63,16 +53,6 @@ Duration NodeTable::compute_distance(const View& view) const {
     }
   }
   return distance;
-}
-
-Duration NodeTable::compute_host_delay() const {
-  std::optional<Duration> delay;
-  for (const auto& [node, peer] : peers_) {
-    if (peer.is_reachable()) {
-      delay = std::min(delay.value_or(Duration::max()), peer.get_queueing_delay());
-    }
-  }
-  return delay.value_or(Duration(0));
 }
 
 WallTime NodeTable::estimate_cluster_time(const View& view, WallTime own_time,

@@ -43,12 +43,8 @@ class NodeTable {
   [[nodiscard]] std::optional<Observation> observe_node(NodeId node) const;
   // True if a quorum of `view` is reachable, has its voting incarnation and satisfies `predicate`.
   [[nodiscard]] bool has_voter_quorum(const View& view, StatusPredicate predicate) const;
-  // True if the nodes within `round_trip_time` that keep up with the log are a quorum of `view`.
-  [[nodiscard]] bool has_quorum_within(const View& view, Duration round_trip_time) const;
   // The sum of the round trips to the weighted nodes of `view`.
   [[nodiscard]] Duration compute_distance(const View& view) const;
-  // The lowest queueing delay to a reachable peer. What all links share arises on this node's host.
-  [[nodiscard]] Duration compute_host_delay() const;
   // The median of a majority's clocks, so that one wrong clock cannot advance it; else zero.
   [[nodiscard]] WallTime estimate_cluster_time(const View& view, WallTime own_time,
                                                MonotonicTime current_time) const;

@@ -29,9 +29,6 @@ struct GroupOptions {
   // Another node must be closer for this long before a handover; for half of the stability period
   // once the sequencer has run for that period.
   Duration handover_delay = std::chrono::seconds(1);
-  // A peer that has a quorum this much nearer than this node gets an acknowledgement at most this
-  // often, unless this node is the sequencer.
-  Duration distant_acknowledgement_interval = std::chrono::milliseconds(5);
   // Missing batches are fetched after this long without progress.
   Duration gap_timeout = std::chrono::milliseconds(200);
   Duration peer_record_interval = std::chrono::seconds(2);

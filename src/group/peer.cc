@@ -8,9 +8,6 @@ namespace {
 // The sequencer's own queues lengthen all of its round trips for as long as an overload lasts. With
 // a window of seconds, every other node then looked closer, and the role moved back and forth.
 constexpr Duration round_trip_window = std::chrono::minutes(5);
-constexpr int queueing_delay_sample_count = 16;
-// Limits the effect of a single pause on the mean.
-constexpr Duration max_queueing_delay = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -30,7 +27,7 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
     return false;
   }
   if (boot_ && boot != boot_) {
-    failure_time_ = current_time;
+    loss_time_ = current_time;
   }
   if (boot != boot_ || heartbeat.status.incarnation != status_.incarnation) {
     acknowledgement_ = {.incarnation = heartbeat.status.incarnation};
@@ -39,7 +36,6 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   counter_ = heartbeat.counter;
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
   status_ = heartbeat.status;
-  has_nearer_quorum_ = heartbeat.is_destination_distant;
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
   handle_acknowledgement({status_.incarnation, status_.acknowledged_position});
   record_round_trip(current_time - echo.send_time - echo.hold_duration, current_time);
@@ -51,15 +47,11 @@ void Peer::update_record(Incarnation named_incarnation) {
       status_.incarnation != named_incarnation) {
     return;
   }
-  // A restarted node has forgotten how much of its log is stable, but it still holds those entries.
-  const SequenceNumber earlier_sequence_number =
-      status_.incarnation == record_.incarnation ? record_.held_sequence_number : SequenceNumber{};
   record_ = {.incarnation = status_.incarnation,
              .boot = boot_,
              .promised_epoch = status_.durable_promised_epoch,
-             .held_sequence_number = std::max(
-                 earlier_sequence_number,
-                 std::min(status_.durable_sequence_number, status_.stable_sequence_number))};
+             .held_sequence_number =
+                 std::min(status_.durable_sequence_number, status_.stable_sequence_number)};
 }
 
 void Peer::handle_acknowledgement(const Acknowledgement& acknowledgement) {
@@ -75,7 +67,7 @@ bool Peer::update_reachability(MonotonicTime cutoff_time, MonotonicTime current_
   }
   is_reachable_ = is_reachable;
   if (!is_reachable) {
-    failure_time_ = current_time;
+    loss_time_ = current_time;
   }
   return true;
 }
@@ -98,9 +90,6 @@ void Peer::record_round_trip(Duration round_trip_time, MonotonicTime current_tim
     previous_window_minimum_ = std::exchange(window_minimum_, Duration::max());
   }
   window_minimum_ = std::min(window_minimum_, std::max(round_trip_time, Duration(0)));
-  const Duration delay =
-      std::clamp(round_trip_time - get_round_trip_time(), Duration(0), max_queueing_delay);
-  queueing_delay_ += (delay - queueing_delay_) / queueing_delay_sample_count;
 }
 
 }  // namespace quorate

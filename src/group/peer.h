@@ -27,8 +27,6 @@ class Peer {
 
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool has_sent_extension() const { return has_sent_extension_; }
-  // True if the peer does not need this node's acknowledgements while its own neighbors work.
-  [[nodiscard]] bool has_nearer_quorum() const { return has_nearer_quorum_; }
   // Zero until a heartbeat is accepted.
   [[nodiscard]] BootId get_boot() const { return boot_; }
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
@@ -36,12 +34,10 @@ class Peer {
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
   // The minimum of the last 5 to 10 minutes, so queueing does not count.
   [[nodiscard]] Duration get_round_trip_time() const;
-  // The mean excess of the round trips over that minimum, over about 16 heartbeats.
-  [[nodiscard]] Duration get_queueing_delay() const { return queueing_delay_; }
   [[nodiscard]] WallTime estimate_wall_time(MonotonicTime current_time) const;
   // True if the peer became unreachable or restarted after `time`.
-  [[nodiscard]] bool has_failed_after(MonotonicTime time) const {
-    return failure_time_ && *failure_time_ > time;
+  [[nodiscard]] bool was_lost_after(MonotonicTime time) const {
+    return loss_time_ && *loss_time_ > time;
   }
 
  private:
@@ -57,17 +53,15 @@ class Peer {
   std::uint64_t counter_ = 0;
   std::optional<MonotonicTime> echoed_time_;
   MemberStatus status_;
-  bool has_nearer_quorum_ = false;
   Acknowledgement acknowledgement_;
   PeerRecord record_;
   Duration wall_time_offset_{0};
 
   bool is_reachable_ = false;
-  std::optional<MonotonicTime> failure_time_;
+  std::optional<MonotonicTime> loss_time_;
   MonotonicTime window_start_time_;
   Duration window_minimum_ = Duration::max();
   Duration previous_window_minimum_ = Duration::max();
-  Duration queueing_delay_{0};
 };
 
 }  // namespace quorate

@@ -44,7 +44,7 @@ void ReplicatedLog::handle_live_batch(const LiveBatch& live_batch) {
   if (!batch) {
     throw DecodeError("a live batch fails its checksum");
   }
-  // A later epoch's batch may arrive before the heartbeat that announces that epoch.
+  // A later epoch's batch may overtake the heartbeat that announces that epoch.
   const BatchHeader& header = batch->get_header();
   if (header.epoch < context_.get_promised_epoch() ||
       !buffered_batches_.try_emplace({header.epoch, header.first_sequence_number}, *batch).second) {
@@ -157,16 +157,9 @@ void ReplicatedLog::send_acknowledgement() {
     return;
   }
   acknowledgement_ = acknowledgement;
-  // A skipped acknowledgement is covered by a later one, or by the next heartbeat.
-  const bool includes_distant_peers = context_.current_time >= next_distant_acknowledgement_time_ ||
-                                      context_.nodes.get_own_status().role == Role::sequencer;
-  if (includes_distant_peers) {
-    next_distant_acknowledgement_time_ =
-        context_.current_time + context_.options.distant_acknowledgement_interval;
-  }
   std::vector<NodeId> destinations;
   for (const auto& [node, peer] : context_.nodes.get_peers()) {
-    if (peer.is_reachable() && (includes_distant_peers || !peer.has_nearer_quorum())) {
+    if (peer.is_reachable()) {
       destinations.push_back(node);
     }
   }

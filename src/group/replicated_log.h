@@ -66,7 +66,6 @@ class ReplicatedLog {
   // The log is a prefix of the promised epoch's log.
   bool is_verified_ = false;
   Acknowledgement acknowledgement_;
-  MonotonicTime next_distant_acknowledgement_time_;
   SequenceNumber stable_sequence_number_;
   // Survives an epoch change, because every later epoch has those entries too.
   SequenceNumber announced_stable_sequence_number_;

@@ -14,7 +14,7 @@ std::shared_ptr<const LockTicket> LockClient::acquire_lock(LockAcquisition acqui
   {
     const std::scoped_lock lock(mutex_);
     requests_[ticket->number] = {acquisition, ticket, std::move(callback)};
-    if (acquisition.policy == LockWaitPolicy::wait && acquisition.request.is_explicit()) {
+    if (acquisition.policy == LockWaitPolicy::wait) {
       table_copy_.insert_lock(acquisition.request, back_rank);
     }
   }
@@ -60,7 +60,6 @@ bool LockClient::handle_marker(std::string_view payload) {
     const std::scoped_lock lock(mutex_);
     if (report.is_complete) {
       table_copy_ = {};
-      is_copy_complete_ = is_synced_;
     }
     for (const LockEvent& event : report.events) {
       update_copy(event);
@@ -133,12 +132,6 @@ std::vector<LockAcquisition> LockClient::reconcile_requests() {
   return acquisitions;
 }
 
-void LockClient::set_synced(bool is_synced) {
-  const std::scoped_lock lock(mutex_);
-  is_synced_ = is_synced;
-  is_copy_complete_ &= is_synced;
-}
-
 void LockClient::request_listing() {
   submit_command(LockListing{}, [](bool) {});
 }
@@ -162,17 +155,6 @@ std::vector<QueuedLock> LockClient::list_locks() const {
     locks.push_back(queued);
   }
   return locks;
-}
-
-std::vector<LockRequest> LockClient::list_inheritable_locks() const {
-  const std::scoped_lock lock(mutex_);
-  std::vector<LockRequest> requests;
-  for (const auto& [id, queued] : table_copy_.get_locks()) {
-    if (is_copy_complete_ && queued.is_granted() && queued.request.kind == LockKind::statement) {
-      requests.push_back(queued.request);
-    }
-  }
-  return requests;
 }
 
 }  // namespace quorate

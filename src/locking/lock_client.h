@@ -21,7 +21,7 @@ struct LockTicket {
   std::uint64_t number = 0;
   // `granted` implies that this node has applied the commits of all earlier holders.
   std::atomic<LockState> state = LockState::submitted;
-  // The intervals that a granted LockWaitPolicy::skip_locked request has locked.
+  // For LockWaitPolicy::skip_locked, once granted.
   std::vector<KeyInterval> selected_intervals;
 };
 
@@ -50,19 +50,14 @@ class LockClient {
 
   // Call with every applied marker. Returns false if it is another module's.
   bool handle_marker(std::string_view payload);
-  // A node that is not synced may skip reports, by installing a snapshot.
-  void set_synced(bool is_synced);
   // Call when the node becomes synced: it may have missed reports, and its releases may be lost.
   void request_listing();
   // Call when the node leaves the primary component. Every request is lost.
   void abandon_locks();
 
-  // The rest describes the table as of the applied log, with this node's explicit requests on their
-  // way.
+  // The rest describes the table as of the applied log, with this node's requests on their way.
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;
   [[nodiscard]] std::vector<QueuedLock> list_locks() const;
-  // The granted requests of LockKind::statement, or none if the copy may have missed a report.
-  [[nodiscard]] std::vector<LockRequest> list_inheritable_locks() const;
 
  private:
   struct OwnRequest {
@@ -75,7 +70,7 @@ class LockClient {
   void submit_command(const LockCommand& command, absl::AnyInvocable<void(bool)> completion) const;
   void submit_acquisition(const LockAcquisition& acquisition);
 
-  // The following methods require mutex_.
+  // These require mutex_.
   void update_copy(const LockEvent& event);
   void set_state(std::uint64_t number, LockState state);
   // Returns the waiting requests that the table has lost, to be submitted again.
@@ -88,9 +83,6 @@ class LockClient {
   // By number: those that are neither final nor released.
   std::map<std::uint64_t, OwnRequest> requests_;
   LockQueues table_copy_;
-  bool is_synced_ = false;
-  // The node has been synced since a complete report.
-  bool is_copy_complete_ = false;
 };
 
 }  // namespace quorate

@@ -20,7 +20,7 @@ inline constexpr std::string_view lock_report_prefix = "lock-report/1/";
 // The rows of granted advisory locks.
 inline constexpr KeyRange stored_lock_range{"\x01l", "\x01m"};
 // The conflicting key of a commit that names a lock which it does not hold.
-inline constexpr std::string_view revoked_lock_key = stored_lock_range.begin;
+inline constexpr std::string_view lost_lock_key = stored_lock_range.begin;
 
 struct LockAcquisition {
   LockRequest request;
@@ -34,7 +34,7 @@ struct LockAcquisition {
   void serialize(auto& archive) { archive(request, policy, group_size, max_group_count, snapshot); }
 };
 
-// Releases granted locks and withdraws waiting requests.
+// Also withdraws waiting requests.
 struct LockRelease {
   std::uint64_t client = 0;
   std::vector<std::uint64_t> numbers;

@@ -10,7 +10,7 @@ namespace quorate {
 
 // PostgreSQL's table lock modes. Its four row lock modes conflict as four of these do.
 enum class LockMode : std::uint8_t {
-  // PostgreSQL lacks this mode. It is row_exclusive that also conflicts with row_share.
+  // Not PostgreSQL's. As row_exclusive, but it also conflicts with row_share.
   removal,
   access_share,
   row_share,  // FOR KEY SHARE
@@ -35,7 +35,7 @@ inline constexpr std::size_t lock_mode_count = 9;
   return kind == MutationKind::put ? LockMode::row_exclusive : LockMode::removal;
 }
 
-// The policies are in ascending order of precedence.
+// In ascending order of precedence.
 enum class LockWaitPolicy : std::uint8_t { wait, skip_locked, no_wait };
 
 }  // namespace quorate

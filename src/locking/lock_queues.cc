@@ -15,22 +15,20 @@ std::size_t get_max_encoded_size(const LockRequest& request) {
   return size;
 }
 
-// Where intervals overlap, a segment is visited in the stronger mode first.
+bool is_conflicting(const LockRequest& earlier, LockMode mode, LockId owner) {
+  return earlier.kind != LockKind::probe && do_modes_conflict(earlier.mode, mode) &&
+         earlier.get_owner() != owner;
+}
+
 void visit_segments(auto& segments, const LockRequest& request, const auto& visit) {
-  for (std::size_t index = 0; const KeyInterval& interval : request.intervals) {
-    const LockMode mode = request.get_interval_mode(index++);
+  for (const KeyInterval& interval : request.intervals) {
     for (auto segment = segments.find(interval.begin); segment->first != interval.end; ++segment) {
-      visit(segment->second, mode);
+      visit(segment->second);
     }
   }
 }
 
 }  // namespace
-
-bool LockQueues::Slot::blocks_request(LockMode later_mode, LockId later_owner) const {
-  return lock->request.kind != LockKind::probe && do_modes_conflict(mode, later_mode) &&
-         lock->request.get_owner() != later_owner;
-}
 
 const QueuedLock& LockQueues::insert_lock(LockRequest request, LockRank rank) {
   QueuedLock& lock = locks_[request.id];
@@ -82,10 +80,11 @@ void LockQueues::remove_bound(const std::string& key) {
 void LockQueues::link_lock(const QueuedLock& lock) {
   const QueuePosition position(lock.rank, lock.arrival_index);
   locks_by_owner_[{lock.request.get_owner(), position}] = &lock;
-  visit_segments(segments_, lock.request, [&](Segment& segment, LockMode mode) {
-    if (segment.queue.emplace(position, Slot{&lock, mode}).second) {
+  visit_segments(segments_, lock.request, [&](Segment& segment) {
+    if (segment.queue.emplace(position, &lock).second) {
       ++slot_count_;
-      segment.holder_counts[static_cast<std::size_t>(mode)] += lock.is_granted() ? 1 : 0;
+      segment.holder_counts[static_cast<std::size_t>(lock.request.mode)] +=
+          lock.is_granted() ? 1 : 0;
     }
   });
 }
@@ -93,10 +92,11 @@ void LockQueues::link_lock(const QueuedLock& lock) {
 void LockQueues::unlink_lock(const QueuedLock& lock) {
   const QueuePosition position(lock.rank, lock.arrival_index);
   locks_by_owner_.erase({lock.request.get_owner(), position});
-  visit_segments(segments_, lock.request, [&](Segment& segment, LockMode mode) {
+  visit_segments(segments_, lock.request, [&](Segment& segment) {
     if (segment.queue.erase(position) != 0) {
       --slot_count_;
-      segment.holder_counts[static_cast<std::size_t>(mode)] -= lock.is_granted() ? 1 : 0;
+      segment.holder_counts[static_cast<std::size_t>(lock.request.mode)] -=
+          lock.is_granted() ? 1 : 0;
     }
   });
 }
@@ -125,21 +125,12 @@ bool LockQueues::is_held_by(std::string_view key, LockId owner) const {
   if (next == segments_.begin()) {
     return false;
   }
-  for (const auto& [position, slot] : std::prev(next)->second.queue) {
-    if (!slot.lock->is_granted() || slot.lock->request.get_owner() == owner) {
-      return slot.lock->is_granted();
+  for (const auto& [position, lock] : std::prev(next)->second.queue) {
+    if (!lock->is_granted() || lock->request.get_owner() == owner) {
+      return lock->is_granted();
     }
   }
   return false;
-}
-
-KeyInterval LockQueues::widen_to_segment(KeyInterval keys) const {
-  const auto next = segments_.upper_bound(keys.begin);
-  if (next == segments_.begin() || next == segments_.end() || next->first < keys.end ||
-      std::prev(next)->second.queue.empty()) {
-    return keys;
-  }
-  return {std::prev(next)->first, next->first};
 }
 
 bool LockQueues::Segment::is_blocked(LockMode mode, LockId owner, LockRank rank) const {
@@ -152,7 +143,7 @@ bool LockQueues::Segment::is_blocked(LockMode mode, LockId owner, LockRank rank)
   }
   for (auto entry = queue.lower_bound({first_rank, 0});
        entry != queue.end() && entry->first.first < rank; ++entry) {
-    if (entry->second.blocks_request(mode, owner)) {
+    if (is_conflicting(entry->second->request, mode, owner)) {
       return true;
     }
   }
@@ -174,12 +165,9 @@ std::optional<std::string_view> LockQueues::find_blocked_key(KeyRange range, Loc
 }
 
 bool LockQueues::is_blocked(const LockRequest& request, LockRank rank) const {
-  for (std::size_t index = 0; const auto& [begin, end] : request.intervals) {
-    if (is_blocked({begin, end}, request.get_interval_mode(index++), request.get_owner(), rank)) {
-      return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(request.intervals, [&](const KeyInterval& interval) {
+    return is_blocked({interval.begin, interval.end}, request.mode, request.get_owner(), rank);
+  });
 }
 
 void LockQueues::visit_waiters(const QueuedLock& lock, bool includes_indirect,
@@ -187,20 +175,19 @@ void LockQueues::visit_waiters(const QueuedLock& lock, bool includes_indirect,
   if (lock.request.kind == LockKind::probe) {
     return;
   }
-  visit_segments(segments_, lock.request, [&](const Segment& segment, LockMode mode) {
+  visit_segments(segments_, lock.request, [&](const Segment& segment) {
     // Every later request waits for this one, if `lock` can block it at all.
     const LockRequest* exclusive_waiter = nullptr;
     for (auto entry = segment.queue.lower_bound({lock.rank + 1, 0}); entry != segment.queue.end();
          ++entry) {
-      const QueuedLock& waiter = *entry->second.lock;
-      const LockMode waiter_mode = entry->second.mode;
+      const QueuedLock& waiter = *entry->second;
       const LockRequest& request = waiter.request;
-      if (!Slot{&lock, mode}.blocks_request(waiter_mode, request.get_owner())) {
+      if (!is_conflicting(lock.request, request.mode, request.get_owner())) {
         continue;
       }
       visit(waiter);
       if (includes_indirect || waiter.rank == front_rank ||
-          waiter_mode < std::max(mode, LockMode::exclusive)) {
+          request.mode < std::max(lock.request.mode, LockMode::exclusive)) {
         continue;
       }
       // A request does not wait for its own owner, so it takes two owners to block all.

@@ -49,9 +49,6 @@ class LockQueues {
   [[nodiscard]] bool is_waiting(LockId owner) const;
   [[nodiscard]] bool is_held_by(std::string_view key, LockId owner) const;
 
-  // Returns the segment that contains `keys` if it has requests, and otherwise `keys`.
-  [[nodiscard]] KeyInterval widen_to_segment(KeyInterval keys) const;
-
   // The first key for which a request with these properties would wait. An empty `range.end`
   // selects one key.
   [[nodiscard]] std::optional<std::string_view> find_blocked_key(KeyRange range, LockMode mode,
@@ -72,16 +69,9 @@ class LockQueues {
 
  private:
   using QueuePosition = std::pair<LockRank, std::uint64_t>;
-  struct Slot {
-    const QueuedLock* lock = nullptr;
-    // The request's mode in this segment.
-    LockMode mode = LockMode::exclusive;
-
-    [[nodiscard]] bool blocks_request(LockMode later_mode, LockId later_owner) const;
-  };
   // Extends to the next one.
   struct Segment {
-    absl::btree_map<QueuePosition, Slot> queue;
+    absl::btree_map<QueuePosition, const QueuedLock*> queue;
     std::array<std::uint32_t, lock_mode_count> holder_counts{};
     // The intervals that begin or end here.
     std::uint32_t bound_count = 0;

@@ -14,15 +14,15 @@
 namespace quorate {
 
 enum class LockKind : std::uint8_t {
-  // A statement asked for it. Outlives its epoch if the next sequencer has a complete copy.
+  // A statement asked for it. Ends with its epoch.
   statement,
-  // The same, but stored in a row, so that it always outlives its epoch.
+  // The same, but stored in a row, so that it outlives its epoch.
   advisory,
-  // Protects the retry of a transaction that has lost. Expires, and is revoked in a deadlock.
+  // Protects the retry of a transaction that has lost. Expires, and gives way in a deadlock.
   retry,
-  // The turn of a write-set that has met locks repeatedly. Expires, and once granted is revocable.
+  // The turn of a write-set that has met locks repeatedly. Expires, and once granted gives way.
   write,
-  // Ends with the first holder that it waits for. It is never held, and delays no request.
+  // Ends with the first holder that it waits for. It is never held, and delays nobody.
   probe,
 };
 
@@ -36,33 +36,25 @@ struct LockId {
   void serialize(auto& archive) { archive(client, number); }
 };
 
-// All intervals of a request are granted together.
+// Its intervals are granted together.
 struct LockRequest {
   LockId id;
   std::uint64_t owner_number = 0;
   LockKind kind = LockKind::statement;
   LockMode mode = LockMode::exclusive;
   std::vector<KeyInterval> intervals;
-  // The time from the grant to the expiry, for the kinds of lock that expire.
+  // For the kinds that expire. Counted from the grant.
   Duration lifetime{0};
-  // The process identifier that pg_locks shows.
+  // For pg_locks.
   std::int32_t process_id = 0;
   // The sequencer assigns both.
   BootId boot;
   std::string node_name;
-  // Only for a retry in the share mode: this many intervals, at the front, are exclusive instead.
-  std::uint32_t exclusive_interval_count = 0;
 
-  [[nodiscard]] LockMode get_interval_mode(std::size_t index) const {
-    return index < exclusive_interval_count ? LockMode::exclusive : mode;
-  }
   [[nodiscard]] LockId get_owner() const { return {id.client, owner_number}; }
   [[nodiscard]] bool is_explicit() const { return kind <= LockKind::advisory; }
   void serialize(auto& archive) {
     archive(id, owner_number, kind, mode, intervals, lifetime, process_id, boot, node_name);
-    if (kind == LockKind::retry && mode == LockMode::share) {
-      archive(exclusive_interval_count);
-    }
   }
 };
 

@@ -23,11 +23,8 @@ constexpr Duration advisory_lag_timeout = 60s;
 
 }  // namespace
 
-LockService::LockService(const InheritedLocks& inherited) {
-  for (const LockRequest& request : inherited.statement_locks) {
-    table_.acquire_lock(request, /*may_wait=*/false);
-  }
-  for (const auto& [key, request] : inherited.stored_locks) {
+LockService::LockService(const StoredLocks& stored_locks) {
+  for (const auto& [key, request] : stored_locks) {
     table_.acquire_lock(request, /*may_wait=*/false);
     stored_keys_[request.id] = key;
     inherited_stored_keys_.insert(key);
@@ -114,12 +111,6 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
     table_.refuse_lock(request.id, LockState::unavailable);
     return;
   }
-  // New bounds would copy the queue of a range once for each blocked writer within it.
-  if (request.kind == LockKind::probe || request.kind == LockKind::write) {
-    for (KeyInterval& interval : request.intervals) {
-      interval = queues.widen_to_segment(std::move(interval));
-    }
-  }
   const auto member = members_.find(boot);
   request.boot = boot;
   request.node_name = member == members_.end() ? "" : member->second;
@@ -139,7 +130,7 @@ void LockService::select_free_candidates(LockAcquisition& acquisition,
     }
     std::string read_set = begin_read_set({acquisition.snapshot});
     append_read(read_set, {.key = key.begin});
-    return conflict_index.certify_write_set(read_set, {}, {}).kind != VerdictKind::conflict;
+    return conflict_index.certify(read_set, {}, {}).kind != VerdictKind::conflict;
   };
   const std::vector<KeyInterval> candidates = std::exchange(request.intervals, {});
   std::uint32_t group_count = 0;
@@ -166,7 +157,7 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view mutat
   for (const std::uint64_t number : claim.required_numbers) {
     const QueuedLock* lock = queues.find_lock({claim.owner.client, number});
     if (lock == nullptr) {
-      return {VerdictKind::conflict, std::string(revoked_lock_key)};
+      return {VerdictKind::conflict, std::string(lost_lock_key)};
     }
     if (!lock->is_granted()) {
       return {.kind = VerdictKind::locked};
@@ -196,7 +187,7 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
                                    std::string_view mutations, const KeyIntervalSet& spans,
                                    WallTime timestamp) {
   const LockClaim claim = detach_lock_claim(read_set);
-  Verdict verdict = conflict_index.certify_write_set(read_set, mutations, timestamp);
+  Verdict verdict = conflict_index.certify(read_set, mutations, timestamp);
   if (verdict.kind == VerdictKind::commit) {
     verdict = check_commit(claim, mutations, spans);
   }

@@ -8,7 +8,6 @@
 #include <string>
 #include <string_view>
 #include <utility>
-#include <vector>
 
 #include "certification/conflict_index.h"
 #include "locking/lock_messages.h"
@@ -21,12 +20,6 @@ inline constexpr std::size_t max_lock_table_size = std::size_t{8} << 20U;
 
 // The rows in stored_lock_range.
 using StoredLocks = std::map<std::string, LockRequest>;
-// The locks that are granted at the opening entry of an epoch.
-struct InheritedLocks {
-  StoredLocks stored_locks;
-  // See LockClient::list_inheritable_locks().
-  std::vector<LockRequest> statement_locks;
-};
 // The node name of each member of the view.
 using MemberNames = std::map<BootId, std::string>;
 
@@ -43,8 +36,8 @@ struct LockEffects {
 // thread-safe.
 class LockService {
  public:
-  // The first report is complete.
-  explicit LockService(const InheritedLocks& inherited);
+  // `stored_locks` includes the changes of all earlier epochs. The first report is complete.
+  explicit LockService(const StoredLocks& stored_locks);
 
   // Precondition: current_time never decreases.
   void advance_clock(MonotonicTime current_time);
@@ -54,8 +47,8 @@ class LockService {
   // Throws DecodeError, without an effect.
   void execute_command(std::string_view payload, BootId boot, const ConflictIndex& conflict_index);
 
-  // As ConflictIndex::certify_write_set(), for a read-set that may have a claim, and also holds the
-  // written keys against the table. A staged write-set has spans and no mutations. After a `commit`
+  // As ConflictIndex::certify(), for a read-set that may have a claim, and also holds the written
+  // keys against the table. A staged write-set has spans and no mutations. After a `commit`
   // verdict, order the commit and then the effects.
   [[nodiscard]] Verdict decide_commit(const ConflictIndex& conflict_index,
                                       std::string_view read_set, std::string_view mutations,

@@ -71,7 +71,7 @@ void LockTable::grant_lock(const QueuedLock& lock) {
   events_.push_back({lock.request.id, LockState::granted});
 }
 
-// Searches backwards, for those who wait for `owner`: behind a new request there is usually none,
+// Searches backwards, for those who wait for `owner`: behind a new request there is usually nobody,
 // however long the queue in front of it is.
 std::vector<LockTable::WaitEdge> LockTable::find_cycle(LockId owner) const {
   if (!queues_.is_waiting(owner)) {
@@ -111,9 +111,9 @@ void LockTable::break_cycle(const std::vector<WaitEdge>& cycle) {
   const QueuedLock* latest_implicit = nullptr;
   for (const auto& [waiter, blocker] : cycle) {
     for (const QueuedLock* lock : {waiter, blocker}) {
-      const bool is_preemptible =
+      const bool gives_way =
           lock->is_granted() ? !lock->request.is_explicit() : lock->request.kind == LockKind::retry;
-      if (is_preemptible &&
+      if (gives_way &&
           (latest_implicit == nullptr || lock->arrival_index > latest_implicit->arrival_index)) {
         latest_implicit = lock;
       }

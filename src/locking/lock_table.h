@@ -44,7 +44,7 @@ class LockTable {
 
   LockQueues queues_;
   std::vector<LockEvent> events_;
-  // Both containers are empty between calls. Candidates are in queue order.
+  // Both are empty between calls. Candidates are in queue order.
   std::map<std::pair<LockRank, std::uint64_t>, LockId> grant_candidates_;
   std::set<LockId> owners_to_check_;
 };

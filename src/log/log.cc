@@ -32,7 +32,7 @@ class Log::Implementation {
   Implementation(FileSystem& file_system, const LogOptions& options)
       : file_system_(file_system), options_(options), spare_(file_system, options.segment_size) {}
 
-  absl::Status recover_segments() {
+  absl::Status recover() {
     QUORATE_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_, options_));
     manifest_ = std::move(recovered.manifest);
     recovery_ = {manifest_.condition, manifest_.description, manifest_.metadata};
@@ -41,7 +41,7 @@ class Log::Implementation {
       return absl::OkStatus();
     }
     if (!recovered.active_segment) {
-      return reset_to_position({});
+      return reset({});
     }
     for (const SegmentDescriptor& descriptor : manifest_.segments) {
       segments_.push_back({descriptor, SparseIndex(descriptor)});
@@ -77,7 +77,7 @@ class Log::Implementation {
     return sum_segment_sizes();
   }
 
-  absl::Status append_batches(std::span<const Batch> batches) {
+  absl::Status append(std::span<const Batch> batches) {
     while (!batches.empty()) {
       if (is_active_segment_full(write_offset_)) {
         QUORATE_RETURN_IF_ERROR(roll_segment());
@@ -95,7 +95,7 @@ class Log::Implementation {
     return absl::OkStatus();
   }
 
-  absl::Status sync_batches() {
+  absl::Status sync() {
     if (synced_offset_ == write_offset_) {
       return absl::OkStatus();
     }
@@ -107,16 +107,14 @@ class Log::Implementation {
   absl::Status truncate_after(SequenceNumber sequence_number) {
     const std::lock_guard manifest_lock(manifest_mutex_);
     if (sequence_number == summary_.last_position.sequence_number) {
-      return sync_batches();
+      return sync();
     }
     auto& descriptors = manifest_.segments;
-    QUORATE_ASSERT(descriptors.front().base_position.sequence_number <= sequence_number,
-                   "sequence_number={} base_position={}", sequence_number,
-                   descriptors.front().base_position);
-    // A later segment that would keep no entry is removed unread, because it may be damaged.
-    const auto first_removed = std::ranges::lower_bound(
-        std::next(descriptors.begin()), descriptors.end(), sequence_number, {},
+    const auto first_removed = std::ranges::upper_bound(
+        descriptors, sequence_number, {},
         [](const auto& descriptor) { return descriptor.base_position.sequence_number; });
+    QUORATE_ASSERT(first_removed != descriptors.begin(), "sequence_number={} base_position={}",
+                   sequence_number, descriptors.front().base_position);
     auto scanned =
         log_format::scan_segment(file_system_, std::prev(first_removed)->id, sequence_number);
     const absl::Status scan_status = scanned.ok() ? scanned->damage : scanned.status();
@@ -125,7 +123,7 @@ class Log::Implementation {
       descriptors.erase(first_removed, descriptors.end());
       manifest_.condition = LogCondition::damaged;
       manifest_.description = std::string(scan_status.message());
-      QUORATE_RETURN_IF_ERROR(manifest_store_.store_manifest(manifest_));
+      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
     }
     QUORATE_RETURN_IF_ERROR(scan_status);
     log_format::RecoveredSegment& segment = *scanned;
@@ -137,7 +135,7 @@ class Log::Implementation {
     const std::vector<SegmentDescriptor> removed(first_removed, descriptors.end());
     if (!removed.empty()) {
       descriptors.erase(first_removed, descriptors.end());
-      QUORATE_RETURN_IF_ERROR(manifest_store_.store_manifest(manifest_));
+      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
       QUORATE_RETURN_IF_ERROR(remove_segment_files(removed));
     }
     QUORATE_RETURN_IF_ERROR(remove_segment_tail(segment));
@@ -147,7 +145,7 @@ class Log::Implementation {
     return absl::OkStatus();
   }
 
-  absl::Status reset_to_position(LogPosition base_position) {
+  absl::Status reset(LogPosition base_position) {
     const std::lock_guard manifest_lock(manifest_mutex_);
     const RewriteGuard rewrite_guard(*this);
     const SegmentHeader header{.id = manifest_.next_segment_id, .summary = {base_position}};
@@ -166,8 +164,7 @@ class Log::Implementation {
     std::unique_lock lock(state_mutex_);
     for (const Segment& segment : segments_) {
       std::string name = format_segment_name(segment.descriptor.id);
-      if (last_kept && (&segment == &segments_.front() ||
-                        segment.descriptor.base_position.sequence_number < *last_kept)) {
+      if (last_kept && segment.descriptor.base_position.sequence_number <= *last_kept) {
         repair.shortened_file_name = std::move(name);
       } else {
         repair.removed_file_names.push_back(std::move(name));
@@ -184,7 +181,7 @@ class Log::Implementation {
     manifest_.metadata = metadata;
     manifest_.condition = LogCondition::intact;
     manifest_.description.clear();
-    return manifest_store_.store_manifest(manifest_);
+    return manifest_store_.store(manifest_);
   }
 
   void write_metadata_later(std::string metadata) {
@@ -194,8 +191,7 @@ class Log::Implementation {
 
   void enable_recycling(std::uint64_t random_seed) { checksum_mask_seed_ = random_seed; }
 
-  absl::StatusOr<SharedBytes> read_batches(SequenceNumber first_sequence_number,
-                                           std::size_t max_bytes) {
+  absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number, std::size_t max_bytes) {
     std::unique_lock lock(state_mutex_);
     const std::uint64_t rewrite_count = rewrite_count_;
     QUORATE_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
@@ -206,7 +202,7 @@ class Log::Implementation {
         segment.descriptor.id + cached_segment_count > segments_.back().descriptor.id;
     lock.unlock();
 
-    auto bytes = read_from_cursor(cursor, first_sequence_number, max_bytes, is_cached);
+    auto bytes = read_batches(cursor, first_sequence_number, max_bytes, is_cached);
 
     lock.lock();
     if (!bytes.ok() || rewrite_count != rewrite_count_) {
@@ -224,7 +220,7 @@ class Log::Implementation {
     return bytes;
   }
 
-  absl::Status evict_segments(std::uint64_t retention_bytes, SequenceNumber first_required) {
+  absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required) {
     QUORATE_DECLARE_OR_RETURN(evicted, unlist_old_segments(retention_bytes, first_required));
     QUORATE_RETURN_IF_ERROR(remove_segment_files_gradually(evicted));
     std::unique_lock lock(state_mutex_);
@@ -263,7 +259,7 @@ class Log::Implementation {
     std::vector<SparseIndex::Entry> index_entries;
 
     // Returns false if `batch` is not the expected one.
-    bool advance_past_batch(const std::optional<Batch>& batch) {
+    bool advance(const std::optional<Batch>& batch) {
       if (!batch || batch->get_header().first_sequence_number != next_batch.sequence_number) {
         return false;
       }
@@ -318,7 +314,7 @@ class Log::Implementation {
   }
 
   absl::Status roll_segment() {
-    QUORATE_RETURN_IF_ERROR(sync_batches());
+    QUORATE_RETURN_IF_ERROR(sync());
     const std::lock_guard manifest_lock(manifest_mutex_);
     SegmentDescriptor& closed = manifest_.segments.back();
     closed.end_offset = write_offset_;
@@ -344,7 +340,7 @@ class Log::Implementation {
     QUORATE_RETURN_IF_ERROR(file->sync());
     manifest_.next_segment_id = header.id + 1;
     manifest_.segments.push_back(descriptor);
-    QUORATE_RETURN_IF_ERROR(manifest_store_.store_manifest(manifest_));
+    QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
     std::move(block_manifest).Cancel();
     return log_format::RecoveredSegment{file, descriptor, SparseIndex(descriptor), header.summary,
                                         header.checksum_mask};
@@ -420,7 +416,7 @@ class Log::Implementation {
       manifest_.metadata = metadata.value_or(manifest_.metadata);
       manifest_.segments.erase(manifest_.segments.begin(),
                                manifest_.segments.begin() + std::ssize(evicted));
-      QUORATE_RETURN_IF_ERROR(manifest_store_.store_manifest(manifest_));
+      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
     }
     return evicted;
   }
@@ -475,9 +471,8 @@ class Log::Implementation {
     return absl::OkStatus();
   }
 
-  absl::StatusOr<SharedBytes> read_from_cursor(ReadCursor& cursor,
-                                               SequenceNumber first_sequence_number,
-                                               std::size_t max_bytes, bool is_cached) const {
+  absl::StatusOr<SharedBytes> read_batches(ReadCursor& cursor, SequenceNumber first_sequence_number,
+                                           std::size_t max_bytes, bool is_cached) const {
     const std::string name = format_segment_name(cursor.segment.id);
     const auto make_corruption_error = [&] {
       return absl::DataLossError(fmt::format(
@@ -493,7 +488,7 @@ class Log::Implementation {
                               SparseIndex::stride);
     while (cursor.next_batch.sequence_number < first_sequence_number) {
       QUORATE_DECLARE_OR_RETURN(batch, seek_scanner.read_next_batch());
-      if (!cursor.advance_past_batch(batch)) {
+      if (!cursor.advance(batch)) {
         return make_corruption_error();
       }
     }
@@ -505,11 +500,11 @@ class Log::Implementation {
     const std::uint64_t start_offset = cursor.next_batch.offset;
     BatchScanner scanner(*file, header.checksum_mask, start_offset, end_offset, max_bytes);
     QUORATE_DECLARE_OR_RETURN(first_batch, scanner.read_next_batch());
-    if (!cursor.advance_past_batch(first_batch)) {
+    if (!cursor.advance(first_batch)) {
       return make_corruption_error();
     }
     // The result ends before a later batch that is corrupt; the next read reports it.
-    while (cursor.advance_past_batch(scanner.take_buffered_batch())) {
+    while (cursor.advance(scanner.take_buffered_batch())) {
     }
     if (!is_cached) {
       // The last bytes read stay cached until the segment ends: the next read seeks through them.
@@ -558,7 +553,7 @@ class Log::Implementation {
 
 absl::StatusOr<std::unique_ptr<Log>> Log::open(FileSystem& file_system, const LogOptions& options) {
   auto implementation = std::make_unique<Implementation>(file_system, options);
-  QUORATE_RETURN_IF_ERROR(implementation->recover_segments());
+  QUORATE_RETURN_IF_ERROR(implementation->recover());
   return std::unique_ptr<Log>(new Log(std::move(implementation)));
 }
 
@@ -587,13 +582,12 @@ absl::StatusOr<DiskSpace> Log::get_disk_space() const {
   return implementation_->get_file_system().get_disk_space();
 }
 
-absl::Status Log::append_batches(std::span<const Batch> batches) {
-  return implementation_->run_writer_operation(
-      [&] { return implementation_->append_batches(batches); });
+absl::Status Log::append(std::span<const Batch> batches) {
+  return implementation_->run_writer_operation([&] { return implementation_->append(batches); });
 }
 
-absl::Status Log::sync_batches() {
-  return implementation_->run_writer_operation([&] { return implementation_->sync_batches(); });
+absl::Status Log::sync() {
+  return implementation_->run_writer_operation([&] { return implementation_->sync(); });
 }
 
 absl::Status Log::truncate_after(SequenceNumber sequence_number) {
@@ -601,9 +595,9 @@ absl::Status Log::truncate_after(SequenceNumber sequence_number) {
       [&] { return implementation_->truncate_after(sequence_number); });
 }
 
-absl::Status Log::reset_to_position(LogPosition base_position) {
+absl::Status Log::reset(LogPosition base_position) {
   return implementation_->run_writer_operation(
-      [&] { return implementation_->reset_to_position(base_position); });
+      [&] { return implementation_->reset(base_position); });
 }
 
 absl::Status Log::prepare_repair(std::string damage,
@@ -624,14 +618,14 @@ void Log::enable_recycling(std::uint64_t random_seed) {
   implementation_->enable_recycling(random_seed);
 }
 
-absl::StatusOr<SharedBytes> Log::read_batches(SequenceNumber first_sequence_number,
-                                              std::size_t max_bytes) const {
-  return implementation_->read_batches(first_sequence_number, max_bytes);
+absl::StatusOr<SharedBytes> Log::read(SequenceNumber first_sequence_number,
+                                      std::size_t max_bytes) const {
+  return implementation_->read(first_sequence_number, max_bytes);
 }
 
-absl::Status Log::evict_segments(std::uint64_t retention_bytes,
-                                 SequenceNumber first_required_sequence_number) {
-  return implementation_->evict_segments(retention_bytes, first_required_sequence_number);
+absl::Status Log::evict(std::uint64_t retention_bytes,
+                        SequenceNumber first_required_sequence_number) {
+  return implementation_->evict(retention_bytes, first_required_sequence_number);
 }
 
 }  // namespace quorate

@@ -88,22 +88,22 @@ class Log {
   [[nodiscard]] std::uint64_t get_size() const;
   [[nodiscard]] absl::StatusOr<DiskSpace> get_disk_space() const;
 
-  // The batches are readable on return, and durable after sync_batches().
+  // The batches are readable on return, and durable after sync().
   // Precondition: they continue last_position without a gap, and epochs do not decrease.
-  absl::Status append_batches(std::span<const Batch> batches);
-  absl::Status sync_batches();
+  absl::Status append(std::span<const Batch> batches);
+  absl::Status sync();
   // Removes every entry after `sequence_number`. The removal and all remaining entries are durable
   // on return. Precondition: it is the base or the last entry of a retained batch.
   absl::Status truncate_after(SequenceNumber sequence_number);
   // Atomically and durably discards all batches. Keeps the metadata.
-  absl::Status reset_to_position(LogPosition base_position);
+  absl::Status reset(LogPosition base_position);
   // Invokes LogOptions::prepare_repair. Call it before `damage` makes the writer remove the entries
   // after last_kept_sequence_number, or without that number all entries.
   absl::Status prepare_repair(std::string damage,
                               std::optional<SequenceNumber> last_kept_sequence_number) const;
   // Atomic and durable. Does not sync batches. Precondition: at most max_metadata_size bytes.
   absl::Status write_metadata(std::string_view metadata);
-  // Like write_metadata(), but the next evict_segments() performs the write. Does not block.
+  // Like write_metadata(), but the next evict() performs the write. Does not block.
   void write_metadata_later(std::string metadata);
   // From now on, evicted segments are overwritten instead of removed, in a format that release 0.1
   // refuses. Users must be unable to guess `random_seed`, which is not zero.
@@ -114,17 +114,16 @@ class Log {
   //   NotFound         evicted: first_sequence_number is at or before the base
   //   OutOfRange       first_sequence_number is after the last entry
   //   InvalidArgument  no batch starts at first_sequence_number
-  //   Aborted          truncate_after() or reset_to_position() ran meanwhile
+  //   Aborted          truncate_after() or reset() ran meanwhile
   //   DataLoss         corrupt; the message names the file and offset
-  absl::StatusOr<SharedBytes> read_batches(SequenceNumber first_sequence_number,
-                                           std::size_t max_bytes) const;
+  absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number,
+                                   std::size_t max_bytes) const;
 
   // Removes the oldest segments while the log exceeds retention_bytes, but no entry from
   // first_required_sequence_number on. Also prepares the next segment and drops old ones from
   // the page cache. Call it from one background thread, about 40 times a second: each call frees
   // and writes only a little, and the writer does not wait for this work.
-  absl::Status evict_segments(std::uint64_t retention_bytes,
-                              SequenceNumber first_required_sequence_number);
+  absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required_sequence_number);
 
  private:
   class Implementation;

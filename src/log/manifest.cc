@@ -66,7 +66,7 @@ absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_s
   return result;
 }
 
-absl::Status ManifestStore::store_manifest(const Manifest& manifest) {
+absl::Status ManifestStore::store(const Manifest& manifest) {
   ++generation_;
   for (const auto& [file, identity] : files_) {
     if (failure_.ok()) {

@@ -39,10 +39,10 @@ class ManifestStore {
     std::string description;
   };
 
-  // Must be called once, before store_manifest(). With read_write, creates missing files.
+  // Must be called once, before store(). With read_write, creates missing files.
   absl::StatusOr<LoadResult> load(FileSystem& file_system, AccessMode access_mode);
   // After a failure, one file may be torn, so every later call fails too.
-  absl::Status store_manifest(const Manifest& manifest);
+  absl::Status store(const Manifest& manifest);
 
  private:
   struct ManifestFile {
@@ -50,8 +50,7 @@ class ManifestStore {
     std::uint64_t identity = 0;
   };
 
-  // In writing order. The last one always holds a durable, valid manifest when store_manifest()
-  // starts.
+  // In writing order. The last one always holds a durable, valid manifest when store() starts.
   std::array<ManifestFile, 2> files_;
   std::uint64_t generation_ = 0;
   absl::Status failure_;

@@ -166,7 +166,7 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
     QUORATE_RETURN_IF_ERROR(options.prepare_repair(repair));
   }
   // The condition is durable before the repairs below remove the evidence for it.
-  QUORATE_RETURN_IF_ERROR(manifest_store.store_manifest(manifest));
+  QUORATE_RETURN_IF_ERROR(manifest_store.store(manifest));
   if (active_segment) {
     QUORATE_RETURN_IF_ERROR(remove_segment_tail(*active_segment));
   }

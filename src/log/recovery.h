@@ -8,7 +8,7 @@
 namespace quorate::log_format {
 
 struct RecoveredLog {
-  // The manifest as read from the disk.
+  // As stored.
   Manifest manifest;
   // Absent if the manifest lists no segment.
   std::optional<RecoveredSegment> active_segment;

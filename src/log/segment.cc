@@ -12,7 +12,7 @@ namespace {
 // The marker has a sector to itself, so rewriting it is atomic and cannot tear the header.
 constexpr std::uint64_t sector_size = 512;
 constexpr std::uint64_t header_offset = sector_size;
-// The version of a header with a checksum mask, which an earlier release must not take for damaged.
+// Of a header with a checksum mask. An earlier release must not take the segment for damaged.
 constexpr std::uint32_t masked_format_version = 2;
 constexpr std::size_t scan_chunk_size = std::size_t{1} << 20U;
 

@@ -76,6 +76,7 @@ void Connection::start_fiber() {
 void Connection::process_input() {
   add_fiber_working_set(this, sizeof(*this));
   if (session_) {
+    reader_.prefetch_buffer();
     session_->prefetch_state();
     channel_.reserve_output();
   }
@@ -88,7 +89,7 @@ void Connection::process_input() {
   } catch (const SqlError& error) {
     fatal_error_ = std::make_unique<SqlError>(error);
   } catch (const sql::ConnectionClosedError&) {
-    // terminate_with_error() has set fatal_error_ if there is anything to say.
+    // terminate() has set fatal_error_ if there is anything to say.
     stream_.abort_waits();
   } catch (const std::exception& error) {
     spdlog::error("closing a client connection: error=\"{}\"", error.what());
@@ -172,14 +173,13 @@ void Connection::close_connection() {
 
 void Connection::close_when_idle() {
   if (!session_) {
-    terminate_with_error(
-        SqlError(SqlState::cannot_connect_now, "the database system is shutting down"));
+    terminate(SqlError(SqlState::cannot_connect_now, "the database system is shutting down"));
   } else if (!has_fiber_) {
     start_fiber();
   }
 }
 
-void Connection::terminate_with_error(SqlError error) {
+void Connection::terminate(SqlError error) {
   if (is_closed_ || fatal_error_) {
     return;
   }
@@ -223,11 +223,10 @@ void Connection::handle_timer(MonotonicTime timer_deadline) {
   if (*deadline_ > timer_deadline) {
     start_timer();
   } else if (!session_) {
-    terminate_with_error(
-        SqlError(SqlState::query_canceled, "canceling authentication due to timeout"));
+    terminate(SqlError(SqlState::query_canceled, "canceling authentication due to timeout"));
   } else {
     const SqlState sqlstate = session_->get_idle_timeout().sqlstate;
-    terminate_with_error(
+    terminate(
         SqlError(sqlstate, sqlstate == SqlState::idle_session_timeout
                                ? "terminating connection due to idle-session timeout"
                                : "terminating connection due to idle-in-transaction timeout"));

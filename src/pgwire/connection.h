@@ -24,7 +24,7 @@ class Connection final : public DescriptorHandler {
   // Ends the connection with 57P01 as soon as it is outside a transaction.
   void close_when_idle();
   // Ends the connection with `error` as soon as its statement can be interrupted.
-  void terminate_with_error(sql::SqlError error);
+  void terminate(sql::SqlError error);
 
  private:
   void continue_handshake();
@@ -50,7 +50,7 @@ class Connection final : public DescriptorHandler {
   // Null once authenticated.
   std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<sql::SqlError> fatal_error_;
-  // When the authentication timeout or the idle timeout expires.
+  // Of authentication or of the idle timeout.
   std::optional<MonotonicTime> deadline_;
   // Timers cannot be cancelled, so a later deadline reuses the earliest pending one.
   std::optional<MonotonicTime> timer_deadline_;

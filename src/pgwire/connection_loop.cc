@@ -56,8 +56,8 @@ void ConnectionLoop::add_connection(int descriptor, ClientOrigin origin) {
         connections_[id] = std::make_unique<Connection>(*this, id, descriptor, std::move(origin)));
     if (!loop_.watch_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                                 connection)) {
-      connection.terminate_with_error(sql::SqlError(
-          sql::SqlState::insufficient_resources, "the kernel refused to watch another connection"));
+      connection.terminate(sql::SqlError(sql::SqlState::insufficient_resources,
+                                         "the kernel refused to watch another connection"));
     }
   });
 }
@@ -65,7 +65,7 @@ void ConnectionLoop::add_connection(int descriptor, ClientOrigin origin) {
 void ConnectionLoop::terminate_connection(std::uint64_t id) {
   loop_.post([this, id] {
     if (Connection* connection = find_connection(id)) {
-      connection->terminate_with_error(make_shutdown_error());
+      connection->terminate(make_shutdown_error());
     }
   });
 }
@@ -82,7 +82,7 @@ void ConnectionLoop::close_connections_when_idle() {
 void ConnectionLoop::terminate_connections() {
   loop_.post([this] {
     for (const auto& [id, connection] : connections_) {
-      connection->terminate_with_error(make_shutdown_error());
+      connection->terminate(make_shutdown_error());
     }
   });
 }

@@ -44,7 +44,7 @@ class ConnectionLoop {
   // Precondition: every connection has closed.
   ~ConnectionLoop();
 
-  // The following four methods are thread-safe.
+  // These four are thread-safe.
   void add_connection(int descriptor, ClientOrigin origin);
   void terminate_connection(std::uint64_t id);
   void close_connections_when_idle();

@@ -9,6 +9,7 @@ namespace quorate::pgwire {
 namespace {
 
 constexpr std::size_t initial_capacity = 2048;
+constexpr std::size_t max_idle_capacity = std::size_t{16} << 10U;
 // A client that keeps the buffer full, as in COPY, is read in steps of this size.
 constexpr std::size_t streaming_capacity = std::size_t{64} << 10U;
 constexpr std::size_t large_capacity = std::size_t{1} << 20U;
@@ -21,7 +22,9 @@ std::size_t get_size_limit(Framing framing, char type) {
 }  // namespace
 
 MessageReader::MessageReader(ByteStream& stream, std::function<void(std::size_t)> check_memory)
-    : stream_(stream), check_memory_(std::move(check_memory)) {}
+    : stream_(stream), check_memory_(std::move(check_memory)) {
+  resize_buffer(initial_capacity);
+}
 
 std::optional<Message> MessageReader::read_message(Framing framing) {
   const std::size_t type_size = framing == Framing::startup ? 0 : 1;
@@ -57,15 +60,14 @@ bool MessageReader::fill_buffer(std::size_t required_size) {
   while (end_ - begin_ < required_size) {
     if (end_ == capacity_) {
       const std::size_t useful_capacity = std::max(required_size, streaming_capacity);
-      resize_buffer(std::clamp(capacity_ * 2, initial_capacity, useful_capacity));
+      resize_buffer(std::min(capacity_ * 2, useful_capacity));
     } else if (begin_ == end_) {
       begin_ = end_ = 0;
     }
     const std::size_t byte_count = stream_.read_available({&buffer_[end_], capacity_ - end_});
     if (byte_count == 0) {
-      if (begin_ == end_) {
-        buffer_.reset();
-        capacity_ = begin_ = end_ = 0;
+      if (begin_ == end_ && capacity_ > max_idle_capacity) {
+        resize_buffer(initial_capacity);
       }
       return false;
     }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "common/prefetch.h"
 #include "pgwire/byte_stream.h"
 #include "sql/types/sql_error.h"
 
@@ -31,8 +32,7 @@ struct Message {
 
 enum class Framing : std::uint8_t { startup, authentication, command };
 
-// Splits a stream into messages. The buffer grows only as bytes arrive, and an idle reader has
-// none.
+// Splits a stream into messages. The buffer grows only as bytes arrive.
 class MessageReader {
  public:
   // `check_memory`, if set, is called with the size of each large buffer. It may throw SqlError.
@@ -43,6 +43,7 @@ class MessageReader {
   std::optional<Message> read_message(Framing framing);
   // Suspends the fiber until a message arrives.
   Message wait_for_message();
+  void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
 

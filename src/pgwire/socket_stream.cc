@@ -18,16 +18,9 @@
 namespace quorate::pgwire {
 namespace {
 
-// The error queue belongs to the thread, so another connection's entry would confuse
-// SSL_get_error(). Clearing an empty queue takes 2,300 instructions.
-void clear_tls_errors() {
-  if (ERR_peek_error() != 0) {
-    ERR_clear_error();
-  }
-}
-
 [[noreturn]] void throw_tls_failure() {
-  clear_tls_errors();
+  // The error queue belongs to the thread, and would confuse the next connection's SSL_get_error().
+  ERR_clear_error();
   throw sql::ConnectionClosedError();
 }
 
@@ -45,7 +38,7 @@ void SocketStream::close_socket() {
   if (tls_ != nullptr) {
     if (SSL_is_init_finished(tls_) != 0 && !is_output_broken_) {
       SSL_shutdown(tls_);
-      clear_tls_errors();
+      ERR_clear_error();
     }
     SSL_free(std::exchange(tls_, nullptr));
   }
@@ -79,7 +72,7 @@ bool SocketStream::continue_tls_handshake() {
     run_offloaded([this](Task task) { tls_executor_.post(std::move(task)); },
                   [&] {
                     error = SSL_get_error(tls_, SSL_do_handshake(tls_));
-                    clear_tls_errors();
+                    ERR_clear_error();
                   });
     if (error == SSL_ERROR_NONE) {
       is_in_tls_handshake_ = false;
@@ -112,7 +105,7 @@ std::size_t SocketStream::read_available(std::span<char> buffer) {
   }
   while (is_readable_ || SSL_has_pending(tls_) != 0) {
     std::size_t byte_count = 0;
-    clear_tls_errors();
+    ERR_clear_error();
     if (SSL_read_ex(tls_, buffer.data(), buffer.size(), &byte_count) == 1) {
       return byte_count;
     }
@@ -138,7 +131,7 @@ std::size_t SocketStream::write_available(std::string_view bytes) {
     return byte_count < 0 ? 0 : static_cast<std::size_t>(byte_count);
   }
   std::size_t byte_count = 0;
-  clear_tls_errors();
+  ERR_clear_error();
   if (SSL_write_ex(tls_, bytes.data(), bytes.size(), &byte_count) != 1) {
     const int error = SSL_get_error(tls_, 0);
     if (error != SSL_ERROR_WANT_WRITE && error != SSL_ERROR_WANT_READ) {

@@ -119,7 +119,7 @@ struct SqlServer::State final : DescriptorHandler {
   }
 
   void handle_events(std::uint32_t /*events*/) override {
-    // The bound lets drain_connections() stop this thread while connections keep arriving.
+    // The bound lets drain() stop this thread during a flood.
     for (int accepted_count = 0; accepted_count < 256; ++accepted_count) {
       sockaddr_storage address{};
       socklen_t address_size = sizeof(address);
@@ -199,14 +199,14 @@ absl::StatusOr<std::unique_ptr<SqlServer>> SqlServer::start(sql::Engine& engine,
 SqlServer::SqlServer(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 SqlServer::~SqlServer() {
-  drain_connections(Duration::zero());
+  drain(Duration::zero());
   while (!state_->context.wait_until_connections_close(std::chrono::seconds(5))) {
     spdlog::warn("waiting for commits in flight: open_connection_count={}",
                  state_->context.open_connection_count.load());
   }
 }
 
-void SqlServer::drain_connections(Duration timeout) {
+void SqlServer::drain(Duration timeout) {
   std::call_once(state_->stop_listening_flag, [this] {
     state_->accept_loop.stop();
     close(state_->listener);

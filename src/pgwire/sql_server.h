@@ -56,7 +56,7 @@ class SqlServer {
 
   // Stops listening and ends each connection with 57P01 once it is outside a transaction. After
   // `timeout`, cancels the remaining statements and closes their connections, and returns.
-  void drain_connections(Duration timeout);
+  void drain(Duration timeout);
 
   [[nodiscard]] std::uint16_t get_port() const;
   [[nodiscard]] SqlServerStatistics get_statistics() const;

@@ -3,8 +3,10 @@
 #include <optional>
 #include <vector>
 
+#include "group/group_member.h"
 #include "replication/node_state_tracker.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 
 namespace quorate {
 
@@ -12,11 +14,17 @@ namespace quorate {
 // leaving.
 class Administration {
  public:
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+  };
+
   using StatusCallback = Replica::StatusCallback;
 
-  Administration(const ReplicaCore& core, const Applier& applier, const Origin& origin,
+  Administration(const Dependencies& dependencies, const Applier& applier, const Origin& origin,
                  NodeStateTracker& node_state, StatusPublisher& status_publisher)
-      : parts_(core),
+      : parts_(dependencies),
         applier_(applier),
         origin_(origin),
         node_state_(node_state),
@@ -42,7 +50,7 @@ class Administration {
 
   [[nodiscard]] MonotonicTime compute_operation_deadline() const;
 
-  ReplicaCore parts_;
+  Dependencies parts_;
   const Applier& applier_;
   const Origin& origin_;
   NodeStateTracker& node_state_;

@@ -6,12 +6,6 @@
 #include "replication/origin.h"
 
 namespace quorate {
-namespace {
-
-// The second task starts without waiting for the protocol thread to handle the first one's result.
-constexpr int max_task_count = 2;
-
-}  // namespace
 
 Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
                  MarkerHandler handle_marker)
@@ -29,52 +23,39 @@ void Applier::apply_stable_batches() {
   }
   parts_.lag_meter.record_progress(parts_.group.compute_stable_upper_bound(),
                                    parts_.group.get_last_quorum_time(), get_sequence_number());
-  if (task_count_ == 0) {
-    dispatched_sequence_number_ = get_sequence_number();
-    if (installation_) {
-      start_installation();
-    }
+  if (!is_busy_ && installation_) {
+    start_installation();
   }
+  const SequenceNumber first_sequence_number = get_sequence_number() + 1;
   const SequenceNumber last_sequence_number = std::min(parts_.group.get_stable_sequence_number(),
                                                        parts_.group.get_durable_sequence_number());
-  if (!dispatched_sequence_number_ || *dispatched_sequence_number_ >= last_sequence_number ||
-      task_count_ == max_task_count || installation_) {
+  if (is_busy_ || first_sequence_number > last_sequence_number) {
     return;
   }
-  std::vector<Batch> batches = parts_.cache.read_batches(
-      *dispatched_sequence_number_ + 1, last_sequence_number, parts_.options.max_apply_byte_count);
-  dispatched_sequence_number_ =
-      batches.empty() ? std::nullopt
-                      : std::optional(batches.back().get_last_position().sequence_number);
-  ++task_count_;
-  parts_.apply_executor.post([this, last_sequence_number, batches = std::move(batches),
-                              boot = parts_.group.get_identity().boot]() mutable {
-    parts_.thread.post_deferrable_event(
-        [this, result = run_task(std::move(batches), last_sequence_number, boot),
-         time = parts_.clock.get_monotonic_time()]() mutable {
-          apply_time_ = time;
-          complete_apply(std::move(result));
-        });
-  });
-}
-
-absl::StatusOr<ReplayResult> Applier::run_task(std::vector<Batch> batches,
-                                               SequenceNumber last_sequence_number, BootId boot) {
-  StorageState state = parts_.storage.get_applied_state();
-  if (batches.empty()) {
-    absl::StatusOr<SharedBytes> bytes = parts_.log.read_batches(
-        state.position.sequence_number + 1, parts_.options.max_apply_byte_count);
-    if (bytes.ok()) {
-      batches = parse_batches(*std::move(bytes), last_sequence_number);
-    } else if (!absl::IsAborted(bytes.status())) {
-      return bytes.status();
-    }
-  }
-  auto result = apply_batches(batches, std::move(state), boot, parts_.storage, handle_marker_);
-  if (result.ok()) {
-    result->first_send_time = origin_.complete_submissions(result->outcomes);
-  }
-  return result;
+  is_busy_ = true;
+  const std::size_t max_byte_count = parts_.options.max_apply_byte_count;
+  parts_.thread.run_async(
+      parts_.apply_executor,
+      [=, this, state = state_, boot = parts_.group.get_identity().boot,
+       batches = parts_.cache.read(first_sequence_number, last_sequence_number,
+                                   max_byte_count)]() mutable -> absl::StatusOr<ReplayResult> {
+        if (batches.empty()) {
+          absl::StatusOr<SharedBytes> bytes =
+              parts_.log.read(first_sequence_number, max_byte_count);
+          if (bytes.ok()) {
+            batches = parse_batches(*std::move(bytes), last_sequence_number);
+          } else if (!absl::IsAborted(bytes.status())) {
+            return bytes.status();
+          }
+        }
+        auto result =
+            apply_batches(batches, std::move(state), boot, parts_.storage, handle_marker_);
+        if (result.ok()) {
+          result->first_send_time = origin_.complete_submissions(result->outcomes);
+        }
+        return result;
+      },
+      [this](absl::StatusOr<ReplayResult> result) { complete_apply(std::move(result)); });
 }
 
 void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
@@ -82,10 +63,9 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
     parts_.thread.stop_replica(result.status());
     return;
   }
-  --task_count_;
+  is_busy_ = false;
   state_ = std::move(result->state);
   parts_.counters.applied_commit_count += result->commit_count;
-  parts_.counters.applied_small_commit_count += result->small_commit_count;
   parts_.counters.applied_conflict_count += result->conflict_count;
   for (View& view : result->views) {
     view_ = std::move(view);
@@ -112,14 +92,13 @@ void Applier::start_installation() {
     installation.callback(absl::OkStatus());
     return;
   }
-  ++task_count_;
-  dispatched_sequence_number_.reset();
+  is_busy_ = true;
   installed_sequence_number_ = installation.position.sequence_number;
   Storage& storage = parts_.storage;
   parts_.thread.run_async(
-      parts_.apply_executor, [&storage] { return storage.install_incoming_checkpoint(); },
+      parts_.apply_executor, [&storage] { return storage.install_staged_checkpoint(); },
       [this, &storage, callback = std::move(installation.callback)](absl::Status status) mutable {
-        --task_count_;
+        is_busy_ = false;
         if (status.ok()) {
           state_ = storage.get_applied_state();
           view_ = decode_applied_view(state_);
@@ -144,7 +123,7 @@ std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,
     return std::nullopt;
   }
   absl::StatusOr<SharedBytes> bytes =
-      parts_.log.read_batches(after + 1, parts_.options.max_apply_byte_count);
+      parts_.log.read(after + 1, parts_.options.max_apply_byte_count);
   if (!bytes.ok()) {
     return std::nullopt;
   }

@@ -3,11 +3,13 @@
 #include <atomic>
 #include <optional>
 
+#include "group/group_member.h"
 #include "log/log.h"
 #include "replication/batch_cache.h"
 #include "replication/batch_replay.h"
 #include "replication/lag_meter.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/status.h"
 #include "storage/storage.h"
 
@@ -16,12 +18,14 @@ namespace quorate {
 class CommitTracer;
 class Origin;
 
-// Feeds stable, durable batches to the storage, from the cache or else from the log, and
-// completes the origin's submissions from the same thread.
+// Feeds stable, durable batches to the storage, from the cache or else from the log, one task at a
+// time, and completes the origin's submissions from the same thread.
 class Applier {
  public:
-  struct Dependencies : ReplicaCore {
-    const Clock& clock;
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
     Log& log;
     Storage& storage;
     Executor& apply_executor;
@@ -34,7 +38,7 @@ class Applier {
           MarkerHandler handle_marker);
 
   void apply_stable_batches();
-  // Replaces the storage with the incoming checkpoint, which is at `position`, unless the log has
+  // Replaces the storage with the staged checkpoint, which is at `position`, unless the log has
   // carried the storage past it meanwhile.
   void install_checkpoint(LogPosition position, absl::AnyInvocable<void(absl::Status)> callback);
   // See Replica. Thread-safe.
@@ -46,8 +50,6 @@ class Applier {
   [[nodiscard]] SequenceNumber get_sequence_number() const {
     return state_.position.sequence_number;
   }
-  // When the storage reached that entry.
-  [[nodiscard]] MonotonicTime get_apply_time() const { return apply_time_; }
   [[nodiscard]] const View& get_view() const { return view_; }
   // The stable entries, in the local log or not, that the storage lacks.
   [[nodiscard]] std::uint64_t get_lag_entry_count() const;
@@ -62,10 +64,6 @@ class Applier {
   };
 
   void start_installation();
-  // On the apply thread. Without `batches`, it reads the log.
-  [[nodiscard]] absl::StatusOr<ReplayResult> run_task(std::vector<Batch> batches,
-                                                      SequenceNumber last_sequence_number,
-                                                      BootId boot);
   void complete_apply(absl::StatusOr<ReplayResult> result);
 
   Dependencies parts_;
@@ -75,12 +73,9 @@ class Applier {
   // The log may hold entries through this one that were never committed.
   std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;
-  MonotonicTime apply_time_;
   View view_;
   std::atomic<ClusterVersion> cluster_version_ = view_.cluster_version;
-  int task_count_ = 0;
-  // The last entry of those tasks. Unknown while one reads the log or installs a checkpoint.
-  std::optional<SequenceNumber> dispatched_sequence_number_;
+  bool is_busy_ = false;
   std::optional<Installation> installation_;
 };
 

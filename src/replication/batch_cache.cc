@@ -29,9 +29,9 @@ void BatchCache::record_write(const LogWrite& write) {
   }
 }
 
-std::vector<Batch> BatchCache::read_batches(SequenceNumber first_sequence_number,
-                                            SequenceNumber last_sequence_number,
-                                            std::size_t max_byte_count) const {
+std::vector<Batch> BatchCache::read(SequenceNumber first_sequence_number,
+                                    SequenceNumber last_sequence_number,
+                                    std::size_t max_byte_count) const {
   std::vector<Batch> result;
   auto batch =
       std::ranges::lower_bound(batches_, first_sequence_number, {}, get_first_sequence_number);

@@ -16,9 +16,9 @@ class BatchCache {
   void record_write(const LogWrite& write);
   // Returns the batches from first_sequence_number through at most last_sequence_number: at least
   // one and otherwise at most max_byte_count bytes, or none if the first is not cached.
-  [[nodiscard]] std::vector<Batch> read_batches(SequenceNumber first_sequence_number,
-                                                SequenceNumber last_sequence_number,
-                                                std::size_t max_byte_count) const;
+  [[nodiscard]] std::vector<Batch> read(SequenceNumber first_sequence_number,
+                                        SequenceNumber last_sequence_number,
+                                        std::size_t max_byte_count) const;
 
  private:
   std::size_t max_byte_count_;

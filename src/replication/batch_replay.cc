@@ -7,8 +7,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t min_bulk_commit_size = std::size_t{16} << 10U;
-
 Outcome make_outcome(const Entry& entry, SequenceNumber sequence_number) {
   Outcome outcome{.kind = OutcomeKind::committed, .sequence_number = sequence_number};
   if (entry.kind == EntryKind::commit) {
@@ -48,8 +46,6 @@ void collect_entries(const Batch& batch, WallTime timestamp, BootId local_boot,
     }
     result.commit_count +=
         entry.kind == EntryKind::commit || entry.kind == EntryKind::staged_commit ? 1 : 0;
-    result.small_commit_count +=
-        entry.kind == EntryKind::commit && entry.mutations.size() < min_bulk_commit_size ? 1 : 0;
     result.conflict_count += entry.kind == EntryKind::rejection ? 1 : 0;
     if (entry.id.boot == local_boot) {
       result.outcomes.emplace_back(entry.id.counter, make_outcome(entry, sequence_number));
@@ -86,7 +82,7 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
     }
     // Its fragments may be among the pending commits.
     if (pending.staged_commit && !pending.commits.empty()) {
-      if (absl::Status status = storage.apply_commits(pending.commits, state); !status.ok()) {
+      if (absl::Status status = storage.apply(pending.commits, state); !status.ok()) {
         return status;
       }
     }
@@ -97,7 +93,7 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
     }
     if (absl::Status status = pending.staged_commit ? storage.apply_staged_mutations(
                                                           *std::move(pending.staged_commit), state)
-                                                    : storage.apply_commits(pending.commits, state);
+                                                    : storage.apply(pending.commits, state);
         !status.ok()) {
       return status;
     }

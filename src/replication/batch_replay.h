@@ -21,8 +21,6 @@ struct ReplayResult {
   std::optional<MonotonicTime> first_send_time;
   std::vector<View> views;
   std::uint64_t commit_count = 0;
-  // Of the commits, those that are no bulk work.
-  std::uint64_t small_commit_count = 0;
   std::uint64_t conflict_count = 0;
 };
 

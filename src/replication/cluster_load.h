@@ -17,7 +17,7 @@ namespace quorate {
 struct View;
 
 struct ClusterLoad {
-  // The highest load of any member's resources: 0 if idle, and 1 if bulk writes must stop.
+  // Of the most loaded resource of any member: 0 if idle, and 1 if bulk writes must stop.
   double pressure = 0;
   // Both are empty at pressure 0. The resource is a string literal.
   std::string limiting_node;
@@ -27,8 +27,6 @@ struct ClusterLoad {
   std::uint64_t log_capacity = std::numeric_limits<std::uint64_t>::max();
   // The node of that quorum with the least log_capacity.
   std::string fullest_node;
-  // False while bulk writes are nearly the only ones, so that nothing gains from short queues.
-  bool has_small_commits = true;
 };
 
 struct MemberLoad {

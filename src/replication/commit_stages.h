@@ -12,10 +12,10 @@ namespace quorate {
 // What a commit waits for on its own node, in order.
 enum class CommitStage : std::uint8_t {
   submission,  // Until it is sent to the sequencer.
-  ordering,    // Ends when the commit's entry arrives.
+  ordering,    // Until its entry arrives.
   log_write,   // Until the local log is synced.
-  quorum,      // Ends when a quorum has acknowledged the entry.
-  apply,       // Ends when the storage holds the commit.
+  quorum,      // Until a quorum has acknowledged.
+  apply,       // Until the storage holds it.
 };
 inline constexpr std::array<std::string_view, 5> commit_stage_names = {
     "submission", "ordering", "log_write", "quorum", "apply"};

@@ -10,8 +10,8 @@ constexpr std::size_t max_arrival_count = 4096;
 
 }  // namespace
 
-void CommitTracer::StageQueue::advance_positions(SequenceNumber entered, SequenceNumber left,
-                                                 MonotonicTime current_time, auto handle_range) {
+void CommitTracer::StageQueue::advance(SequenceNumber entered, SequenceNumber left,
+                                       MonotonicTime current_time, auto handle_range) {
   // The log may have been truncated.
   while (!arrivals.empty() && arrivals.back().last_sequence_number > entered) {
     arrivals.pop_back();
@@ -46,19 +46,17 @@ std::optional<CommitTracer::Gap> CommitTracer::record_progress(const Progress& p
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     const auto stage =
         static_cast<CommitStage>(static_cast<std::size_t>(CommitStage::log_write) + index);
-    const MonotonicTime end_time =
-        stage == CommitStage::apply ? std::min(progress.apply_time, current_time) : current_time;
-    queues_[index].advance_positions(positions[index], positions[index + 1], current_time,
-                                     [&](MonotonicTime time, std::uint64_t count) {
-                                       add_samples(stage, std::max(end_time, time) - time, count);
-                                     });
+    queues_[index].advance(positions[index], positions[index + 1], current_time,
+                           [&](MonotonicTime time, std::uint64_t count) {
+                             add_samples(stage, current_time - time, count);
+                           });
     if (positions[index] > positions[index + 1]) {
       blocking_stage = stage;
     }
   }
   const std::optional<Gap> gap = update_gap(
       positions.back() > unapplied_.completed || !blocking_stage, progress.epoch, current_time);
-  unapplied_.advance_positions(positions.front(), positions.back(), current_time, [](auto...) {});
+  unapplied_.advance(positions.front(), positions.back(), current_time, [](auto...) {});
   blocking_stage_ = blocking_stage;
   return gap;
 }

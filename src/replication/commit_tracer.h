@@ -22,8 +22,6 @@ class CommitTracer {
     SequenceNumber stable;
     SequenceNumber applied;
     bool has_pending_submissions = false;
-    // When the storage reached `applied`, if the protocol thread has learned of it later.
-    MonotonicTime apply_time = MonotonicTime::max();
   };
   // A time in which entries or submissions waited, and none was applied.
   struct Gap {
@@ -57,8 +55,8 @@ class CommitTracer {
     std::deque<Arrival> arrivals;
 
     // Calls handle_range(arrival_time, entry_count) for the entries that have left the stage.
-    void advance_positions(SequenceNumber entered, SequenceNumber left, MonotonicTime current_time,
-                           auto handle_range);
+    void advance(SequenceNumber entered, SequenceNumber left, MonotonicTime current_time,
+                 auto handle_range);
   };
 
   void add_samples(CommitStage stage, Duration duration, std::uint64_t count) {
@@ -67,9 +65,9 @@ class CommitTracer {
   std::optional<Gap> update_gap(bool has_ended, Epoch epoch, MonotonicTime current_time);
 
   StageHistograms& histograms_;
-  // One queue for each of the stages log_write, quorum and apply.
+  // For log_write, quorum and apply.
   std::array<StageQueue, 3> queues_;
-  // The entries that are in any of those three stages.
+  // For the three together.
   StageQueue unapplied_;
   MonotonicTime previous_time_;
   // Where the oldest work has been since previous_time_.

@@ -30,7 +30,7 @@ EvictionPlan plan_eviction(EvictionPlan configured,
                            const DiskUsage& usage) {
   const DiskSpace& space = usage.space;
   const DiskReserve reserve(space.total_bytes);
-  // Merges need space in proportion to the data. Other programs' files do not count.
+  // Merges need room in proportion to the data. Other programs' files do not count.
   const std::uint64_t min_free_size = std::max(
       reserve.log_retention_limit, (space.free_bytes + usage.log_size + usage.storage_size) / 20);
   EvictionPlan plan = configured;
@@ -103,7 +103,7 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
       plan_eviction({parts_.options.log_retention_byte_count, first_unflushed_sequence_number},
                     pinned_sequence_number, {*space, log.get_size(), storage.disk_byte_count});
   if (absl::Status status =
-          log.evict_segments(plan.retention_byte_count, plan.first_required_sequence_number);
+          log.evict(plan.retention_byte_count, plan.first_required_sequence_number);
       !status.ok() && !absl::IsResourceExhausted(status)) {
     return status;
   }

@@ -4,15 +4,17 @@
 #include <optional>
 
 #include "common/disk_reserve.h"
+#include "group/group_member.h"
 #include "log/log.h"
 #include "replication/log_writer.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/status.h"
 #include "storage/storage.h"
 
 namespace quorate {
 
-// The arguments of Log::evict_segments().
+// The arguments of Log::evict().
 struct EvictionPlan {
   std::uint64_t retention_byte_count = 0;
   SequenceNumber first_required_sequence_number;
@@ -34,7 +36,10 @@ struct DiskUsage {
 // the maintenance executor, where nothing else can delay it.
 class DiskMaintenance {
  public:
-  struct Dependencies : ReplicaCore {
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
     Log& log;
     Storage& storage;
     Executor& maintenance_executor;

@@ -36,8 +36,16 @@ absl::StatusOr<std::string> read_exact_chunk(const Checkpoint& checkpoint,
 absl::StatusOr<SharedBytes> read_log_range(const Log& log, SequenceNumber first_sequence_number,
                                            SequenceNumber last_sequence_number,
                                            std::size_t max_byte_count) {
-  absl::StatusOr<SharedBytes> bytes = log.read_batches(first_sequence_number, max_byte_count);
+  absl::StatusOr<SharedBytes> bytes = log.read(first_sequence_number, max_byte_count);
   return bytes.ok() ? truncate_batches(*bytes, last_sequence_number) : bytes;
+}
+
+bool is_in_local_site(const GroupMember& group, NodeId node) {
+  const View& view = group.get_log().get_latest_view();
+  const ViewNode* local_node = view.find_node(group.get_identity().node);
+  const ViewNode* other_node = view.find_node(node);
+  return local_node != nullptr && other_node != nullptr &&
+         local_node->descriptor.site == other_node->descriptor.site;
 }
 
 // A joiner learns where its next range starts only from the notice of the previous one, so it gets
@@ -65,32 +73,36 @@ bool Donor::is_verified_in(Epoch epoch) const {
   return parts_.group.is_verified() && parts_.group.get_promised_epoch() == epoch;
 }
 
-// Compression has its own thread: it would delay commits on the network's, and reads on the disk's.
-void Donor::send_reply(NodeId joiner, Channel channel, SharedBytes reply) {
-  const auto send_bytes = [this, joiner, channel](SharedBytes bytes) {
-    parts_.network.send_message({&joiner, 1}, channel, std::move(bytes));
-  };
-  // Within a site, bandwidth costs less than the processor time to save it.
-  if (reply.size() < min_compressed_message_size || parts_.group.is_in_local_site(joiner)) {
-    send_bytes(std::move(reply));
-  } else {
-    parts_.thread.run_async(
-        parts_.compression_executor, [reply] { return compress_message(reply); }, send_bytes);
-  }
+bool Donor::should_compress_for(NodeId joiner) const {
+  return parts_.network.get_message_version(joiner) >= compressed_message_version &&
+         !is_in_local_site(parts_.group, joiner);
 }
 
 void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
   parts_.counters.donated_byte_count += batches.size();
-  if (!batches.empty()) {
+  const std::uint32_t message_version = parts_.network.get_message_version(joiner);
+  if (!batches.empty() && message_version >= fetch_notice_message_version) {
     parts_.sender.send_message(joiner, FetchNotice{request, find_last_sequence_number(batches)});
   }
   const auto pin = pins_.find(joiner);
   // The stream to a joiner has nothing that it could use before these batches.
   const Channel channel =
       pin != pins_.end() && pin->second.priority.is_urgent() ? Channel::stream : Channel::transfer;
-  send_reply(joiner, channel,
-             encode_message(parts_.group.get_identity().boot,
-                            FetchReply{.request = request, .batches = std::move(batches)}));
+  const auto send_reply = [this, joiner, channel](SharedBytes bytes) {
+    parts_.network.send({&joiner, 1}, channel, std::move(bytes));
+  };
+  SharedBytes bytes = encode_message(parts_.group.get_identity().boot,
+                                     FetchReply{.request = request, .batches = std::move(batches)});
+  // Compressing a whole chunk on the network's thread would delay commits.
+  // The background thread also works on the disk, and a donor with a stalled disk must still be
+  // able to supply the entries that it has in memory.
+  if (bytes.size() < min_compressed_message_size || !should_compress_for(joiner) ||
+      parts_.group.is_disk_stalled()) {
+    send_reply(std::move(bytes));
+  } else {
+    parts_.thread.run_async(
+        parts_.background_executor, [bytes] { return compress_message(bytes); }, send_reply);
+  }
 }
 
 void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
@@ -120,7 +132,7 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
       choose_fetch_size(parts_.options, parts_.group.get_peers().at(joiner).get_round_trip_time());
   std::string cached_bytes;
   for (const Batch& batch :
-       parts_.cache.read_batches(first_sequence_number, last_sequence_number, max_byte_count)) {
+       parts_.cache.read(first_sequence_number, last_sequence_number, max_byte_count)) {
     cached_bytes += batch.get_bytes().get_view();
   }
   if (!cached_bytes.empty()) {
@@ -221,8 +233,8 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
       std::max<std::uint64_t>(request.size, parts_.options.transfer_chunk_size);
   parts_.thread.run_async(
       parts_.background_executor,
-      [request, window_size, checkpoint = pin->checkpoint,
-       boot = parts_.group.get_identity().boot]() -> absl::StatusOr<SharedBytes> {
+      [request, window_size, checkpoint = pin->checkpoint, boot = parts_.group.get_identity().boot,
+       should_compress = should_compress_for(joiner)]() -> absl::StatusOr<SharedBytes> {
         absl::StatusOr<std::string> chunk = read_exact_chunk(*checkpoint, request);
         if (!chunk.ok()) {
           return chunk.status();
@@ -230,7 +242,9 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
         if (request.offset > window_size) {
           checkpoint->release_prefix(request.offset - window_size);
         }
-        return encode_message(boot, ChunkReply{request, SharedBytes(*std::move(chunk))});
+        SharedBytes reply =
+            encode_message(boot, ChunkReply{request, SharedBytes(*std::move(chunk))});
+        return should_compress ? compress_message(std::move(reply)) : reply;
       },
       [this, joiner, request](absl::StatusOr<SharedBytes> bytes) {
         if (!bytes.ok()) {
@@ -243,7 +257,7 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
           return;
         }
         parts_.counters.donated_byte_count += request.size;
-        send_reply(joiner, Channel::transfer, *std::move(bytes));
+        parts_.network.send({&joiner, 1}, Channel::transfer, *std::move(bytes));
       });
 }
 
@@ -259,14 +273,14 @@ std::optional<SequenceNumber> Donor::update_pins() {
   for (auto entry = pins_.begin(); entry != pins_.end();) {
     Pin& pin = entry->second;
     // Only a nearly full disk evicts a pinned range, and the checkpoint is what fills it.
-    const bool is_range_evicted =
+    const bool has_lost_range =
         pin.checkpoint && pin.checkpoint->get_manifest().state.position.sequence_number <
                               parts_.group.get_log().get_base_position().sequence_number;
-    if (is_range_evicted) {
+    if (has_lost_range) {
       spdlog::warn("ending a snapshot transfer, because the log after it is evicted: joiner={}",
                    parts_.group.get_node_name(entry->first));
     }
-    if (is_range_evicted ||
+    if (has_lost_range ||
         (!pin.is_creating_checkpoint &&
          parts_.thread.current_time - pin.last_request_time > parts_.options.pin_timeout)) {
       release_checkpoint(pin);

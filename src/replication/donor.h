@@ -5,11 +5,13 @@
 #include <memory>
 #include <optional>
 
+#include "group/group_member.h"
 #include "log/log.h"
 #include "replication/batch_cache.h"
 #include "replication/catch_up_priority.h"
 #include "replication/message_sender.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/status.h"
 #include "storage/storage.h"
 #include "transport/network.h"
@@ -20,13 +22,15 @@ namespace quorate {
 // here is what must not be evicted. All disk work runs on the background executor.
 class Donor {
  public:
-  struct Dependencies : ReplicaCore {
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    const GroupMember& group;
     const MessageSender& sender;
     Network& network;
     Log& log;
     Storage& storage;
     Executor& background_executor;
-    Executor& compression_executor;
     const BatchCache& cache;
     ReplicaCounters& counters;
   };
@@ -54,7 +58,8 @@ class Donor {
   };
 
   [[nodiscard]] bool is_verified_in(Epoch epoch) const;
-  void send_reply(NodeId joiner, Channel channel, SharedBytes reply);
+  // Within a site, bandwidth costs less than the processor time to save it.
+  [[nodiscard]] bool should_compress_for(NodeId joiner) const;
   void send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches);
   [[nodiscard]] Pin* find_pin(NodeId joiner, std::uint64_t checkpoint_id);
   void release_checkpoint(Pin& pin);

@@ -21,18 +21,18 @@ KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
 
 EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                            SequenceNumber opening_sequence_number, WallTime timestamp,
-                           const InheritedLocks& inherited_locks, Task request_flush)
+                           const StoredLocks& stored_locks, Task request_flush)
     : epoch_(group.get_promised_epoch()),
       target_batch_size_(options.target_batch_size),
       request_flush_(std::move(request_flush)),
       conflict_index_(opening_sequence_number, options.conflict_index_byte_count),
-      locks_(inherited_locks),
+      locks_(stored_locks),
       last_sequence_number_(group.get_log().get_last_position().sequence_number),
       timestamp_(timestamp),
       discarded_sequence_number_(opening_sequence_number) {}
 
-std::size_t EntryOrderer::flush_submissions(std::span<const AcceptedSubmission> submissions,
-                                            GroupMember& group, MonotonicTime current_time) {
+std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
+                                MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
   const auto advance_timestamp = [&] {
     timestamp_ = std::max(timestamp_, group.estimate_cluster_time());
@@ -64,7 +64,7 @@ std::size_t EntryOrderer::flush_submissions(std::span<const AcceptedSubmission> 
 void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
   const auto& [id, submission] = accepted;
   if (submission.kind == SubmissionKind::barrier) {
-    append_to_batch({.kind = EntryKind::barrier, .id = id});
+    append({.kind = EntryKind::barrier, .id = id});
     return;
   }
   if (submission.kind == SubmissionKind::marker) {
@@ -72,7 +72,7 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
         payload.starts_with(lock_command_prefix)) {
       order_lock_command(id, payload);
     } else {
-      append_to_batch({.kind = EntryKind::marker, .id = id, .detail = payload});
+      append({.kind = EntryKind::marker, .id = id, .detail = payload});
     }
     return;
   }
@@ -88,11 +88,11 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
                                    staged_spans, timestamp_);
   } catch (const DecodeError& error) {
     spdlog::error("declining a malformed write-set: boot={} error=\"{}\"", id.boot, error.what());
-    append_to_batch({.kind = EntryKind::declined, .id = id});
+    append({.kind = EntryKind::declined, .id = id});
     return;
   }
   if (verdict.kind != VerdictKind::commit) {
-    append_to_batch({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
+    append({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
   } else if (is_staged) {
     append_staged_commit(id, submission.body.get_view(), std::move(staged_spans));
   } else {
@@ -125,7 +125,7 @@ void EntryOrderer::order_lock_command(SubmissionId id, std::string_view payload)
   } catch (const DecodeError& error) {
     spdlog::error("declining a malformed lock command: boot={} error=\"{}\"", id.boot,
                   error.what());
-    append_to_batch({.kind = EntryKind::declined, .id = id});
+    append({.kind = EntryKind::declined, .id = id});
   }
 }
 
@@ -137,13 +137,13 @@ void EntryOrderer::append_lock_effects(SubmissionId id) {
   if (!effects.mutations.empty()) {
     append_commit({}, SharedBytes(std::move(effects.mutations)), {});
   }
-  append_to_batch({.kind = EntryKind::marker, .id = id, .detail = effects.report});
+  append({.kind = EntryKind::marker, .id = id, .detail = effects.report});
 }
 
 // Its mutations are unknown here, so forwarded requests can run again only once it is applied.
 void EntryOrderer::append_staged_commit(SubmissionId id, std::string_view staged_mutations,
                                         KeyIntervalSet spans) {
-  append_to_batch({.kind = EntryKind::staged_commit, .id = id, .detail = staged_mutations});
+  append({.kind = EntryKind::staged_commit, .id = id, .detail = staged_mutations});
   conflict_index_.record_spans(std::move(spans), last_sequence_number_);
   commits_.clear();
   discarded_sequence_number_ = last_sequence_number_;
@@ -151,15 +151,15 @@ void EntryOrderer::append_staged_commit(SubmissionId id, std::string_view staged
 
 void EntryOrderer::append_commit(SubmissionId id, const SharedBytes& mutations,
                                  std::string_view result) {
-  append_to_batch(
+  append(
       {.kind = EntryKind::commit, .id = id, .mutations = mutations.get_view(), .detail = result});
   if (!mutations.empty()) {
-    conflict_index_.record_mutations(mutations.get_view(), last_sequence_number_);
+    conflict_index_.record(mutations.get_view(), last_sequence_number_);
     commits_.push_back({last_sequence_number_, mutations});
   }
 }
 
-void EntryOrderer::append_to_batch(const Entry& entry) {
+void EntryOrderer::append(const Entry& entry) {
   // A staged commit has a batch of its own, so that the storage can be flushed right after it.
   const bool is_staged_commit = entry.kind == EntryKind::staged_commit;
   if (open_batches_.empty() || is_staged_commit || open_batches_.back().is_staged_commit ||
@@ -191,7 +191,7 @@ void EntryOrderer::discard_applied_commits(SequenceNumber applied_sequence_numbe
   }
 }
 
-void EntryOrderer::stop_ordering() {
+void EntryOrderer::deactivate() {
   const std::scoped_lock lock(mutex_);
   is_active_ = false;
 }
@@ -228,7 +228,7 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   }
   Verdict verdict = retained_read_set.empty()
                         ? Verdict()
-                        : conflict_index_.certify_write_set(retained_read_set, {}, timestamp_);
+                        : conflict_index_.certify(retained_read_set, {}, timestamp_);
   if (verdict.kind == VerdictKind::commit) {
     verdict = locks_.decide_commit(conflict_index_, write_set.read_set, write_set.mutations, {},
                                    timestamp_);
@@ -245,14 +245,14 @@ void EntryOrderer::reject_request(SubmissionId id, const Verdict& verdict) {
   append_refusal({.kind = EntryKind::rejection, .id = id, .detail = encode(verdict)});
 }
 
-void EntryOrderer::decline_submission(SubmissionId id) {
+void EntryOrderer::decline(SubmissionId id) {
   append_refusal({.kind = EntryKind::declined, .id = id});
 }
 
 void EntryOrderer::append_refusal(const Entry& entry) {
   const std::scoped_lock lock(mutex_);
   if (is_active_) {
-    append_to_batch(entry);
+    append(entry);
     request_flush_once();
   }
 }

@@ -32,16 +32,16 @@ class EntryOrderer final : public OrderingService {
   // end of the group's log. `request_flush` is thread-safe.
   EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                SequenceNumber opening_sequence_number, WallTime timestamp,
-               const InheritedLocks& inherited_locks, Task request_flush);
+               const StoredLocks& stored_locks, Task request_flush);
 
   // The protocol thread's calls.
   // Orders `submissions`, none of them a forwarded request, and hands everything ordered to the
   // group, followed by any view change. Returns the number of bytes. Precondition: can_order().
-  std::size_t flush_submissions(std::span<const AcceptedSubmission> submissions, GroupMember& group,
-                                MonotonicTime current_time);
+  std::size_t flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
+                    MonotonicTime current_time);
   [[nodiscard]] bool has_unflushed_entries() const;
   void discard_applied_commits(SequenceNumber applied_sequence_number);
-  void stop_ordering();
+  void deactivate();
 
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
   [[nodiscard]] std::optional<OrderedTail> read_ordered_after(
@@ -51,7 +51,7 @@ class EntryOrderer final : public OrderingService {
                                    std::string_view result,
                                    std::string_view retained_read_set) override;
   void reject_request(SubmissionId id, const Verdict& verdict) override;
-  void decline_submission(SubmissionId id) override;
+  void decline(SubmissionId id) override;
 
  private:
   struct OpenBatch {
@@ -61,7 +61,7 @@ class EntryOrderer final : public OrderingService {
   };
 
   void append_refusal(const Entry& entry);
-  // The following methods require mutex_.
+  // These require mutex_.
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
@@ -70,7 +70,7 @@ class EntryOrderer final : public OrderingService {
   void order_lock_command(SubmissionId id, std::string_view payload);
   // Without an `id`, appends nothing unless there are effects.
   void append_lock_effects(SubmissionId id = {});
-  void append_to_batch(const Entry& entry);
+  void append(const Entry& entry);
   void request_flush_once();
 
   const Epoch epoch_;
@@ -84,8 +84,7 @@ class EntryOrderer final : public OrderingService {
   // The view that locks_ knows. Zero while the cluster version has no locks.
   std::uint64_t lock_view_id_ = 0;
   SequenceNumber last_sequence_number_;
-  // The open batches' timestamp. Certification and the log must agree on it, so it changes only in
-  // flush_submissions().
+  // Of the open batches. Certification and the log must agree on it, so it changes only in flush().
   WallTime timestamp_;
   std::vector<OpenBatch> open_batches_;
   // Every commit with mutations after discarded_sequence_number_.

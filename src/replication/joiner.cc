@@ -4,8 +4,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replication/catch_up_priority.h"
-
 namespace quorate {
 namespace {
 
@@ -13,12 +11,6 @@ constexpr unsigned max_timeout_factor = 8;
 // After this many timeouts, or half as many with a stalled disk, a donor's range no longer prevents
 // a snapshot from another donor.
 constexpr unsigned max_timeout_count = 4;
-// Over all donors, with the replies that await an earlier one.
-constexpr std::size_t max_parallel_fetch_count = 4 * max_outstanding_fetch_count;
-// A further donor that delays the others with over a third of its replies reaches this score, and
-// is then no longer used. A new congestion window delays a few.
-constexpr unsigned delayed_reply_score = 2;
-constexpr unsigned max_delay_score = 24;
 // Round trips within one such step count as equal, so that a donor is not changed for noise.
 constexpr Duration round_trip_step = std::chrono::milliseconds(4);
 
@@ -32,12 +24,6 @@ void Joiner::send_due_requests() {
   const GroupMember& group = parts_.group;
   const ReplicaOptions& options = parts_.options;
   expire_fetches();
-  const std::optional<NodeId> site_donor = progress_.is_needed_for_quorum()
-                                               ? std::nullopt
-                                               : site_donor_.find_node(parts_.thread.current_time);
-  if (group.get_service_status().is_synced) {
-    fetched_byte_count_ = 0;
-  }
   if (!group.is_fetch_needed()) {
     no_donor_time_.reset();
     if (group.has_live_sequencer()) {
@@ -46,18 +32,14 @@ void Joiner::send_due_requests() {
     return;
   }
   if (!fetches_.empty()) {
-    if (!site_donor || site_donor == fetches_.back().donor) {
-      extend_fetches(!site_donor && fetched_byte_count_ >= options.min_parallel_fetch_byte_count);
-    }
+    extend_fetches();
     return;
   }
   if (parts_.thread.current_time < next_fetch_time_) {
     return;
   }
-  const std::optional<NodeId> donor =
-      site_donor ? site_donor : select_donor([&](NodeId node, const MemberStatus& status) {
-        return has_range(node, status);
-      });
+  const std::optional<NodeId> donor = select_donor(
+      [&](NodeId node, const MemberStatus& status) { return has_range(node, status); });
   if (donor) {
     no_donor_time_.reset();
     if (can_fetch()) {
@@ -128,43 +110,17 @@ void Joiner::reset_fetch_deadline() {
   fetch_deadline_ = parts_.thread.current_time + timeout_factor_ * parts_.options.transfer_timeout;
 }
 
-std::size_t Joiner::count_unanswered_fetches(NodeId donor) const {
-  return std::ranges::count_if(fetches_, [&](const OutstandingFetch& fetch) {
-    return fetch.donor == donor && !fetch.reply;
-  });
-}
-
-void Joiner::extend_fetches(bool allows_further_donors) {
+void Joiner::extend_fetches() {
   const GroupMember& group = parts_.group;
   const OutstandingFetch& last_fetch = fetches_.back();
   const SequenceNumber next_sequence_number = last_fetch.last_sequence_number + 1;
-  if (!last_fetch.last_sequence_number ||
-      fetches_.size() >=
-          (allows_further_donors ? max_parallel_fetch_count : max_outstanding_fetch_count) ||
-      group.has_buffered_batch_at_or_before(next_sequence_number) || !can_fetch()) {
-    return;
+  const SequenceNumber durable_sequence_number =
+      group.get_peers().at(last_fetch.donor).get_status().durable_sequence_number;
+  if (last_fetch.last_sequence_number && fetches_.size() < max_outstanding_fetch_count &&
+      next_sequence_number <= durable_sequence_number &&
+      !group.has_buffered_batch_at_or_before(next_sequence_number) && can_fetch()) {
+    send_fetch(last_fetch.donor, next_sequence_number);
   }
-  const std::optional<NodeId> donor =
-      allows_further_donors ? select_available_donor(next_sequence_number) : last_fetch.donor;
-  if (donor &&
-      next_sequence_number <= group.get_peers().at(*donor).get_status().durable_sequence_number) {
-    send_fetch(*donor, next_sequence_number);
-  }
-}
-
-std::optional<NodeId> Joiner::select_available_donor(SequenceNumber sequence_number) {
-  const std::optional<NodeId> nearest_donor = select_donor(
-      [&](NodeId node, const MemberStatus& status) { return has_range(node, status); });
-  return select_donor([&](NodeId node, const MemberStatus& status) {
-    const DonorHistory& history = histories_[node];
-    const bool can_help = status.service.is_synced && !status.is_disk_stalled &&
-                          node != parts_.group.get_sequencer() &&
-                          status.base_position.sequence_number < sequence_number &&
-                          history.failure_time == MonotonicTime() &&
-                          !history.refused_sequence_number && history.delay_score < max_delay_score;
-    return (node == nearest_donor || can_help) &&
-           count_unanswered_fetches(node) < max_outstanding_fetch_count;
-  });
 }
 
 void Joiner::expire_fetches() {
@@ -176,7 +132,6 @@ void Joiner::expire_fetches() {
   if (parts_.thread.current_time >= fetch_deadline_) {
     histories_[fetch.donor].failure_time = parts_.thread.current_time;
     ++histories_[fetch.donor].timeout_count;
-    site_donor_.record_failure();
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
     fetches_.clear();
   } else if (fetch.request.epoch != group.get_promised_epoch() ||
@@ -207,20 +162,15 @@ bool Joiner::has_range(NodeId node, const MemberStatus& status) {
 std::optional<NodeId> Joiner::select_donor(
     absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible) {
   const GroupMember& group = parts_.group;
-  // A short catch-up may stop yielding, and would then overflow the queue that every commit passes.
-  const bool avoids_sequencer =
-      !group.get_service_status().is_synced &&
-      applier_.get_lag_entry_count() <= CatchUpPriority::max_short_entry_count;
-  std::optional<std::tuple<MonotonicTime, bool, bool, bool, std::int64_t, bool, NodeId>> best_rank;
+  std::optional<std::tuple<MonotonicTime, bool, bool, std::int64_t, bool, NodeId>> best_rank;
   for (const auto& [node, peer] : group.get_peers()) {
     const MemberStatus& status = peer.get_status();
     if (peer.is_reachable() && status.is_verified &&
         status.promised_epoch == group.get_promised_epoch() && is_eligible(node, status)) {
       // Failures do not expire during a catch-up, so that every donor gets its turn.
-      const std::tuple rank(
-          histories_[node].failure_time, !status.service.is_synced, status.is_disk_stalled,
-          avoids_sequencer && node == group.get_sequencer(),
-          peer.get_round_trip_time() / round_trip_step, node == group.get_sequencer(), node);
+      const std::tuple rank(histories_[node].failure_time, !status.service.is_synced,
+                            status.is_disk_stalled, peer.get_round_trip_time() / round_trip_step,
+                            node == group.get_sequencer(), node);
       best_rank = std::min(best_rank.value_or(rank), rank);
     }
   }
@@ -235,36 +185,21 @@ void Joiner::handle_reply(NodeId donor, const FetchNotice& notice) {
 }
 
 void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
-  const auto fetch = std::ranges::find(fetches_, reply.request, &OutstandingFetch::request);
-  if (fetch == fetches_.end() || fetch->donor != donor) {
-    append_reply(donor, reply);
-    return;
-  }
-  fetch->reply = reply;
-  const bool has_delayed_others = fetches_.size() == max_parallel_fetch_count &&
-                                  std::ranges::all_of(fetches_, [&](const OutstandingFetch& other) {
-                                    return other.reply || other.donor == donor;
-                                  });
-  unsigned& delay_score = histories_[donor].delay_score;
-  if (delay_score < max_delay_score) {
-    delay_score =
-        has_delayed_others ? delay_score + delayed_reply_score : std::max(delay_score, 1U) - 1;
-  }
-  while (!fetches_.empty() && fetches_.front().reply) {
-    const OutstandingFetch answered = std::move(fetches_.front());
-    fetches_.pop_front();
-    timeout_factor_ = 1;
-    reset_fetch_deadline();
-    append_reply(answered.donor, *answered.reply);
-  }
-}
-
-void Joiner::append_reply(NodeId donor, const FetchReply& reply) {
   GroupMember& group = parts_.group;
+  const auto fetch = std::ranges::find(fetches_, reply.request, &OutstandingFetch::request);
+  if (fetch != fetches_.end() && fetch->donor == donor) {
+    if (fetch == fetches_.begin()) {
+      fetches_.pop_front();
+      timeout_factor_ = 1;
+      reset_fetch_deadline();
+    } else {
+      // It has overtaken an earlier reply, so it does not continue the log.
+      fetches_.erase(fetch, fetches_.end());
+    }
+  }
   histories_[donor].timeout_count = 0;
   if (reply.is_refused) {
     histories_[donor].refused_sequence_number = reply.request.first_sequence_number;
-    site_donor_.record_failure();
   }
   if (reply.batches.empty()) {
     next_fetch_time_ = parts_.thread.current_time + parts_.options.tick_interval;
@@ -275,7 +210,6 @@ void Joiner::append_reply(NodeId donor, const FetchReply& reply) {
     group.handle_fetched_batch(reply.request.epoch, batch);
     entry_count += batch.get_header().entry_count;
   }
-  fetched_byte_count_ += reply.batches.size();
   progress_.charge_rate_limit(reply.batches.size());
   progress_.record_received(TransferKind::incremental, donor, entry_count, reply.batches.size(),
                             applier_.get_lag_entry_count());

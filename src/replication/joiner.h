@@ -5,14 +5,12 @@
 #include <memory>
 #include <optional>
 
-#include "replication/site_donor.h"
 #include "replication/snapshot_receiver.h"
 
 namespace quorate {
 
 // Gets what the live stream did not bring, be it one lost batch or an hour of them: from the log of
-// the nearest peer that has the range, or by a snapshot if no reachable peer has. A long catch-up
-// adds further donors while the path from the nearest is its limit.
+// the nearest peer that has the range, or by a snapshot if no reachable peer has.
 class Joiner {
  public:
   using Dependencies = SnapshotReceiver::Dependencies;
@@ -42,8 +40,6 @@ class Joiner {
     FetchRequest request;
     // The end of the reply; zero until the donor's notice arrives.
     SequenceNumber last_sequence_number;
-    // Kept until the earlier fetches have their replies.
-    std::optional<FetchReply> reply;
   };
 
   struct DonorHistory {
@@ -53,18 +49,12 @@ class Joiner {
     SequenceNumber refused_sequence_number;
     // Consecutive fetches that it did not answer.
     unsigned timeout_count = 0;
-    // Rises when the other donors are idle until its reply arrives, and falls otherwise.
-    unsigned delay_score = 0;
   };
 
   void advance_snapshot();
   void expire_fetches();
   // Requests the range after the outstanding ones, once their end is known.
-  void extend_fetches(bool allows_further_donors);
-  // The nearest donor of `sequence_number` that is not busy with earlier fetches.
-  [[nodiscard]] std::optional<NodeId> select_available_donor(SequenceNumber sequence_number);
-  [[nodiscard]] std::size_t count_unanswered_fetches(NodeId donor) const;
-  void append_reply(NodeId donor, const FetchReply& reply);
+  void extend_fetches();
   [[nodiscard]] bool can_fetch() const;
   void send_fetch(NodeId donor, SequenceNumber first_sequence_number);
   void reset_fetch_deadline();
@@ -77,14 +67,11 @@ class Joiner {
   Applier& applier_;
   TransferProgress& progress_;
   absl::AnyInvocable<void()> request_data_discard_;
-  SiteDonor site_donor_{parts_.group};
   std::map<NodeId, DonorHistory> histories_;
-  // Consecutive ranges.
+  // Consecutive ranges from one donor.
   std::deque<OutstandingFetch> fetches_;
   // For the reply to the first of them.
   MonotonicTime fetch_deadline_;
-  // Since this node was last synced.
-  std::uint64_t fetched_byte_count_ = 0;
   unsigned timeout_factor_ = 1;
   MonotonicTime next_fetch_time_;
   // When select_donor() first found no peer with the missing entries.

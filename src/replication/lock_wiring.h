@@ -24,7 +24,6 @@ namespace quorate {
 
 // Call from ReplicaHooks::handle_state_change.
 inline void report_state_change(LockClient& client, NodeState state, ClusterVersion version) {
-  client.set_synced(state == NodeState::synced);
   if (state == NodeState::non_primary) {
     client.abandon_locks();
   } else if (state == NodeState::synced && version >= ClusterVersion::v2) {

@@ -13,15 +13,15 @@ absl::Status perform_write(const LogWrite& write, Log& log) {
     status = log.write_metadata(encode(*write.state));
   }
   if (status.ok() && write.reset_position) {
-    status = log.reset_to_position(*write.reset_position);
+    status = log.reset(*write.reset_position);
   }
   if (status.ok() && write.truncation_sequence_number) {
     status = log.truncate_after(*write.truncation_sequence_number);
   }
   if (status.ok() && !write.batches.empty()) {
-    status = log.append_batches(write.batches);
+    status = log.append(write.batches);
     if (status.ok()) {
-      status = log.sync_batches();
+      status = log.sync();
     }
   }
   return status;

@@ -2,9 +2,11 @@
 
 #include <optional>
 
+#include "group/group_member.h"
 #include "log/log.h"
 #include "replication/batch_cache.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/status.h"
 
 namespace quorate {
@@ -12,7 +14,10 @@ namespace quorate {
 // Performs the group's log writes.
 class LogWriter {
  public:
-  struct Dependencies : ReplicaCore {
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
     Log& log;
     Executor& log_executor;
     BatchCache& cache;
@@ -24,7 +29,7 @@ class LogWriter {
   void start_write(LogWrite write);
   // A suspended write waits, so the group sees a stalled disk and goes on without this node.
   void set_suspended(bool is_suspended);
-  // Returns the truncation of the log write that is waiting or running.
+  // Of the write that is waiting or running.
   [[nodiscard]] std::optional<SequenceNumber> get_pending_truncation() const {
     return truncation_sequence_number_;
   }

@@ -1,7 +1,5 @@
 #include "replication/message_sender.h"
 
-#include <algorithm>
-
 #include "replication/message_codec.h"
 
 namespace quorate {
@@ -16,8 +14,7 @@ Channel select_channel(const PeerMessage& message) {
   }
   if (std::holds_alternative<SubmissionBatch>(message) ||
       std::holds_alternative<SubmissionGap>(message) ||
-      std::holds_alternative<RelayedBatch>(message) ||
-      std::holds_alternative<PayloadReceipt>(message)) {
+      std::holds_alternative<RelayedBatch>(message)) {
     return Channel::stream;
   }
   return Channel::transfer;
@@ -30,25 +27,7 @@ void MessageSender::send_message(std::span<const NodeId> destinations, PeerMessa
     return;
   }
   const Channel channel = select_channel(message);
-  const bool may_contain_payloads =
-      channel == Channel::stream && (std::holds_alternative<GroupMessage>(message) ||
-                                     std::holds_alternative<SubmissionBatch>(message));
-  SharedBytes bytes = encode_message(boot_, std::move(message));
-  std::optional<PayloadCache::Deduplication> deduplication =
-      may_contain_payloads ? payloads_.deduplicate_message(bytes, destinations) : std::nullopt;
-  if (!deduplication) {
-    network_.send_message(destinations, channel, std::move(bytes));
-    return;
-  }
-  network_.send_message(deduplication->destinations, channel,
-                        encode_message(boot_, std::move(deduplication->message)));
-  std::vector<NodeId> other_destinations;
-  std::ranges::copy_if(destinations, std::back_inserter(other_destinations), [&](NodeId node) {
-    return std::ranges::count(deduplication->destinations, node) == 0;
-  });
-  if (!other_destinations.empty()) {
-    network_.send_message(other_destinations, channel, std::move(bytes));
-  }
+  network_.send(destinations, channel, encode_message(boot_, std::move(message)));
 }
 
 }  // namespace quorate

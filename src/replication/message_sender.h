@@ -3,7 +3,6 @@
 #include <span>
 
 #include "replication/messages.h"
-#include "replication/payload_cache.h"
 #include "transport/network.h"
 
 namespace quorate {
@@ -11,8 +10,7 @@ namespace quorate {
 // Encodes this process's messages, and sends each on its channel.
 class MessageSender {
  public:
-  MessageSender(Network& network, BootId boot, PayloadCache& payloads)
-      : network_(network), boot_(boot), payloads_(payloads) {}
+  MessageSender(Network& network, BootId boot) : network_(network), boot_(boot) {}
 
   void send_message(std::span<const NodeId> destinations, PeerMessage message) const;
   void send_message(NodeId destination, PeerMessage message) const {
@@ -22,7 +20,6 @@ class MessageSender {
  private:
   Network& network_;
   BootId boot_;
-  PayloadCache& payloads_;
 };
 
 }  // namespace quorate

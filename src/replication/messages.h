@@ -63,7 +63,7 @@ struct RelayedBatch {
   void serialize(auto& archive) { archive(sequencer, destinations, message); }
 };
 
-// A joiner has at most this many FetchRequests outstanding at one donor.
+// A joiner has at most this many FetchRequests outstanding, for consecutive ranges.
 inline constexpr std::size_t max_outstanding_fetch_count = 3;
 
 struct FetchRequest {
@@ -128,58 +128,9 @@ struct ChunkReply {
   void serialize(auto& archive) { archive(request, bytes); }
 };
 
-// A payload is the mutations of a bulk write-set, which reach the nodes before their submission.
-// The four types below are new in message version 4.
-struct PayloadId {
-  BootId boot;
-  std::uint64_t counter = 0;
-
-  bool operator==(const PayloadId&) const = default;
-  void serialize(auto& archive) { archive(boot, counter); }
-};
-
-// Each node of the chain stores the payload and sends this message to the next.
-struct PayloadTransfer {
-  PayloadId id;
-  // The origin, and then the receivers of one site.
-  std::vector<NodeId> chain;
-  bool is_compressed = false;
-  SharedBytes bytes;
-
-  void serialize(auto& archive) { archive(id, chain, is_compressed, bytes); }
-};
-
-// From the last node of the chain to the origin.
-struct PayloadReceipt {
-  PayloadId id;
-
-  void serialize(auto& archive) { archive(id); }
-};
-
-// An Envelope without the payloads that the receiver holds.
-struct DeduplicatedMessage {
-  struct Reference {
-    // In literal_bytes.
-    std::uint64_t offset = 0;
-    PayloadId id;
-    // The nodes that are known to hold the payload.
-    std::vector<NodeId> holders;
-
-    void serialize(auto& archive) { archive(offset, id, holders); }
-  };
-
-  // The payloads are ordered, so the receiver releases them.
-  bool is_last_use = false;
-  std::vector<Reference> references;
-  SharedBytes literal_bytes;
-
-  void serialize(auto& archive) { archive(is_last_use, references, literal_bytes); }
-};
-
-using PeerMessage =
-    std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
-                 ManifestRequest, ManifestReply, ChunkRequest, ChunkReply, FetchNotice,
-                 RelayedBatch, PayloadTransfer, PayloadReceipt, DeduplicatedMessage>;
+using PeerMessage = std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest,
+                                 FetchReply, ManifestRequest, ManifestReply, ChunkRequest,
+                                 ChunkReply, FetchNotice, RelayedBatch>;
 
 // One network message.
 struct Envelope {

@@ -2,10 +2,12 @@
 
 #include <atomic>
 
+#include "group/group_member.h"
 #include "replication/joiner.h"
 #include "replication/lag_meter.h"
+#include "replication/options.h"
 #include "replication/origin.h"
-#include "replication/replica_core.h"
+#include "replication/protocol_thread.h"
 #include "replication/status_publisher.h"
 
 namespace quorate {
@@ -13,7 +15,10 @@ namespace quorate {
 // Decides whether the node serves clients, and reports that to the group, the origin and the hook.
 class NodeStateTracker {
  public:
-  struct Dependencies : ReplicaCore {
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
     const Clock& clock;
     const LagMeter& lag_meter;
     const NodeLoad& load;

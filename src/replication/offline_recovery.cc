@@ -45,7 +45,7 @@ absl::Status replay_log(const Log& log, Storage& storage) {
   for (SequenceNumber applied;
        (applied = storage.get_applied_state().position.sequence_number) < last_sequence_number;) {
     absl::StatusOr<SharedBytes> bytes =
-        log.read_batches(applied + 1, ReplicaOptions{}.max_apply_byte_count);
+        log.read(applied + 1, ReplicaOptions{}.max_apply_byte_count);
     if (absl::Status status =
             bytes.ok() ? replay_batches(parse_batches(*std::move(bytes)), storage) : bytes.status();
         !status.ok()) {
@@ -72,12 +72,12 @@ absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cl
     status = log.write_metadata({});
   }
   if (status.ok()) {
-    status = storage.apply_commits({{{view.sequence_number, mutations, state.timestamp}}}, state);
+    status = storage.apply({{{view.sequence_number, mutations, state.timestamp}}}, state);
   }
   if (status.ok()) {
-    status = storage.flush_commits();
+    status = storage.flush();
   }
-  return status.ok() ? log.reset_to_position(state.position) : status;
+  return status.ok() ? log.reset(state.position) : status;
 }
 
 }  // namespace quorate

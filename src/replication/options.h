@@ -40,10 +40,6 @@ struct ReplicaOptions {
   // A joiner fetches no more while this many entries await its storage.
   std::uint64_t max_unapplied_entry_count = 400'000;
   std::size_t batch_cache_byte_count = std::size_t{48} << 20U;
-  // Smaller mutations are not distributed before their submission.
-  std::size_t min_payload_size = std::size_t{16} << 10U;
-  // Covers the admission windows of five origins.
-  std::size_t payload_cache_byte_count = std::size_t{64} << 20U;
   std::size_t conflict_index_byte_count = std::size_t{32} << 20U;
 
   std::uint64_t log_retention_byte_count = std::uint64_t{64} << 30U;
@@ -51,8 +47,6 @@ struct ReplicaOptions {
   Duration maintenance_interval = std::chrono::milliseconds(25);
 
   std::size_t transfer_chunk_size = std::size_t{2} << 20U;
-  // A catch-up that has fetched this much may use several donors at once.
-  std::uint64_t min_parallel_fetch_byte_count = std::uint64_t{256} << 20U;
   // Per joiner. Lifted while the quorum needs the joiner.
   std::uint64_t transfer_bytes_per_second = std::uint64_t{200} << 20U;
   Duration transfer_timeout = std::chrono::seconds(2);

@@ -16,12 +16,12 @@ constexpr std::size_t scan_byte_count = std::size_t{8} << 20U;
 absl::Status scan_log(const Log& log, SequenceNumber last_sequence_number, LogIndex& index) {
   while (index.get_last_position().sequence_number < last_sequence_number) {
     absl::StatusOr<SharedBytes> bytes =
-        log.read_batches(index.get_last_position().sequence_number + 1, scan_byte_count);
+        log.read(index.get_last_position().sequence_number + 1, scan_byte_count);
     if (!bytes.ok()) {
       return bytes.status();
     }
     for (const Batch& batch : parse_batches(*std::move(bytes))) {
-      index.append_batch(batch);
+      index.append(batch);
     }
   }
   return absl::OkStatus();
@@ -69,7 +69,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
       // If nothing was readable, the damage may lie before the storage's position.
       if (index.get_last_position() == applied.position) {
         is_log_usable = false;
-        index.reset_to_position(applied.position, decode_applied_view(applied));
+        index.reset(applied.position, decode_applied_view(applied));
       }
     } else if (!status.ok()) {
       return status;
@@ -80,7 +80,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
       damage = fmt::format("the storage ends at position {}, before the log's base {}",
                            applied.position, log_state.base_position);
     }
-    index.reset_to_position(applied.position, decode_applied_view(applied));
+    index.reset(applied.position, decode_applied_view(applied));
   }
 
   // Entries that a snapshot supersedes are dropped freely. Any others may be the last copy.
@@ -108,7 +108,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
     status = log.write_metadata(encode(*state));
   }
   if (status.ok() && !is_log_usable) {
-    status = log.reset_to_position(applied.position);
+    status = log.reset(applied.position);
   } else if (status.ok() && index.get_last_position() != log_state.last_position) {
     status = log.truncate_after(index.get_last_position().sequence_number);
   }

@@ -11,10 +11,6 @@
 namespace quorate {
 namespace {
 
-// Once this many submissions leave in one message, batches and acknowledgements wake the protocol
-// thread often enough, and client threads and the applier no longer do.
-constexpr std::size_t min_polled_submission_count = 4;
-
 GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& environment,
                        RecoveredNode recovered, std::mt19937_64& random) {
   return {{.node = make_node_id(options.node_name),
@@ -79,7 +75,6 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
 void Replica::Implementation::handle_tick() {
   group_.set_sequencer_silent(environment_.network.is_peer_silent(group_.get_sequencer()));
   group_.handle_tick();
-  distributor_.handle_tick();
   std::optional<SequenceNumber> pin = donor_.update_pins();
   if (archive_pin_) {
     pin = std::min(pin.value_or(archive_pin_), archive_pin_);
@@ -96,12 +91,6 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
       group_.handle_message(sender, envelope.sender_boot, *group_message);
       return;
     }
-    if (const auto* deduplicated = std::get_if<DeduplicatedMessage>(&envelope.message)) {
-      if (const std::optional<SharedBytes> restored = payloads_.restore_message(*deduplicated)) {
-        handle_message(sender, *restored);
-      }
-      return;
-    }
     const auto peer = group_.get_peers().find(sender);
     if (peer == group_.get_peers().end() || peer->second.get_boot() != envelope.sender_boot) {
       return;
@@ -112,9 +101,6 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
     std::visit(
         Overloaded{
             [](GroupMessage&) {},
-            [](DeduplicatedMessage&) {},
-            [&](PayloadTransfer& transfer) { distributor_.handle_transfer(transfer); },
-            [&](PayloadReceipt& receipt) { distributor_.handle_receipt(sender, receipt); },
             [&](SubmissionBatch& batch) {
               update_sequencer();
               if (!sequencer_ || !is_configured) {
@@ -126,10 +112,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
               }
             },
             [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
-            [&](SubmissionGap& gap) {
-              payloads_.forget_holders();
-              origin_.handle_gap(gap, thread_.current_time);
-            },
+            [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
             [&](FetchRequest& request) {
               if (is_configured) {
                 donor_.handle_request(sender, request);
@@ -168,18 +151,15 @@ void Replica::Implementation::run_step() {
     return;
   }
   read_clock();
-  run_deferred_events();
-  if (has_failed_) {
-    return;
-  }
   applier_.apply_stable_batches();
   update_peers();
   update_sequencer();
   node_state_.update_state();
   if (inbox_time_) {
     // The sequencer paces its own batches.
-    const MonotonicTime drain_time = last_drain_time_ + options_.min_batch_interval;
-    if (sequencer_ || thread_.current_time >= drain_time) {
+    const MonotonicTime drain_time =
+        last_drain_time_ + options_.min_batch_interval / (sequencer_ ? 2 : 1);
+    if (thread_.current_time >= drain_time) {
       drain_inbox();
     } else {
       schedule_step_at(drain_time);
@@ -197,18 +177,6 @@ void Replica::Implementation::run_step() {
   trace_commits();
 }
 
-void Replica::Implementation::run_deferred_events() {
-  const bool is_polling = thread_.current_time < polling_end_time_;
-  if (is_polling) {
-    schedule_step_at(thread_.current_time + options_.min_batch_interval);
-  }
-  for (Task& task : thread_.deferred_events.take_events(is_polling)) {
-    if (!has_failed_) {
-      task();
-    }
-  }
-}
-
 void Replica::Implementation::trace_commits() {
   const auto gap =
       tracer_.record_progress({.epoch = group_.get_promised_epoch(),
@@ -216,8 +184,7 @@ void Replica::Implementation::trace_commits() {
                                .durable = group_.get_durable_sequence_number(),
                                .stable = group_.get_stable_sequence_number(),
                                .applied = group_.get_service_status().applied_sequence_number,
-                               .has_pending_submissions = !origin_.is_idle(),
-                               .apply_time = applier_.get_apply_time()},
+                               .has_pending_submissions = !origin_.is_idle()},
                               thread_.current_time);
   if (gap && node_state_.get_state() == NodeState::synced) {
     gap_reporter_.report_gap(*gap, thread_.current_time);
@@ -241,10 +208,9 @@ void Replica::Implementation::update_sequencer() {
   if (group_.get_role() != Role::sequencer) {
     sequencer_.reset();
   } else if (!sequencer_ || sequencer_->get_epoch() != group_.get_promised_epoch()) {
-    sequencer_.emplace(
-        Sequencer::Dependencies{core_, environment_.storage, environment_.apply_executor,
-                                lag_meter_, hooks_.list_inheritable_locks},
-        handle_forwarded_requests_);
+    sequencer_.emplace(Sequencer::Dependencies{options_, thread_, group_, environment_.storage,
+                                               environment_.apply_executor, lag_meter_},
+                       handle_forwarded_requests_);
   }
 }
 
@@ -252,11 +218,11 @@ void Replica::Implementation::update_peers() {
   peer_directory_.update_peers(applier_.get_view(), node_state_.get_state() == NodeState::synced);
 }
 
-void Replica::Implementation::submit_entry(Submission submission, OutcomeCallback callback) {
+void Replica::Implementation::submit(Submission submission, OutcomeCallback callback) {
   QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
                  submission.get_size());
-  if (inbox_.push_submission({std::move(submission), std::move(callback)})) {
-    thread_.post_deferrable_event(
+  if (inbox_.push({std::move(submission), std::move(callback)})) {
+    thread_.post_event(
         [this, time = environment_.clock.get_monotonic_time()] { inbox_time_ = time; });
   }
 }
@@ -267,9 +233,6 @@ void Replica::Implementation::drain_inbox() {
     tracer_.record_submission_wait(thread_.current_time - *time);
   }
   last_drain_time_ = thread_.current_time;
-  if (submissions.size() >= min_polled_submission_count) {
-    polling_end_time_ = thread_.current_time + options_.tick_interval;
-  }
   // A refused release of a lock is repeated only when the node is next reported as synced.
   const NodeState state = node_state_.get_reported_state();
   if (state == NodeState::synced) {
@@ -317,11 +280,9 @@ void Replica::Implementation::stop_replica(absl::Status status) {
     return;
   }
   sequencer_.reset();
-  (void)thread_.deferred_events.take_events(/*is_step_scheduled=*/false);
   node_state_.stop_serving();
   origin_.abandon_submissions(OutcomeKind::not_primary);
   drain_inbox();
-  distributor_.abandon_distributions();
   administration_.abandon_operations();
   hooks_.handle_fatal_error(std::move(status));
 }
@@ -368,41 +329,26 @@ ReplicaStatus Replica::get_status() const {
   return implementation_->status_publisher_.get_status();
 }
 
-void Replica::distribute_mutations(std::string mutations, Task callback) {
-  Implementation& replica = *implementation_;
-  replica.environment_.protocol_executor.post([&replica,
-                                               payload = SharedBytes(std::move(mutations)),
-                                               callback = std::move(callback)]() mutable {
-    if (replica.has_failed_) {
-      callback();
-      return;
-    }
-    replica.run_event(
-        [&] { replica.distributor_.distribute_payload(payload, std::move(callback)); });
-  });
-}
-
 void Replica::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
-  implementation_->submit_entry(
+  implementation_->submit(
       {write_set.is_staged ? SubmissionKind::staged_write_set : SubmissionKind::write_set,
        SharedBytes(std::move(write_set.read_set)), SharedBytes(std::move(write_set.mutations))},
       std::move(callback));
 }
 
 void Replica::submit_forwarded_request(std::string request, OutcomeCallback callback) {
-  implementation_->submit_entry(
+  implementation_->submit(
       {.kind = SubmissionKind::forwarded_request, .body = SharedBytes(std::move(request))},
       std::move(callback));
 }
 
 void Replica::submit_marker(std::string payload, OutcomeCallback callback) {
-  implementation_->submit_entry(
-      {.kind = SubmissionKind::marker, .body = SharedBytes(std::move(payload))},
-      std::move(callback));
+  implementation_->submit({.kind = SubmissionKind::marker, .body = SharedBytes(std::move(payload))},
+                          std::move(callback));
 }
 
 void Replica::submit_barrier(OutcomeCallback callback) {
-  implementation_->submit_entry({.kind = SubmissionKind::barrier}, std::move(callback));
+  implementation_->submit({.kind = SubmissionKind::barrier}, std::move(callback));
 }
 
 std::optional<OrderedTail> Replica::read_applied_commits(SequenceNumber after,

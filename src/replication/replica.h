@@ -35,8 +35,6 @@ struct ReplicaEnvironment {
   Executor& background_executor;
   // Log eviction, and measuring the disk's free space and the storage's debt.
   Executor& maintenance_executor;
-  // Compression of bulk mutations and of donors' replies. Never waits for the disk.
-  Executor& compression_executor;
 };
 
 using MarkerHandler =
@@ -52,8 +50,6 @@ struct ReplicaHooks {
   // Invoked on the applier thread of every node that applies a marker, with the storage at the end
   // of the marker's batch: the same sequence number on all nodes. Must not block.
   MarkerHandler handle_marker;
-  // Invoked on the applier thread of a new sequencer, once it has applied its opening entry.
-  InheritableLockLister list_inheritable_locks;
   // The disk has room for a snapshot only without the present data, and the other nodes are a
   // synced quorum. Stop the replica, call Storage::discard_all() and open a new replica, which
   // takes a new incarnation and resumes the transfer. Invoked on the protocol thread, repeatedly.
@@ -91,10 +87,6 @@ class Replica {
   // At most a few ticks old.
   [[nodiscard]] ReplicaStatus get_status() const;
 
-  // Copies `mutations` to the other nodes at a low priority, so that a later write-set with equal
-  // mutations delays no other commit on the links. Has no other effect. `callback` runs on the
-  // protocol thread once that has succeeded or failed, and must not block.
-  void distribute_mutations(std::string mutations, Task callback);
   // Precondition: at most max_submission_size bytes, as for the next two.
   void submit_write_set(WriteSet write_set, OutcomeCallback callback);
   // Runs `request` through the sequencer's ForwardedRequestHandler, with at most one effect.

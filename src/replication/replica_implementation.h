@@ -12,7 +12,6 @@
 #include "replication/joiner.h"
 #include "replication/log_writer.h"
 #include "replication/origin.h"
-#include "replication/payload_distributor.h"
 #include "replication/peer_directory.h"
 #include "replication/recovery.h"
 #include "replication/replica.h"
@@ -33,14 +32,13 @@ class Replica::Implementation {
   friend class Replica;
 
   void start();
-  void submit_entry(Submission submission, OutcomeCallback callback);
+  void submit(Submission submission, OutcomeCallback callback);
   void run_event(absl::FunctionRef<void()> handle_event);
   void read_clock();
   void handle_tick();
   void handle_message(NodeId sender, const SharedBytes& bytes);
   void handle_relayed_batch(const RelayedBatch& batch);
   void run_step();
-  void run_deferred_events();
   void trace_commits();
   void schedule_step_at(MonotonicTime time);
   void update_sequencer();
@@ -57,11 +55,7 @@ class Replica::Implementation {
   const ReplicaEnvironment environment_;
   ProtocolThread thread_;
   GroupMember group_;
-  const ReplicaCore core_{options_, thread_, group_};
-  PayloadCache payloads_{options_};
-  MessageSender sender_{environment_.network, group_.get_identity().boot, payloads_};
-  PayloadDistributor distributor_{
-      {core_, sender_, environment_.network, environment_.compression_executor, payloads_}};
+  MessageSender sender_{environment_.network, group_.get_identity().boot};
   BatchCache cache_{options_.batch_cache_byte_count};
   LagMeter lag_meter_{thread_.current_time, 2 * options_.max_lag};
   ReplicaCounters counters_;
@@ -70,38 +64,40 @@ class Replica::Implementation {
   CommitTracer tracer_{counters_.stage_histograms};
   GapReporter gap_reporter_{group_};
   Origin origin_{options_, group_, environment_.storage.get_applied_state().position.epoch};
-  Applier applier_{{core_, environment_.clock, environment_.log, environment_.storage,
+  Applier applier_{{options_, thread_, group_, environment_.log, environment_.storage,
                     environment_.apply_executor, cache_, lag_meter_, counters_},
                    origin_,
                    tracer_,
                    std::move(hooks_.handle_marker)};
-  LogWriter log_writer_{{core_, environment_.log, environment_.log_executor, cache_, counters_}};
-  DiskMaintenance disk_maintenance_{{core_, environment_.log, environment_.storage,
-                                     environment_.maintenance_executor, counters_, load_},
-                                    log_writer_};
-  Donor donor_{{core_, sender_, environment_.network, environment_.log, environment_.storage,
-                environment_.background_executor, environment_.compression_executor, cache_,
-                counters_}};
-  TransferProgress transfer_progress_{core_};
-  Joiner joiner_{{core_, sender_, environment_.storage, environment_.background_executor},
-                 applier_,
-                 transfer_progress_,
-                 std::move(hooks_.request_data_discard)};
-  StatusPublisher status_publisher_{{core_, environment_.log, lag_meter_, counters_, load_},
-                                    applier_,
-                                    transfer_progress_,
-                                    std::move(hooks_.handle_cluster_load)};
-  NodeStateTracker node_state_{{core_, environment_.clock, lag_meter_, load_, applier_, joiner_,
-                                origin_, transfer_progress_, status_publisher_},
+  LogWriter log_writer_{
+      {options_, thread_, group_, environment_.log, environment_.log_executor, cache_, counters_}};
+  DiskMaintenance disk_maintenance_{
+      {options_, thread_, group_, environment_.log, environment_.storage,
+       environment_.maintenance_executor, counters_, load_},
+      log_writer_};
+  Donor donor_{{options_, thread_, group_, sender_, environment_.network, environment_.log,
+                environment_.storage, environment_.background_executor, cache_, counters_}};
+  TransferProgress transfer_progress_{{options_, thread_, group_}};
+  Joiner joiner_{
+      {options_, thread_, group_, sender_, environment_.storage, environment_.background_executor},
+      applier_,
+      transfer_progress_,
+      std::move(hooks_.request_data_discard)};
+  StatusPublisher status_publisher_{
+      {options_, thread_, group_, environment_.log, lag_meter_, counters_, load_},
+      applier_,
+      transfer_progress_,
+      std::move(hooks_.handle_cluster_load)};
+  NodeStateTracker node_state_{{options_, thread_, group_, environment_.clock, lag_meter_, load_,
+                                applier_, joiner_, origin_, transfer_progress_, status_publisher_},
                                std::move(hooks_.handle_state_change)};
-  Administration administration_{core_, applier_, origin_, node_state_, status_publisher_};
+  Administration administration_{
+      {options_, thread_, group_}, applier_, origin_, node_state_, status_publisher_};
   PeerDirectory peer_directory_{{options_, group_, environment_.network}};
   std::optional<Sequencer> sequencer_;
 
   bool is_step_posted_ = false;
   std::optional<MonotonicTime> scheduled_step_time_;
-  // Until then, every step schedules another.
-  MonotonicTime polling_end_time_;
   bool has_failed_ = false;
   SequenceNumber archive_pin_;
 

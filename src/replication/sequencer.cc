@@ -7,25 +7,18 @@ namespace {
 
 // One flush admits at most this many batches' worth, which bounds the protocol thread's pause.
 constexpr std::size_t max_batches_per_flush = 4;
-// Each batch costs every node a sync and several wake-ups. With a quorum that is farther away than
-// this, they come half as often, which adds about 2% to a commit's wait.
-constexpr Duration max_nearby_round_trip_time = std::chrono::milliseconds(8);
 
 LogPosition find_opening_position(const GroupMember& group) {
   const Epoch epoch = group.get_promised_epoch();
   return {epoch, group.get_log().find_epoch_end(epoch - 1).value().sequence_number + 1};
 }
 
-absl::StatusOr<InheritedLocks> read_inherited_locks(
-    const Snapshot& snapshot, const InheritableLockLister& list_inheritable_locks) {
-  InheritedLocks locks;
-  if (list_inheritable_locks) {
-    locks.statement_locks = list_inheritable_locks();
-  }
-  const auto rows = snapshot.scan_range(stored_lock_range, ScanDirection::forward);
+absl::StatusOr<StoredLocks> read_stored_locks(const Snapshot& snapshot) {
+  StoredLocks locks;
+  const auto rows = snapshot.scan(stored_lock_range, ScanDirection::forward);
   try {
     while (const StoredRow* row = rows->read_next()) {
-      locks.stored_locks.emplace(row->key, decode_stored_lock(row->value));
+      locks.emplace(row->key, decode_stored_lock(row->value));
     }
   } catch (const DecodeError& error) {
     return absl::DataLossError(fmt::format("a stored lock is malformed: {}", error.what()));
@@ -46,7 +39,7 @@ Sequencer::Sequencer(const Dependencies& dependencies,
 
 Sequencer::~Sequencer() {
   if (orderer_) {
-    orderer_->stop_ordering();
+    orderer_->deactivate();
   }
 }
 
@@ -74,13 +67,13 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     return std::nullopt;
   }
   if (!orderer_) {
-    if (applied_state.position < opening_position_ || !has_read_inherited_locks()) {
+    if (applied_state.position < opening_position_ || !has_read_stored_locks()) {
       group.order_view_change();
       return std::nullopt;
     }
     orderer_ = std::make_shared<EntryOrderer>(
         options, group, opening_position_.sequence_number, applied_state.timestamp,
-        inherited_locks_->value(), [&thread = parts_.thread] { thread.post_event([] {}); });
+        stored_locks_->value(), [&thread = parts_.thread] { thread.post_event([] {}); });
   }
   const MonotonicTime current_time = parts_.thread.current_time;
   if (accepted_.empty() && current_time - last_batch_time_ >= options.idle_entry_interval) {
@@ -88,35 +81,32 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
   }
   const bool may_admit = !accepted_.empty() && has_capacity();
   const bool has_work = may_admit || orderer_->has_unflushed_entries();
-  if (has_work && current_time < next_batch_time_) {
-    return next_batch_time_;
+  if (has_work && current_time - last_batch_time_ < options.min_batch_interval) {
+    return last_batch_time_ + options.min_batch_interval;
   }
   // Without work, a flush still advances the timestamp and orders view changes.
   if (has_work || current_time - last_flush_time_ >= options.tick_interval) {
     orderer_->discard_applied_commits(applied_state.position.sequence_number);
-    flush_submissions(may_admit);
+    flush(may_admit);
   }
   return may_admit && !accepted_.empty() ? std::optional(current_time) : std::nullopt;
 }
 
-bool Sequencer::has_read_inherited_locks() {
-  if (!inherited_locks_) {
-    inherited_locks_ = std::make_shared<std::optional<InheritedLocks>>();
+bool Sequencer::has_read_stored_locks() {
+  if (!stored_locks_) {
+    stored_locks_ = std::make_shared<std::optional<StoredLocks>>();
     parts_.thread.run_async(
         parts_.apply_executor,
-        [parts = parts_] {
-          return read_inherited_locks(*parts.storage.get_snapshot(), parts.list_inheritable_locks);
-        },
-        [&thread = parts_.thread,
-         inherited_locks = inherited_locks_](absl::StatusOr<InheritedLocks> locks) {
+        [&storage = parts_.storage] { return read_stored_locks(*storage.get_snapshot()); },
+        [&thread = parts_.thread, stored_locks = stored_locks_](absl::StatusOr<StoredLocks> locks) {
           if (locks.ok()) {
-            *inherited_locks = *std::move(locks);
+            *stored_locks = *std::move(locks);
           } else {
             thread.stop_replica(locks.status());
           }
         });
   }
-  return inherited_locks_->has_value();
+  return stored_locks_->has_value();
 }
 
 bool Sequencer::has_capacity() {
@@ -133,7 +123,7 @@ bool Sequencer::has_capacity() {
                                       parts_.thread.current_time) <= parts_.options.max_lag / 2;
 }
 
-void Sequencer::flush_submissions(bool may_admit) {
+void Sequencer::flush(bool may_admit) {
   std::vector<AcceptedSubmission> submissions;
   std::vector<ForwardedRequest> requests;
   for (std::size_t byte_count = 0;
@@ -147,17 +137,14 @@ void Sequencer::flush_submissions(bool may_admit) {
     } else if (handle_forwarded_requests_) {
       requests.push_back({accepted.id, std::move(accepted.submission.body)});
     } else {
-      orderer_->decline_submission(accepted.id);
+      orderer_->decline(accepted.id);
     }
   }
   last_flush_time_ = parts_.thread.current_time;
   if (const std::size_t byte_count =
-          orderer_->flush_submissions(submissions, parts_.group, parts_.thread.current_time);
+          orderer_->flush(submissions, parts_.group, parts_.thread.current_time);
       byte_count > 0) {
     last_batch_time_ = parts_.thread.current_time;
-    next_batch_time_ =
-        last_batch_time_ + parts_.options.min_batch_interval *
-                               (parts_.group.has_quorum_within(max_nearby_round_trip_time) ? 1 : 2);
     unstable_flushes_.push_back(
         {parts_.group.get_log().get_last_position().sequence_number, byte_count});
     unstable_byte_count_ += byte_count;

@@ -5,9 +5,11 @@
 #include <memory>
 #include <optional>
 
+#include "group/group_member.h"
 #include "replication/entry_orderer.h"
 #include "replication/lag_meter.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "storage/storage.h"
 
 namespace quorate {
@@ -16,12 +18,13 @@ namespace quorate {
 // a quorum makes them stable and applies them. Exists while this node is the sequencer.
 class Sequencer {
  public:
-  struct Dependencies : ReplicaCore {
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
     Storage& storage;
     Executor& apply_executor;
     const LagMeter& lag_meter;
-    // May be empty.
-    const InheritableLockLister& list_inheritable_locks;
   };
 
   // `handle_forwarded_requests` may be empty, and outlives the sequencer.
@@ -45,9 +48,9 @@ class Sequencer {
   };
 
   // Starts to read them at the first call. Precondition: the opening entry is applied.
-  [[nodiscard]] bool has_read_inherited_locks();
+  [[nodiscard]] bool has_read_stored_locks();
   [[nodiscard]] bool has_capacity();
-  void flush_submissions(bool may_admit);
+  void flush(bool may_admit);
 
   Dependencies parts_;
   ForwardedRequestHandler& handle_forwarded_requests_;
@@ -57,14 +60,13 @@ class Sequencer {
   // log.
   std::shared_ptr<EntryOrderer> orderer_;
   // Shared with the task that reads them, which may outlive the sequencer.
-  std::shared_ptr<std::optional<InheritedLocks>> inherited_locks_;
+  std::shared_ptr<std::optional<StoredLocks>> stored_locks_;
   std::map<std::pair<NodeId, BootId>, std::uint64_t> expected_counters_;
   // Bounded by the origins' max_outstanding_byte_count.
   std::deque<AcceptedSubmission> accepted_;
   std::deque<UnstableFlush> unstable_flushes_;
   std::size_t unstable_byte_count_ = 0;
   MonotonicTime last_batch_time_;
-  MonotonicTime next_batch_time_;
   MonotonicTime last_flush_time_;
 };
 

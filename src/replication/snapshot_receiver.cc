@@ -28,7 +28,7 @@ void SnapshotReceiver::send_due_requests() {
     // Installing a large checkpoint may outlast pin_timeout, and the log after it is needed next.
     if (parts_.thread.current_time >= resend_time_) {
       resend_time_ = parts_.thread.current_time + options.transfer_timeout;
-      parts_.sender.send_message(donor_, ChunkRequest{manifest_.checkpoint_id, stored_offset_, 0});
+      parts_.sender.send_message(donor_, ChunkRequest{manifest_.checkpoint_id, staged_offset_, 0});
     }
     return;
   }
@@ -51,7 +51,7 @@ void SnapshotReceiver::send_due_requests() {
     return;
   }
   request_chunks();
-  if (stored_offset_ == total_size_) {
+  if (staged_offset_ == total_size_) {
     phase_ = Phase::installing;
     applier_.install_checkpoint(manifest_.state.position,
                                 [self = shared_from_this()](absl::Status status) {
@@ -61,7 +61,7 @@ void SnapshotReceiver::send_due_requests() {
 }
 
 void SnapshotReceiver::request_chunks() {
-  const std::uint64_t end_offset = std::min(total_size_, stored_offset_ + window_size_);
+  const std::uint64_t end_offset = std::min(total_size_, staged_offset_ + window_size_);
   while (requested_offset_ < total_size_ && !progress_.is_rate_limited()) {
     const std::uint64_t size = std::min(request_size_, total_size_ - requested_offset_);
     if (requested_offset_ + size > end_offset) {
@@ -87,9 +87,7 @@ void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
   total_size_ = manifest_.get_total_size();
   parts_.thread.run_async(
       parts_.background_executor,
-      [&storage = parts_.storage, manifest = manifest_] {
-        return storage.begin_incoming_checkpoint(manifest);
-      },
+      [&storage = parts_.storage, manifest = manifest_] { return storage.begin_staging(manifest); },
       [this, self = shared_from_this()](const absl::StatusOr<std::uint64_t>& offset) {
         if (!offset.ok()) {
           finish_transfer(offset.status());
@@ -97,7 +95,7 @@ void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
         }
         phase_ = Phase::receiving;
         last_reply_time_ = parts_.thread.current_time;
-        stored_offset_ = received_offset_ = requested_offset_ = *offset;
+        staged_offset_ = received_offset_ = requested_offset_ = *offset;
         progress_.record_received(TransferKind::snapshot, donor_, 0, 0, total_size_ - *offset);
       });
 }
@@ -119,10 +117,10 @@ void SnapshotReceiver::handle_reply(const ChunkReply& reply) {
   if (request.offset >= received_offset_ && early_chunks_.size() <= window_size_ / request_size_) {
     early_chunks_.try_emplace(request.offset, reply.bytes);
   }
-  store_received_chunks();
+  stage_received_chunks();
 }
 
-void SnapshotReceiver::store_received_chunks() {
+void SnapshotReceiver::stage_received_chunks() {
   while (!early_chunks_.empty() && early_chunks_.begin()->first <= received_offset_) {
     auto chunk = early_chunks_.extract(early_chunks_.begin());
     if (chunk.key() < received_offset_) {
@@ -137,11 +135,11 @@ void SnapshotReceiver::store_received_chunks() {
     parts_.thread.run_async(
         parts_.background_executor,
         [&storage = parts_.storage, offset = chunk.key(), bytes = chunk.mapped()] {
-          return storage.store_checkpoint_chunk(offset, bytes.get_view());
+          return storage.stage_chunk(offset, bytes.get_view());
         },
         [this, self = shared_from_this(), size](absl::Status status) {
           if (status.ok()) {
-            stored_offset_ += size;
+            staged_offset_ += size;
             last_reply_time_ = parts_.thread.current_time;
           } else {
             finish_transfer(std::move(status));

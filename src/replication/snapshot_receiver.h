@@ -5,19 +5,24 @@
 #include <memory>
 #include <optional>
 
+#include "group/group_member.h"
 #include "replication/applier.h"
 #include "replication/message_sender.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/transfer_progress.h"
 #include "storage/storage.h"
 
 namespace quorate {
 
-// Receives one checkpoint from one donor, stores it beside the current data, and installs it.
+// Receives one checkpoint from one donor, stages it beside the current data, and installs it.
 // Held by shared_ptr, because its disk tasks may outlive an abandoned transfer.
 class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
  public:
-  struct Dependencies : ReplicaCore {
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
     const MessageSender& sender;
     Storage& storage;
     Executor& background_executor;
@@ -42,7 +47,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   enum class Phase : std::uint8_t { awaiting_manifest, preparing, receiving, installing };
 
   void request_chunks();
-  void store_received_chunks();
+  void stage_received_chunks();
   void finish_transfer(absl::Status status);
 
   Dependencies parts_;
@@ -54,8 +59,8 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   Phase phase_ = Phase::awaiting_manifest;
   CheckpointManifest manifest_;
   std::uint64_t total_size_ = 0;
-  // stored_offset_ <= received_offset_ <= requested_offset_
-  std::uint64_t stored_offset_ = 0;
+  // staged_offset_ <= received_offset_ <= requested_offset_
+  std::uint64_t staged_offset_ = 0;
   std::uint64_t received_offset_ = 0;
   std::uint64_t requested_offset_ = 0;
   std::map<std::uint64_t, SharedBytes> early_chunks_;

@@ -50,10 +50,9 @@ struct PeerSummary {
   SequenceNumber applied_sequence_number;
 };
 
-// Totals since this process started.
+// Since this process started.
 struct ReplicaCounters {
   std::uint64_t applied_commit_count = 0;
-  std::uint64_t applied_small_commit_count = 0;
   std::uint64_t applied_conflict_count = 0;
   std::uint64_t appended_batch_count = 0;
   std::uint64_t appended_byte_count = 0;

@@ -2,10 +2,12 @@
 
 #include <mutex>
 
+#include "group/group_member.h"
 #include "log/log.h"
 #include "replication/applier.h"
 #include "replication/lag_meter.h"
-#include "replication/replica_core.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/status.h"
 #include "replication/transfer_progress.h"
 
@@ -15,7 +17,10 @@ namespace quorate {
 // the cluster's load.
 class StatusPublisher {
  public:
-  struct Dependencies : ReplicaCore {
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    const GroupMember& group;
     const Log& log;
     const LagMeter& lag_meter;
     const ReplicaCounters& counters;
@@ -38,17 +43,13 @@ class StatusPublisher {
   [[nodiscard]] ReplicaStatus get_status() const;
 
  private:
-  [[nodiscard]] ClusterLoad collect_cluster_load();
+  [[nodiscard]] ClusterLoad collect_cluster_load() const;
 
   Dependencies parts_;
   const Applier& applier_;
   const TransferProgress& transfer_progress_;
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load_;
   MonotonicTime next_status_time_;
-  // A period ends after a second, or once it has enough small commits.
-  MonotonicTime period_start_time_;
-  std::uint64_t period_start_commit_count_ = 0;
-  bool has_small_commits_ = true;
   mutable std::mutex mutex_;
   ReplicaStatus status_;
 };

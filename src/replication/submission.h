@@ -14,7 +14,6 @@
 #include "certification/write_set.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
-#include "locking/lock_request.h"
 #include "storage/staged_mutations.h"
 
 namespace quorate {
@@ -54,7 +53,7 @@ struct Outcome {
   OutcomeKind kind = OutcomeKind::unknown;
   // The entry that decided the outcome, if any.
   SequenceNumber sequence_number;
-  // Set for the outcomes `conflict` and `locked`.
+  // For `conflict` and `locked`.
   Verdict verdict;
   // For a committed forwarded request: what its handler passed to try_order().
   std::string result;
@@ -114,15 +113,12 @@ class OrderingService {
   // Ends the request with the outcome of `verdict`, which is not `commit`.
   virtual void reject_request(SubmissionId id, const Verdict& verdict) = 0;
   // Ends the request with OutcomeKind::declined.
-  virtual void decline_submission(SubmissionId id) = 0;
+  virtual void decline(SubmissionId id) = 0;
 };
-
-// See LockClient::list_inheritable_locks().
-using InheritableLockLister = absl::AnyInvocable<std::vector<LockRequest>() const>;
 
 // Invoked on the sequencer's protocol thread and must not block: it hands the requests to another
 // thread. While the service is active, each request must end in exactly one successful try_order()
-// or one call of reject_request() or decline_submission().
+// or one call of reject_request() or decline().
 using ForwardedRequestHandler =
     absl::AnyInvocable<void(std::shared_ptr<OrderingService>, std::vector<ForwardedRequest>)>;
 

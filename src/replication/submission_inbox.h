@@ -19,7 +19,7 @@ class SubmissionInbox {
   ~SubmissionInbox() { (void)take_all(); }
 
   // Returns true if the inbox was empty.
-  bool push_submission(LocalSubmission submission) {
+  bool push(LocalSubmission submission) {
     auto* node = new Node{std::move(submission)};
     Node* previous = newest_.load(std::memory_order_relaxed);
     do {

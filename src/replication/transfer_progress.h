@@ -2,7 +2,9 @@
 
 #include <optional>
 
-#include "replication/replica_core.h"
+#include "group/group_member.h"
+#include "replication/options.h"
+#include "replication/protocol_thread.h"
 #include "replication/status.h"
 
 namespace quorate {
@@ -11,7 +13,13 @@ namespace quorate {
 // its rate.
 class TransferProgress {
  public:
-  explicit TransferProgress(const ReplicaCore& core) : parts_(core) {}
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    const GroupMember& group;
+  };
+
+  explicit TransferProgress(const Dependencies& dependencies) : parts_(dependencies) {}
 
   // A synced node's fetches repair gaps of the live stream, and are not transfers.
   void set_synced(bool is_synced);
@@ -24,7 +32,7 @@ class TransferProgress {
   [[nodiscard]] const std::optional<TransferStatus>& get_status() const { return status_; }
 
  private:
-  ReplicaCore parts_;
+  Dependencies parts_;
   bool is_synced_ = false;
   std::optional<TransferStatus> status_;
   MonotonicTime start_time_;

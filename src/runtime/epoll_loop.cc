@@ -15,8 +15,8 @@
 namespace quorate {
 namespace {
 
-// Shorter computations run ahead of a queued slice for at most this long.
-constexpr Duration max_slice_deferral = std::chrono::milliseconds(10);
+// Shorter computations overtake a queued slice for at most this long.
+constexpr Duration max_overtaking_duration = std::chrono::milliseconds(10);
 // A saturated loop spends this many times longer on events and tasks than on long computations.
 constexpr int short_work_weight = 8;
 
@@ -66,8 +66,9 @@ void EpollLoop::post_after(Duration delay, Task task) {
 }
 
 void EpollLoop::post_long_task(Duration run_time, Task task) {
-  long_tasks_.emplace(SystemClock().get_monotonic_time() + std::min(run_time, max_slice_deferral),
-                      std::move(task));
+  long_tasks_.emplace(
+      SystemClock().get_monotonic_time() + std::min(run_time, max_overtaking_duration),
+      std::move(task));
 }
 
 bool EpollLoop::watch_descriptor(int descriptor, std::uint32_t events,

@@ -16,12 +16,24 @@ struct OneShotEvent::BlockedThread {
 };
 
 void OneShotEvent::signal() {
+  wake_waiter(/*resumes_inline=*/false);
+}
+
+void OneShotEvent::signal_and_resume() {
+  wake_waiter(/*resumes_inline=*/true);
+}
+
+void OneShotEvent::wake_waiter(bool resumes_inline) {
   if (state_.exchange(State::signaled, std::memory_order_acq_rel) != State::waiting) {
     return;
   }
   const Waiter waiter = waiter_;
   if (Fiber* fiber = waiter.fiber) {
-    waiter.executor->post([fiber] { resume_fiber(*fiber); });
+    if (resumes_inline) {
+      resume_fiber(*fiber);
+    } else {
+      waiter.executor->post([fiber] { resume_fiber(*fiber); });
+    }
     return;
   }
   // Notifying under the lock keeps the condition variable alive during the call.

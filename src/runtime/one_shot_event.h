@@ -20,6 +20,9 @@ class OneShotEvent {
 
   // Never runs the waiter inside this call. Later calls do nothing.
   void signal();
+  // The same, but runs a waiting fiber inside this call, which saves an iteration of its loop.
+  // Precondition: called outside any fiber, on the thread of a waiting fiber's executor.
+  void signal_and_resume();
   [[nodiscard]] bool is_signaled() const;
 
   // Suspends the current fiber, or blocks the thread outside a fiber.
@@ -38,6 +41,7 @@ class OneShotEvent {
     BlockedThread* thread = nullptr;
   };
 
+  void wake_waiter(bool resumes_inline);
   [[nodiscard]] bool add_waiter(const Waiter& waiter);
   [[nodiscard]] bool remove_waiter();
 

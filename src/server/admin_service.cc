@@ -55,7 +55,7 @@ absl::StatusOr<bool> resume_expiry(TransactionManager& transaction_manager) {
   if (!transaction.contains(expiry_pause_key)) {
     return false;
   }
-  transaction.remove_key(expiry_pause_key);
+  transaction.remove(expiry_pause_key);
   const SequenceNumber sequence_number = transaction.commit();
   spdlog::info("resumed row expiry: sequence_number={}", sequence_number);
   return true;
@@ -64,7 +64,7 @@ absl::StatusOr<bool> resume_expiry(TransactionManager& transaction_manager) {
 }  // namespace
 
 absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials) {
-  if (absl::Status status = credentials.reload_files(); !status.ok()) {
+  if (absl::Status status = credentials.reload(); !status.ok()) {
     spdlog::error("keeping the previous certificates: error={:?}", get_message(status));
     return status;
   }

@@ -20,7 +20,7 @@ absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition a
       !contains_position(log.get_state(), applied)) {
     return SharedBytes();
   }
-  const absl::StatusOr<SharedBytes> bytes = log.read_batches(first_sequence_number, chunk_size);
+  const absl::StatusOr<SharedBytes> bytes = log.read(first_sequence_number, chunk_size);
   return bytes.ok() ? truncate_batches(*bytes, applied.sequence_number) : bytes;
 }
 

@@ -49,7 +49,7 @@ class BackupSource {
   Log& log_;
   Storage& storage_;
   SystemClock clock_;
-  // Keyed by checkpoint_id. Concurrent backups of an idle node may share an identifier.
+  // By checkpoint_id. Concurrent backups of an idle node may share an identifier.
   std::multimap<std::uint64_t, OpenCheckpoint> checkpoints_;
   std::optional<MonotonicTime> last_log_read_time_;
   std::atomic<WallTime> backup_time_;

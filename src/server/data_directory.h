@@ -17,7 +17,7 @@ enum class DirectoryFlag : std::uint8_t {
   recovery_incomplete,
   // The data differs from that of the majority.
   diverged,
-  // The storage was emptied to free space for a snapshot, so the log is of no use either.
+  // The storage was emptied to make room for a snapshot, so the log is of no use either.
   discarded,
 };
 

@@ -169,8 +169,6 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.engine.request_memory_size);
   metrics.add_value("quorate_prepared_memory_bytes", "Memory of prepared statements",
                     report.engine.prepared_memory_size);
-  metrics.add_value("quorate_planner_memory_bytes", "Memory of table statistics and plan variants",
-                    report.engine.planner_memory_size);
   const WallTime current_time = SystemClock().get_wall_time();
   metrics.add_value("quorate_oldest_snapshot_age_seconds",
                     "Age of the oldest client transaction that holds a snapshot",

@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/random.h"
-#include "common/thread_priority.h"
 #include "server/allocator.h"
 #include "server/errors.h"
 #include "server/nodes_view.h"
@@ -52,8 +51,7 @@ Node::~Node() {
     if (const absl::Status status = data_directory_.get_storage().discard_all(); !status.ok()) {
       spdlog::error("cannot discard the data: error={:?}", get_message(status));
     }
-  } else if (const absl::Status status = data_directory_.get_storage().flush_commits();
-             !status.ok()) {
+  } else if (const absl::Status status = data_directory_.get_storage().flush(); !status.ok()) {
     spdlog::error("the next start will replay the log: error={:?}", get_message(status));
   }
 }
@@ -99,9 +97,6 @@ ReplicaOptions Node::make_replica_options() const {
         &options.batch_cache_byte_count, &options.conflict_index_byte_count}) {
     *byte_count = std::min(*byte_count, resources_.get_buffer_limit());
   }
-  // It is empty except during bulk work, for which the storage's caches shrink.
-  options.payload_cache_byte_count =
-      std::min(options.payload_cache_byte_count, 4 * resources_.get_buffer_limit());
   return options;
 }
 
@@ -132,7 +127,6 @@ void Node::open_replica() {
       verifier_->handle_marker(payload, std::move(snapshot));
     }
   };
-  hooks.list_inheritable_locks = [this] { return transaction_manager_->list_inheritable_locks(); };
   hooks.handle_state_change = [this](NodeState state) {
     transaction_manager_->handle_state_change(state);
   };
@@ -145,9 +139,6 @@ void Node::open_replica() {
   hooks.handle_cluster_load = [this](ClusterLoad load) {
     transaction_manager_->get_admission_queue().set_cluster_load(std::move(load));
   };
-  protocol_thread_.post(shorten_time_slice);
-  log_thread_.post(shorten_time_slice);
-  apply_thread_.post(shorten_time_slice);
   replica_ = require_value(Replica::open(make_replica_options(),
                                          {.clock = clock_,
                                           .network = *network_,
@@ -157,8 +148,7 @@ void Node::open_replica() {
                                           .log_executor = log_thread_,
                                           .apply_executor = apply_thread_,
                                           .background_executor = background_thread_,
-                                          .maintenance_executor = maintenance_thread_,
-                                          .compression_executor = compression_thread_},
+                                          .maintenance_executor = maintenance_thread_},
                                          std::move(hooks)));
 }
 
@@ -214,7 +204,7 @@ void Node::drain_and_leave() {
   is_draining_ = true;
   // A diverged or damaged node leaves first, so that it answers nothing more.
   if (!has_diverged_ && !is_damaged_) {
-    sql_server_->drain_connections(node_.settings.drain_timeout);
+    sql_server_->drain(node_.settings.drain_timeout);
   }
   std::promise<void> left;
   replica_->leave_group([&left](const absl::Status&) { left.set_value(); });
@@ -225,7 +215,7 @@ void Node::drain_and_leave() {
   if (must_discard_data_) {
     data_directory_.set_flag(DirectoryFlag::discarded);
   }
-  sql_server_->drain_connections(Duration::zero());
+  sql_server_->drain(Duration::zero());
 }
 
 // Callers of the replica stop before its executors do, and the executors before any member that
@@ -249,7 +239,6 @@ void Node::stop_threads() {
   apply_thread_.stop();
   background_thread_.stop();
   maintenance_thread_.stop();
-  compression_thread_.stop();
 }
 
 NodeReport Node::collect_report() const {

@@ -54,7 +54,6 @@ class Node {
   WorkerThread apply_thread_{"apply"};
   WorkerThread background_thread_{"background"};
   WorkerThread maintenance_thread_{"maintenance"};
-  WorkerThread compression_thread_{"compression"};
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<TransactionManager> transaction_manager_;

@@ -29,13 +29,13 @@ class PacedSnapshot final : public Snapshot {
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
     return base_.get_catalog_version();
   }
-  [[nodiscard]] absl::StatusOr<RowVersion> get_value(std::string_view key,
-                                                     std::string* value) const override {
-    return base_.get_value(key, value);
+  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
+                                               std::string* value) const override {
+    return base_.get(key, value);
   }
-  [[nodiscard]] std::unique_ptr<RowIterator> scan_range(KeyRange range,
-                                                        ScanDirection direction) const override {
-    return std::make_unique<Iterator>(base_.scan_range(range, direction), should_continue_);
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                  ScanDirection direction) const override {
+    return std::make_unique<Iterator>(base_.scan(range, direction), should_continue_);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
     return base_.estimate_size(range);

@@ -34,9 +34,9 @@ class Verifier {
   ~Verifier() { stop(); }
 
   void start_comparison(std::uint64_t comparison_id, OutcomeCallback callback);
-  // Implements ReplicaHooks::handle_marker.
+  // For ReplicaHooks::handle_marker.
   void handle_marker(std::string_view payload, std::shared_ptr<const Snapshot> snapshot);
-  // The parameters and the result are those of ChecksumRequest.
+  // As ChecksumRequest.
   [[nodiscard]] absl::StatusOr<std::optional<ChecksumResult>> get_result(
       std::uint64_t comparison_id) const;
   [[nodiscard]] VerifierStatistics get_statistics() const;
@@ -48,7 +48,7 @@ class Verifier {
   struct Comparison {
     std::uint64_t id = 0;
     bool is_decided = false;
-    // Keyed by node name.
+    // By node name.
     std::map<std::string, ChecksumResult> results;
   };
 

@@ -28,7 +28,5 @@ quorate_add_module(
   PkgConfig::IDN
   PkgConfig::RE2
   spdlog::spdlog)
-# See the end of parser/parser.cc.
-target_link_options(quorate_sql INTERFACE LINKER:--wrap=pg_query__parse_result__get_packed_size)
 set_source_files_properties(session/setting_definitions.cc PROPERTIES COMPILE_DEFINITIONS
                             QUORATE_VERSION="${PROJECT_VERSION}")

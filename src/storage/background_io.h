@@ -13,10 +13,10 @@ namespace quorate {
 
 // How background work uses the disk. Thread-safe.
 struct BackgroundIo {
-  // The remover's backlog must not cost the retained log, which yields at 3 GiB of free space,
-  // or at eight times the reserve of a small disk.
+  // The remover's backlog must not cost a donor the pinned log, which yields at 1 GiB of free
+  // space.
   explicit BackgroundIo(const DiskStorageOptions& options)
-      : remover(options.directory, 11 * options.reserved_disk_size) {}
+      : remover(options.directory, 4 * options.reserved_disk_size) {}
 
   WritePacer flush_pacer;
   // The database and its checkpoints use direct I/O, where the file system supports it.

@@ -192,7 +192,7 @@ std::uint64_t DirectoryCheckpoint::measure_replaced_size(const fs::path& databas
   return size;
 }
 
-absl::Status IncomingCheckpoint::reset_files(const CheckpointManifest& manifest) {
+absl::Status StagingDirectory::reset_files(const CheckpointManifest& manifest) {
   remover_.remove_directory(path_);
   absl::Status status;
   if (std::error_code error; !fs::create_directory(path_, error)) {
@@ -210,8 +210,7 @@ absl::Status IncomingCheckpoint::reset_files(const CheckpointManifest& manifest)
   return status;
 }
 
-absl::StatusOr<std::uint64_t> IncomingCheckpoint::begin_checkpoint(
-    const CheckpointManifest& manifest) {
+absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& manifest) {
   wait_for_verification();
   if (std::exchange(manifest_, std::nullopt) != manifest) {
     verified_file_count_ = verified_size_ = 0;
@@ -222,36 +221,36 @@ absl::StatusOr<std::uint64_t> IncomingCheckpoint::begin_checkpoint(
       return absl::InvalidArgumentError("checkpoint manifest has an invalid file name");
     }
   }
-  std::ostringstream stored_manifest;
-  stored_manifest << std::ifstream(path_ / manifest_file_name, std::ios::binary).rdbuf();
-  if (stored_manifest.view() != encode(manifest)) {
+  std::ostringstream staged_manifest;
+  staged_manifest << std::ifstream(path_ / manifest_file_name, std::ios::binary).rdbuf();
+  if (staged_manifest.view() != encode(manifest)) {
     if (absl::Status status = reset_files(manifest); !status.ok()) {
       return status;
     }
   }
   // A power loss may have damaged these bytes. The verification before installing detects that.
-  stored_size_ = 0;
+  staged_size_ = 0;
   for (const CheckpointFile& file : manifest.files) {
     std::error_code error;
     const std::uint64_t size = fs::file_size(path_ / file.name, error);
-    stored_size_ += error ? 0 : std::min(size, file.size);
+    staged_size_ += error ? 0 : std::min(size, file.size);
     if (error || size < file.size) {
       break;
     }
   }
   manifest_ = manifest;
-  return stored_size_;
+  return staged_size_;
 }
 
-absl::Status IncomingCheckpoint::append_chunk(std::uint64_t offset, std::string_view chunk) {
+absl::Status StagingDirectory::append_chunk(std::uint64_t offset, std::string_view chunk) {
   const std::uint64_t total_size = manifest_ ? manifest_->get_total_size() : 0;
-  if (offset != stored_size_ || offset + chunk.size() > total_size) {
+  if (offset != staged_size_ || offset + chunk.size() > total_size) {
     return absl::InvalidArgumentError(
-        fmt::format("chunk with offset={} size={} does not continue stored_size={} of {}", offset,
-                    chunk.size(), stored_size_, total_size));
+        fmt::format("chunk with offset={} size={} does not continue staged_size={} of {}", offset,
+                    chunk.size(), staged_size_, total_size));
   }
   while (!chunk.empty()) {
-    const auto [file, file_offset] = locate_offset(*manifest_, stored_size_);
+    const auto [file, file_offset] = locate_offset(*manifest_, staged_size_);
     const std::string_view part = chunk.substr(0, file.size - file_offset);
     absl::Status status = write_file(path_ / file.name, file_offset, part);
     // The donor may then release the file.
@@ -261,14 +260,14 @@ absl::Status IncomingCheckpoint::append_chunk(std::uint64_t offset, std::string_
     if (!status.ok()) {
       return status;
     }
-    stored_size_ += part.size();
+    staged_size_ += part.size();
     chunk.remove_prefix(part.size());
   }
   start_verification_if_due();
   return absl::OkStatus();
 }
 
-void IncomingCheckpoint::start_verification_if_due() {
+void StagingDirectory::start_verification_if_due() {
   if (!manifest_ || (verification_.valid() &&
                      verification_.wait_for(Duration::zero()) != std::future_status::ready)) {
     return;
@@ -276,7 +275,7 @@ void IncomingCheckpoint::start_verification_if_due() {
   std::vector<CheckpointFile> files;
   std::uint64_t size = 0;
   for (const CheckpointFile& file : std::span(manifest_->files).subspan(verified_file_count_)) {
-    if (size >= verification_batch_size_ || verified_size_ + size + file.size > stored_size_) {
+    if (size >= verification_batch_size_ || verified_size_ + size + file.size > staged_size_) {
       break;
     }
     files.push_back(file);
@@ -293,17 +292,17 @@ void IncomingCheckpoint::start_verification_if_due() {
   }
 }
 
-void IncomingCheckpoint::wait_for_verification() {
+void StagingDirectory::wait_for_verification() {
   if (verification_.valid()) {
     verification_status_.Update(verification_.get());
   }
 }
 
-absl::StatusOr<StorageState> IncomingCheckpoint::finish_checkpoint() {
+absl::StatusOr<StorageState> StagingDirectory::finish() {
   const std::optional<CheckpointManifest> manifest = std::exchange(manifest_, std::nullopt);
-  if (!manifest || stored_size_ != manifest->get_total_size()) {
+  if (!manifest || staged_size_ != manifest->get_total_size()) {
     return absl::DataLossError(
-        fmt::format("incoming checkpoint is incomplete at stored_size={}", stored_size_));
+        fmt::format("staged checkpoint is incomplete at staged_size={}", staged_size_));
   }
   wait_for_verification();
   absl::Status status = verification_status_;

@@ -50,26 +50,26 @@ class DirectoryCheckpoint final : public Checkpoint {
 };
 
 // Receives a checkpoint into one directory, and resumes after a restart. Not thread-safe.
-class IncomingCheckpoint {
+class StagingDirectory {
  public:
   // Complete table files are verified in the background, verification_batch_size bytes at a time,
   // while later ones arrive and the page cache still has them.
-  IncomingCheckpoint(std::filesystem::path path, DatabaseEngine& engine, FileRemover& remover,
-                     std::uint64_t verification_batch_size = std::uint64_t{256} << 20U)
+  StagingDirectory(std::filesystem::path path, DatabaseEngine& engine, FileRemover& remover,
+                   std::uint64_t verification_batch_size = std::uint64_t{256} << 20U)
       : path_(std::move(path)),
         engine_(engine),
         remover_(remover),
         verification_batch_size_(verification_batch_size) {}
 
-  // See Storage::begin_incoming_checkpoint() and Storage::store_checkpoint_chunk().
-  absl::StatusOr<std::uint64_t> begin_checkpoint(const CheckpointManifest& manifest);
+  // See Storage::begin_staging() and Storage::stage_chunk().
+  absl::StatusOr<std::uint64_t> begin(const CheckpointManifest& manifest);
   absl::Status append_chunk(std::uint64_t offset, std::string_view chunk);
-  // Verifies and syncs the complete files, ends the transfer and returns the state that they should
+  // Verifies and syncs the complete files, ends the staging and returns the state that they should
   // hold.
-  absl::StatusOr<StorageState> finish_checkpoint();
+  absl::StatusOr<StorageState> finish();
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_missing_size() const {
-    return manifest_ ? manifest_->get_total_size() - stored_size_ : 0;
+    return manifest_ ? manifest_->get_total_size() - staged_size_ : 0;
   }
 
  private:
@@ -82,7 +82,7 @@ class IncomingCheckpoint {
   FileRemover& remover_;
   std::uint64_t verification_batch_size_;
   std::optional<CheckpointManifest> manifest_;
-  std::uint64_t stored_size_ = 0;
+  std::uint64_t staged_size_ = 0;
   // The first files of the manifest, which `verification_` or an earlier batch covers.
   std::size_t verified_file_count_ = 0;
   std::uint64_t verified_size_ = 0;

@@ -11,7 +11,7 @@ namespace quorate {
 struct CommittedMutations {
   SequenceNumber sequence_number;
   std::string_view mutations;
-  // The log's timestamp at this commit. Only the expiry history depends on it.
+  // Of the log at this commit. Only the expiry history depends on it.
   WallTime timestamp;
 };
 

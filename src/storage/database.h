@@ -14,8 +14,8 @@
 
 namespace quorate {
 
-// One directory of flushed rows. It changes only by ingest_rows(), and compacts on threads of its
-// own. Thread-safe.
+// One directory of flushed rows. It changes only by ingest(), and compacts on threads of its own.
+// Thread-safe.
 class Database {
  public:
   virtual ~Database() = default;
@@ -23,10 +23,10 @@ class Database {
   // Adds the ascending `rows` and `state` atomically and durably. An absent row is a removal, and
   // `discarded_ranges` may hide some of `rows`. One call at a time. It may be repeated after
   // Unavailable (compactions are behind) and ResourceExhausted (the disk is full).
-  virtual absl::Status ingest_rows(RowIterator& rows, const DiscardedRanges& discarded_ranges,
-                                   const StorageState& state) = 0;
+  virtual absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                              const StorageState& state) = 0;
 
-  // These three must not overlap ingest_rows(), and refer to the last one that succeeded.
+  // These three must not overlap ingest(), and refer to the last one that succeeded.
   [[nodiscard]] virtual StorageState get_state() const = 0;
   // The snapshot keeps the database open. It returns the stored deadlines, and expired rows until a
   // compaction drops them. Its scans may return removals, as absent rows. While it exists,
@@ -41,7 +41,7 @@ class Database {
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
   // Takes what blocks, indexes and filters need of `cache_size` bytes, and returns the rest.
   virtual std::size_t resize_caches(std::size_t cache_size) = 0;
-  // Ends compactions permanently, without waiting for them.
+  // Ends compactions for good, without waiting for them.
   virtual void stop_background_work() = 0;
   // Makes the destructor remove the directory.
   virtual void mark_obsolete() = 0;

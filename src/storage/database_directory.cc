@@ -24,7 +24,7 @@ DatabaseDirectory::DatabaseDirectory(fs::path path, std::shared_ptr<DatabaseEngi
     : path_(std::move(path)),
       engine_(std::move(engine)),
       io_(std::move(io)),
-      incoming_checkpoint_(path_ / "staging", *engine_, io_->remover) {}
+      staging_(path_ / "staging", *engine_, io_->remover) {}
 
 fs::path DatabaseDirectory::get_database_path() const {
   return path_ / fmt::format("{}{}", database_prefix, database_number_);
@@ -90,13 +90,12 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_empty(
   return replace_with(source);
 }
 
-absl::Status DatabaseDirectory::verify_incoming_checkpoint() {
-  const absl::StatusOr<StorageState> expected_state = incoming_checkpoint_.finish_checkpoint();
+absl::Status DatabaseDirectory::verify_staged() {
+  const absl::StatusOr<StorageState> expected_state = staging_.finish();
   if (!expected_state.ok()) {
     return expected_state.status();
   }
-  const absl::StatusOr<StorageState> state =
-      engine_->validate_database(incoming_checkpoint_.get_path(), {});
+  const absl::StatusOr<StorageState> state = engine_->validate_database(staging_.get_path(), {});
   if (!state.ok()) {
     return state.status();
   }
@@ -107,12 +106,12 @@ absl::Status DatabaseDirectory::verify_incoming_checkpoint() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_incoming_checkpoint() {
-  if (const absl::Status status = verify_incoming_checkpoint(); !status.ok()) {
-    io_->remover.remove_directory(incoming_checkpoint_.get_path());
-    return absl::DataLossError("incoming checkpoint is unusable: " + std::string(status.message()));
+absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_staged() {
+  if (const absl::Status status = verify_staged(); !status.ok()) {
+    io_->remover.remove_directory(staging_.get_path());
+    return absl::DataLossError("staged checkpoint is unusable: " + std::string(status.message()));
   }
-  return replace_with(incoming_checkpoint_.get_path());
+  return replace_with(staging_.get_path());
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const fs::path& source) {

@@ -23,26 +23,26 @@ class DatabaseDirectory {
   // it has validated the current database.
   absl::StatusOr<std::shared_ptr<Database>> open_current(const RetainedEntries& entries);
   absl::StatusOr<std::shared_ptr<Database>> replace_with_empty();
-  // DataLoss: the incoming checkpoint is damaged and has been removed; nothing else changed.
-  absl::StatusOr<std::shared_ptr<Database>> replace_with_incoming_checkpoint();
+  // DataLoss: the staged checkpoint is damaged and has been removed; nothing else changed.
+  absl::StatusOr<std::shared_ptr<Database>> replace_with_staged();
 
   // Precondition: `database` ingests nothing during the call.
   absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint(Database& database);
   // Releases every checkpoint that retains a table file which `database` has replaced. Thread-safe.
   void release_outdated_checkpoints(const Database& database);
-  [[nodiscard]] IncomingCheckpoint& get_incoming_checkpoint() { return incoming_checkpoint_; }
+  [[nodiscard]] StagingDirectory& get_staging() { return staging_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:
   [[nodiscard]] std::filesystem::path get_database_path() const;
   absl::Status validate_current(const RetainedEntries& entries, bool has_other_databases);
-  absl::Status verify_incoming_checkpoint();
+  absl::Status verify_staged();
   absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
 
   std::filesystem::path path_;
   std::shared_ptr<DatabaseEngine> engine_;
   std::shared_ptr<BackgroundIo> io_;
-  IncomingCheckpoint incoming_checkpoint_;
+  StagingDirectory staging_;
   std::uint64_t database_number_ = 0;
   std::atomic<std::uint64_t> checkpoint_count_ = 0;
   std::mutex checkpoints_mutex_;

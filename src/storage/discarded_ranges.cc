@@ -1,23 +1,12 @@
 #include "storage/discarded_ranges.h"
 
 #include <algorithm>
-#include <iterator>
-#include <utility>
 
 namespace quorate {
 
-void DiscardedRanges::add_ranges(std::vector<DiscardedRange> ranges) {
-  // Each TRUNCATE adds the sorted ranges of every unflushed table again.
-  if (!std::ranges::is_sorted(ranges, {}, &DiscardedRange::begin)) {
-    std::ranges::sort(ranges, {}, &DiscardedRange::begin);
-  }
-  std::vector<DiscardedRange> merged;
-  merged.reserve(ranges_.size() + ranges.size());
-  std::ranges::merge(std::move_iterator(ranges_.begin()), std::move_iterator(ranges_.end()),
-                     std::move_iterator(ranges.begin()), std::move_iterator(ranges.end()),
-                     std::back_inserter(merged), {}, &DiscardedRange::begin,
-                     &DiscardedRange::begin);
-  ranges_ = std::move(merged);
+void DiscardedRanges::add_ranges(const std::vector<DiscardedRange>& ranges) {
+  ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
+  std::ranges::sort(ranges_, {}, &DiscardedRange::begin);
   highest_end_indexes_.clear();
   std::size_t highest_index = 0;
   for (std::size_t index = 0; index < ranges_.size(); ++index) {

@@ -19,7 +19,7 @@ struct DiscardedRange {
 // time unless ranges overlap.
 class DiscardedRanges {
  public:
-  void add_ranges(std::vector<DiscardedRange> ranges);
+  void add_ranges(const std::vector<DiscardedRange>& ranges);
 
   [[nodiscard]] bool hides_row(const StoredRow& row) const {
     return !is_empty() && search_ranges(row);

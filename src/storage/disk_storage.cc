@@ -22,9 +22,9 @@ class DiskStorage final : public Storage {
 
   absl::Status open();
 
-  absl::Status apply_commits(std::span<const CommittedMutations> commits,
-                             const StorageState& state) override {
-    return layers_.apply_commits(commits, state);
+  absl::Status apply(std::span<const CommittedMutations> commits,
+                     const StorageState& state) override {
+    return layers_.apply(commits, state);
   }
   absl::Status apply_staged_mutations(StagedMutations staged, const StorageState& state) override {
     return layers_.apply_staged_mutations(std::move(staged), state);
@@ -39,7 +39,7 @@ class DiskStorage final : public Storage {
     return layers_.get_flushed_position();
   }
   void request_flush() override { layers_.request_flush(); }
-  absl::Status flush_commits() override { return layers_.wait_for_flush(); }
+  absl::Status flush() override { return layers_.wait_for_flush(); }
   [[nodiscard]] StorageStatistics get_statistics() const override {
     StorageStatistics statistics = flusher_.get_database()->get_statistics();
     layers_.add_statistics(statistics);
@@ -47,13 +47,12 @@ class DiskStorage final : public Storage {
   }
 
   absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override;
-  absl::StatusOr<std::uint64_t> begin_incoming_checkpoint(
-      const CheckpointManifest& manifest) override {
-    return directory_.get_incoming_checkpoint().begin_checkpoint(manifest);
+  absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
+    return directory_.get_staging().begin(manifest);
   }
-  absl::Status store_checkpoint_chunk(std::uint64_t offset, std::string_view chunk) override;
-  absl::Status install_incoming_checkpoint() override {
-    return switch_database(directory_.replace_with_incoming_checkpoint());
+  absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override;
+  absl::Status install_staged_checkpoint() override {
+    return switch_database(directory_.replace_with_staged());
   }
   absl::Status discard_all() override { return switch_database(directory_.replace_with_empty()); }
 
@@ -72,8 +71,6 @@ class DiskStorage final : public Storage {
   LayerStack layers_{options_, retired_, io_->flush_pacer};
   Flusher flusher_{layers_, retired_, io_->flush_pacer, memory_plan_.cache_size};
   std::chrono::steady_clock::time_point last_sweep_time_ = std::chrono::steady_clock::now();
-  const std::int64_t max_borrowed_size_ = static_cast<std::int64_t>(memory_plan_.cache_size);
-  std::int64_t borrowed_size_ = max_borrowed_size_;
   std::jthread maintenance_thread_;
 };
 
@@ -110,15 +107,10 @@ void DiskStorage::resize_caches(Database& database, std::uint64_t database_memor
     const auto usage = static_cast<std::int64_t>(cache->get_memory_usage() + database_memory_size);
     available_size = usage + options_.measure_free_memory();
   }
-  // The caches borrow most of what the process leaves free. That amount returns slowly after a
-  // peak, so that its fluctuation does not evict rows again and again.
-  borrowed_size_ = std::clamp<std::int64_t>((available_size - planned_size) / 4 * 3, 0,
-                                            borrowed_size_ + planned_size / 1024);
-  borrowed_size_ = std::min(borrowed_size_, max_borrowed_size_);
   // The buckets were sized when the database was opened, perhaps empty.
   const std::size_t bucket_size = cache->get_bucket_memory_size();
   const std::size_t shared_size =
-      std::clamp(available_size, planned_size / 4, planned_size) + borrowed_size_ - bucket_size;
+      std::clamp(available_size, planned_size / 4, planned_size) - bucket_size;
   const std::size_t row_size = database.resize_caches(shared_size);
   cache->set_capacity(bucket_size + row_size);
 
@@ -133,7 +125,7 @@ void DiskStorage::resize_caches(Database& database, std::uint64_t database_memor
 }
 
 absl::StatusOr<std::shared_ptr<Checkpoint>> DiskStorage::create_checkpoint() {
-  if (absl::Status status = flush_commits(); !status.ok()) {
+  if (absl::Status status = flush(); !status.ok()) {
     return status;
   }
   absl::StatusOr<std::shared_ptr<Checkpoint>> checkpoint;
@@ -142,16 +134,16 @@ absl::StatusOr<std::shared_ptr<Checkpoint>> DiskStorage::create_checkpoint() {
   return checkpoint;
 }
 
-absl::Status DiskStorage::store_checkpoint_chunk(std::uint64_t offset, std::string_view chunk) {
-  IncomingCheckpoint& incoming = directory_.get_incoming_checkpoint();
+absl::Status DiskStorage::stage_chunk(std::uint64_t offset, std::string_view chunk) {
+  StagingDirectory& staging = directory_.get_staging();
   const std::uint64_t free_size = get_free_disk_size(options_.directory);
   if (free_size >= options_.reserved_disk_size) {
-    absl::Status status = incoming.append_chunk(offset, chunk);
+    absl::Status status = staging.append_chunk(offset, chunk);
     // Another writer has just filled the disk. The next attempt finds out what would help.
     return absl::IsResourceExhausted(status) ? absl::UnavailableError(status.message()) : status;
   }
   const std::uint64_t data_size = flusher_.get_database()->get_statistics().disk_byte_count;
-  const std::uint64_t missing_size = incoming.get_missing_size();
+  const std::uint64_t missing_size = staging.get_missing_size();
   return {free_size + data_size >= options_.reserved_disk_size + missing_size
               ? absl::StatusCode::kResourceExhausted
               : absl::StatusCode::kFailedPrecondition,

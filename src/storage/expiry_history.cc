@@ -66,7 +66,7 @@ void ExpiryTimeRecorder::append_expiry_time(Mutation& mutation, WallTime timesta
 
 absl::StatusOr<std::shared_ptr<const ExpiryHistory>> ExpiryHistory::load(const Snapshot& snapshot) {
   auto history = std::make_shared<ExpiryHistory>();
-  const auto rows = snapshot.scan_range({"\xFD", "\xFE"}, ScanDirection::forward);
+  const auto rows = snapshot.scan({"\xFD", "\xFE"}, ScanDirection::forward);
   while (const StoredRow* row = rows->read_next()) {
     if (!row->version.is_present()) {
       continue;

@@ -91,7 +91,7 @@ class ExpiryHistory {
 // position too.
 struct ExpiryState {
   std::shared_ptr<const ExpiryHistory> history = std::make_shared<ExpiryHistory>();
-  // The log's timestamp.
+  // Of the log.
   WallTime timestamp = WallTime::min();
 
   [[nodiscard]] WallTime get_expiry_time() const {

@@ -11,7 +11,7 @@
 namespace quorate {
 namespace {
 
-// A flush can wait for seconds, unlike the clients and the applier that may share its processor.
+// A flush has seconds to spare, unlike the clients and the applier that may share its processor.
 constexpr int flush_niceness = 5;
 constexpr Duration poll_interval = std::chrono::milliseconds(200);
 constexpr Duration full_disk_retry_interval = std::chrono::seconds(2);
@@ -51,7 +51,7 @@ absl::Status Flusher::switch_database(std::shared_ptr<Database> database) {
     const std::scoped_lock lock(database_mutex_);
     database_ = std::move(database);
   }
-  layers_.reset_layers(flushed_snapshot_, cache_, state, *history);
+  layers_.reset(flushed_snapshot_, cache_, state, *history);
   if (!thread_.joinable()) {
     thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
   }
@@ -99,22 +99,22 @@ absl::Status Flusher::flush_oldest_table() {
   const ExpiryState expiry{table->expiry_history, table->state.timestamp};
   cache_->begin_flush(sequence_number, expiry);
   std::unique_ptr<RowIterator> rows =
-      table->rows->scan_range({}, ScanDirection::forward, {.through = sequence_number});
+      table->rows->scan({}, ScanDirection::forward, {.through = sequence_number});
   if (table->staged_rows != nullptr) {
-    rows = make_overlay_iterator(table->staged_rows->scan_range({}, ScanDirection::forward),
+    rows = make_overlay_iterator(table->staged_rows->scan({}, ScanDirection::forward),
                                  std::move(rows), ScanDirection::forward, std::nullopt);
   }
   rows = write_through_cache(std::move(rows), *cache_, table->discarded_ranges,
                              /*has_stable_views=*/table->staged_rows == nullptr);
-  if (absl::Status status = database_->ingest_rows(*rows, table->discarded_ranges, table->state);
+  if (absl::Status status = database_->ingest(*rows, table->discarded_ranges, table->state);
       !status.ok()) {
     spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,
                 "storage flush failed position={} error={}", table->state.position,
                 status.ToString());
     return status;
   }
-  retired_.add_table(table->rows);
-  retired_.add_table(std::exchange(flushed_snapshot_, database_->take_snapshot(expiry)));
+  retired_.add(table->rows);
+  retired_.add(std::exchange(flushed_snapshot_, database_->take_snapshot(expiry)));
   layers_.finish_flush(flushed_snapshot_);
   return absl::OkStatus();
 }

@@ -13,13 +13,13 @@ namespace {
 
 using SteadyClock = std::chrono::steady_clock;
 
-// apply_commits() waits while this many sealed tables are unflushed.
+// apply() waits while this many sealed tables are unflushed.
 constexpr std::size_t max_sealed_table_count = 2;
 // A staged commit seals its table early. More of those may wait, within the memory of the above.
 constexpr std::size_t max_staged_table_count = 8;
 // Later commits wait about 10 ms for the insertion of this many rows.
 constexpr std::size_t max_copied_row_count = 25'000;
-// A table has address space for one apply_commits() of this size beyond its nominal size.
+// A table has address space for one apply() of this size beyond its nominal size.
 constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
 // About a second of commits at the highest rate.
 constexpr std::size_t max_populated_ahead_size = std::size_t{64} << 20U;
@@ -33,9 +33,9 @@ LayerStack::LayerStack(const DiskStorageOptions& options, RetiredTables& retired
       retired_(retired),
       flush_pacer_(flush_pacer) {}
 
-void LayerStack::reset_layers(std::shared_ptr<const Snapshot> base, std::shared_ptr<RowCache> cache,
-                              const StorageState& state,
-                              std::shared_ptr<const ExpiryHistory> expiry_history) {
+void LayerStack::reset(std::shared_ptr<const Snapshot> base, std::shared_ptr<RowCache> cache,
+                       const StorageState& state,
+                       std::shared_ptr<const ExpiryHistory> expiry_history) {
   const std::scoped_lock lock(mutex_);
   cache_ = std::move(cache);
   empty_ranges_ = std::make_shared<EmptyRanges>(state.position.sequence_number);
@@ -165,7 +165,7 @@ std::shared_ptr<const Snapshot> LayerStack::take_snapshot_without_staged_rows() 
 }
 
 // Readers find the rows in the fragments until the flush thread has copied them to the database.
-// A small commit is copied to the table instead, to save the database a small file.
+// A small commit is copied to the table instead, to spare the database a small file.
 absl::Status LayerStack::apply_staged_mutations(StagedMutations staged, const StorageState& state) {
   const SequenceNumber sequence_number = state.position.sequence_number;
   const std::string discards = staged.encode_all_discards();
@@ -173,16 +173,16 @@ absl::Status LayerStack::apply_staged_mutations(StagedMutations staged, const St
                                            sequence_number);
   if (rows->estimate_size({}) > std::min(usual_apply_size, table_size_ / 8) ||
       rows->has_more_rows_than(max_copied_row_count)) {
-    return apply_rows({{{sequence_number, discards, state.timestamp}}}, std::move(rows), state);
+    return apply_commits({{{sequence_number, discards, state.timestamp}}}, std::move(rows), state);
   }
   const absl::StatusOr<std::string> mutations = rows->read_all_mutations();
-  return mutations.ok() ? apply_commits({{{sequence_number, *mutations, state.timestamp}}}, state)
+  return mutations.ok() ? apply({{{sequence_number, *mutations, state.timestamp}}}, state)
                         : mutations.status();
 }
 
-absl::Status LayerStack::apply_rows(std::span<const CommittedMutations> commits,
-                                    std::shared_ptr<const StagedRows> staged_rows,
-                                    const StorageState& state) {
+absl::Status LayerStack::apply_commits(std::span<const CommittedMutations> commits,
+                                       std::shared_ptr<const StagedRows> staged_rows,
+                                       const StorageState& state) {
   std::size_t apply_size = 0;
   for (const CommittedMutations& commit : commits) {
     apply_size += commit.mutations.size();
@@ -195,9 +195,9 @@ absl::Status LayerStack::apply_rows(std::span<const CommittedMutations> commits,
                  "commits through position={} do not follow applied position={}", state.position,
                  active_.state.position);
   while (failure_.ok() &&
-         (active_.used_size >= flush_threshold_ || !active_.rows->has_capacity_for(apply_size) ||
+         (active_.used_size >= flush_threshold_ || !active_.rows->has_room_for(apply_size) ||
           (staged_rows != nullptr && !can_seal_table()))) {
-    if (!has_active_changes_ && !active_.rows->has_capacity_for(apply_size)) {
+    if (!has_active_changes_ && !active_.rows->has_room_for(apply_size)) {
       begin_active_table(apply_size);
     } else if (can_seal_table()) {
       is_flush_requested_ = true;
@@ -216,7 +216,7 @@ absl::Status LayerStack::apply_rows(std::span<const CommittedMutations> commits,
   RecentTable& rows = *active_.rows;
   absl::StatusOr<std::shared_ptr<const ExpiryHistory>> history = active_.expiry_history;
   lock.unlock();
-  const InsertSummary summary = rows.insert_commits(commits, (*history)->get_pause_time());
+  const InsertSummary summary = rows.insert(commits, (*history)->get_pause_time());
   empty_ranges_->exclude_written_keys(commits);
   if (staged_rows != nullptr) {
     empty_ranges_->exclude_written_ranges(state.position.sequence_number, [&](KeyRange range) {
@@ -334,7 +334,7 @@ void LayerStack::populate_active_table() const {
   const std::shared_ptr<RecentTable> rows = active_.rows;
   const std::size_t used_size = active_.used_size;
   lock.unlock();
-  rows->populate_prefix(
+  rows->populate(
       std::min({2 * used_size, used_size + max_populated_ahead_size, retired_.get_fill_size()}));
 }
 
@@ -360,7 +360,7 @@ void LayerStack::sweep_cache() {
                   [&](const DiscardedRange& range) { return range.sequence_number <= last_swept; });
     cached_discarded_ranges_ = {};
     cached_discarded_ranges_.add_ranges(remaining);
-    // The next apply_commits() publishes them.
+    // The next apply() publishes them.
     rebuild_layers();
   }
 }

@@ -30,17 +30,16 @@ struct UnflushedTable {
 // says.
 class LayerStack {
  public:
-  // `retired` and `flush_pacer` must outlive the stack. Call reset_layers() before anything else.
+  // `retired` and `flush_pacer` must outlive the stack. Call reset() before anything else.
   LayerStack(const DiskStorageOptions& options, RetiredTables& retired, WritePacer& flush_pacer);
 
   // Drops every table. `base` holds `state` and `expiry_history`.
-  void reset_layers(std::shared_ptr<const Snapshot> base, std::shared_ptr<RowCache> cache,
-                    const StorageState& state, std::shared_ptr<const ExpiryHistory> expiry_history);
+  void reset(std::shared_ptr<const Snapshot> base, std::shared_ptr<RowCache> cache,
+             const StorageState& state, std::shared_ptr<const ExpiryHistory> expiry_history);
 
   // See Storage.
-  absl::Status apply_commits(std::span<const CommittedMutations> commits,
-                             const StorageState& state) {
-    return apply_rows(commits, nullptr, state);
+  absl::Status apply(std::span<const CommittedMutations> commits, const StorageState& state) {
+    return apply_commits(commits, nullptr, state);
   }
   absl::Status apply_staged_mutations(StagedMutations staged, const StorageState& state);
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const {
@@ -57,15 +56,15 @@ class LayerStack {
   // For the flushing thread. Returns early if a table is sealed, and after stop_flushing().
   void wait_for_sealed_table(Duration timeout);
   [[nodiscard]] std::optional<UnflushedTable> get_oldest_sealed_table();
-  // Replaces that table and the base with `base`. Precondition: no reset_layers() in between.
+  // Replaces that table and the base with `base`. Precondition: no reset() in between.
   void finish_flush(std::shared_ptr<const Snapshot> base);
-  // Every later apply_commits() and wait_for_flush() returns `status`.
+  // Every later apply() and wait_for_flush() returns `status`.
   void report_flush_failure(absl::Status status);
   void prepare_spare_table_if_due();
-  // Lifts the limit on the flush's rate permanently.
+  // Lifts the limit on the flush's rate for good.
   void stop_flushing();
 
-  // Saves the applier the page faults of a table that is not a recycled one.
+  // Spares the applier the page faults of a table that is not a recycled one.
   void populate_active_table() const;
   [[nodiscard]] std::shared_ptr<RowCache> get_cache() const;
   // Removes the rows of flushed discarded ranges from the cache, which takes seconds, and forgets
@@ -73,12 +72,13 @@ class LayerStack {
   void sweep_cache();
 
  private:
-  absl::Status apply_rows(std::span<const CommittedMutations> commits,
-                          std::shared_ptr<const StagedRows> staged_rows, const StorageState& state);
+  absl::Status apply_commits(std::span<const CommittedMutations> commits,
+                             std::shared_ptr<const StagedRows> staged_rows,
+                             const StorageState& state);
   [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot_without_staged_rows() const;
   [[nodiscard]] std::size_t get_reserved_size(std::size_t apply_size) const;
 
-  // The following methods require mutex_.
+  // These require mutex_.
   void begin_active_table(std::size_t apply_size);
   [[nodiscard]] bool can_seal_table() const;
   void seal_if_due();
@@ -108,7 +108,7 @@ class LayerStack {
   UnflushedTable active_;
   std::shared_ptr<const Layers> layers_;
   SequenceNumber catalog_version_;
-  // Tables sealed so far, including those that reset_layers() dropped.
+  // Tables sealed so far, including those that reset() dropped.
   std::uint64_t sealed_count_ = 0;
   std::chrono::steady_clock::time_point flush_deadline_;
   int flush_waiter_count_ = 0;

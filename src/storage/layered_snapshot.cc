@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include <absl/container/inlined_vector.h>
-
 #include "storage/empty_ranges.h"
 #include "storage/nonblocking_scope.h"
 #include "storage/overlay_iterator.h"
@@ -82,8 +80,7 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
   std::string limit_;
   std::unique_ptr<RowIterator> rows_;
   StoredRow row_;
-  // Rows skipped since the last visible one. The snapshot has no row from the first key to the
-  // last.
+  // Since the last visible row. The snapshot has no row from the first key through the last.
   std::uint64_t skipped_count_ = 0;
   std::string first_skipped_key_;
   std::string last_skipped_key_;
@@ -110,8 +107,7 @@ RowVersion LayeredSnapshot::resolve_version(const StoredRow& row, bool may_be_di
              : RowVersion{};
 }
 
-absl::StatusOr<RowVersion> LayeredSnapshot::get_value(std::string_view key,
-                                                      std::string* value) const {
+absl::StatusOr<RowVersion> LayeredSnapshot::get(std::string_view key, std::string* value) const {
   const KeyHash hash(key);
   RowCache* cache = layers_->cache.get();
   if (cache != nullptr) {
@@ -119,8 +115,7 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get_value(std::string_view key,
   }
   for (auto table = layers_->tables.rbegin(); table != layers_->tables.rend(); ++table) {
     if (table->staged_rows != nullptr) [[unlikely]] {
-      const absl::StatusOr<std::optional<RowVersion>> staged =
-          table->staged_rows->find_row(key, value);
+      const absl::StatusOr<std::optional<RowVersion>> staged = table->staged_rows->find(key, value);
       if (!staged.ok()) {
         return staged.status();
       }
@@ -128,7 +123,7 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get_value(std::string_view key,
         return resolve_version({.key = key, .version = *version});
       }
     }
-    if (const std::optional<StoredRow> row = table->rows->find_row(key, hash, interval_)) {
+    if (const std::optional<StoredRow> row = table->rows->find(key, hash, interval_)) {
       if (value != nullptr) {
         value->assign(row->value);
       }
@@ -136,49 +131,30 @@ absl::StatusOr<RowVersion> LayeredSnapshot::get_value(std::string_view key,
     }
   }
   const std::optional<RowVersion> cached =
-      cache != nullptr ? cache->find_row(key, hash, interval_.through, value) : std::nullopt;
-  const absl::StatusOr<RowVersion> stored = cached ? *cached : layers_->base->get_value(key, value);
+      cache != nullptr ? cache->find(key, hash, interval_.through, value) : std::nullopt;
+  const absl::StatusOr<RowVersion> stored = cached ? *cached : layers_->base->get(key, value);
   if (!stored.ok()) {
     return stored.status();
   }
   const RowVersion version = resolve_version({.key = key, .version = *stored});
   if (version.is_present() && cache != nullptr && !cached && value != nullptr) {
-    cache->insert_read_row({key, *value, *stored}, interval_.through);
+    cache->fill({key, *value, *stored}, interval_.through);
   }
   return version;
 }
 
-void LayeredSnapshot::prefetch_rows(std::span<const std::string> keys) const {
-  RowCache* cache = layers_->cache.get();
-  if (cache == nullptr) {
-    return;
-  }
-  absl::InlinedVector<KeyHash, 16> hashes;
-  for (const std::string& key : keys) {
-    const KeyHash hash = hashes.emplace_back(key);
-    cache->prefetch_bucket(hash);
-    for (const auto& table : layers_->tables) {
-      table.rows->prefetch_filter(hash);
-    }
-  }
-  for (const KeyHash hash : hashes) {
-    cache->prefetch_row(hash);
-  }
-}
-
-std::unique_ptr<RowIterator> LayeredSnapshot::scan_range(KeyRange range,
-                                                         ScanDirection direction) const {
+std::unique_ptr<RowIterator> LayeredSnapshot::scan(KeyRange range, ScanDirection direction) const {
   return std::make_unique<VisibleRowIterator>(*this, range, direction);
 }
 
 std::unique_ptr<RowIterator> LayeredSnapshot::merge_layers(KeyRange range,
                                                            ScanDirection direction) const {
-  std::unique_ptr<RowIterator> rows = layers_->base->scan_range(range, direction);
+  std::unique_ptr<RowIterator> rows = layers_->base->scan(range, direction);
   for (const auto& table : layers_->tables) {
-    rows = make_overlay_iterator(table.rows->scan_range(range, direction, interval_),
-                                 std::move(rows), direction, std::nullopt);
+    rows = make_overlay_iterator(table.rows->scan(range, direction, interval_), std::move(rows),
+                                 direction, std::nullopt);
     if (table.staged_rows != nullptr) {
-      rows = make_overlay_iterator(table.staged_rows->scan_range(range, direction), std::move(rows),
+      rows = make_overlay_iterator(table.staged_rows->scan(range, direction), std::move(rows),
                                    direction, std::nullopt);
     }
   }

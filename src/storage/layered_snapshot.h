@@ -28,8 +28,7 @@ struct Layers {
   DiscardedRanges discarded_ranges;
   // Optional. Holds no row older than the base's.
   std::shared_ptr<RowCache> cache;
-  // The history after the last table. Null if the base's deadlines are current and no table changes
-  // one.
+  // After the last table. Null if the base returns current deadlines, and the tables change none.
   std::shared_ptr<const ExpiryHistory> expiry_history;
   // Optional.
   std::shared_ptr<EmptyRanges> empty_ranges;
@@ -48,11 +47,10 @@ class LayeredSnapshot final : public Snapshot {
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
     return catalog_version_;
   }
-  [[nodiscard]] absl::StatusOr<RowVersion> get_value(std::string_view key,
-                                                     std::string* value) const override;
-  void prefetch_rows(std::span<const std::string> keys) const override;
-  [[nodiscard]] std::unique_ptr<RowIterator> scan_range(KeyRange range,
-                                                        ScanDirection direction) const override;
+  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
+                                               std::string* value) const override;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                  ScanDirection direction) const override;
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override;
 
  private:

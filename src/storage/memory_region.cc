@@ -38,7 +38,7 @@ MemoryRegion::~MemoryRegion() {
   munmap(data_, size_);
 }
 
-void MemoryRegion::populate_prefix(std::size_t size) {
+void MemoryRegion::populate(std::size_t size) {
   const std::scoped_lock lock(population_mutex_);
   if (size = std::min(size, size_); size > populated_size_) {
     populate_pages({data_ + populated_size_, data_ + size});
@@ -53,8 +53,8 @@ void MemoryRegion::collapse_to_huge_pages() {
   madvise(data_, size_, collapse_advice);
 }
 
-absl::Status MemoryRegion::spill_to_file(const SpillOptions& options, std::size_t used_size) {
-  const auto& [directory, pacer, removal_pending_byte_count] = options;
+absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
+                                         std::size_t used_size, WritePacer* pacer) {
   const auto make_error = [&] {
     return absl::ErrnoToStatus(errno, fmt::format("cannot spill to {}", directory.string()));
   };
@@ -63,7 +63,7 @@ absl::Status MemoryRegion::spill_to_file(const SpillOptions& options, std::size_
     return make_error();
   }
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-  if (!has_space_for_temporary_data(descriptor, used_size, removal_pending_byte_count)) {
+  if (!has_room_for_temporary_data(descriptor, used_size)) {
     return absl::ResourceExhaustedError(
         fmt::format("the disk of {} has no room for {} bytes beyond its reserve",
                     directory.string(), used_size));

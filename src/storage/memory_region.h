@@ -3,21 +3,12 @@
 #include <cstddef>
 #include <filesystem>
 #include <mutex>
-#include <optional>
 
 #include <absl/status/status.h>
 
 #include "storage/write_pacer.h"
 
 namespace quorate {
-
-struct SpillOptions {
-  std::filesystem::path directory;
-  // Optional.
-  WritePacer* pacer = nullptr;
-  // See has_space_for_temporary_data().
-  std::optional<std::uint64_t> removal_pending_byte_count;
-};
 
 // Contiguous zeroed address space. Only touched pages use memory.
 class MemoryRegion {
@@ -33,7 +24,7 @@ class MemoryRegion {
 
   // Takes the page faults of the first `size` bytes now, unless an earlier call has or the region
   // is spilled. Concurrent users are unaffected.
-  void populate_prefix(std::size_t size);
+  void populate(std::size_t size);
   [[nodiscard]] std::size_t get_populated_size() {
     const std::scoped_lock lock(population_mutex_);
     return populated_size_;
@@ -41,9 +32,10 @@ class MemoryRegion {
   // Backs the region with huge pages from now on, pages already touched included, where the kernel
   // can. Concurrent users are unaffected.
   void collapse_to_huge_pages();
-  // Moves the first `used_size` bytes to an unnamed file in options.directory, mapped read-only at
-  // the same address, so that the kernel can evict them. Concurrent readers are unaffected.
-  absl::Status spill_to_file(const SpillOptions& options, std::size_t used_size);
+  // Moves the first `used_size` bytes to an unnamed file in `directory`, mapped read-only at the
+  // same address, so that the kernel can evict them. Concurrent readers are unaffected.
+  absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size,
+                             WritePacer* pacer = nullptr);
 
  private:
   char* data_;

@@ -113,7 +113,7 @@ struct RecentTable::LeafPosition {
 };
 
 template <typename T>
-T& RecentTable::resolve_offset(Offset offset) const {
+T& RecentTable::resolve(Offset offset) const {
   return *reinterpret_cast<T*>(region_.get_data() + std::size_t{offset} * offset_unit);
 }
 
@@ -142,7 +142,7 @@ class RecentTable::Iterator final : public RowIterator {
         prefetch_entry(index_ + prefetch_distance);
       }
       const Offset newest = entries_[index_++];
-      if (is_key_less(table_.resolve_offset<Entry>(newest).get_key(), limit_) != is_forward_) {
+      if (is_key_less(table_.resolve<Entry>(newest).get_key(), limit_) != is_forward_) {
         index_ = entry_count_ = next_leaf_ = 0;
         return nullptr;
       }
@@ -161,7 +161,7 @@ class RecentTable::Iterator final : public RowIterator {
   static constexpr std::uint32_t prefetch_distance = 6;
 
   void prefetch_entry(std::uint32_t index) const {
-    prefetch_bytes(&table_.resolve_offset<Entry>(entries_[index]), 4 * cache_line_size);
+    prefetch_bytes(&table_.resolve<Entry>(entries_[index]), 4 * cache_line_size);
   }
 
   void seek(std::string_view key) {
@@ -188,12 +188,12 @@ class RecentTable::Iterator final : public RowIterator {
 
   bool load_next_leaf() {
     if (is_forward_ && next_leaf_ != 0) {
-      const Node& leaf = table_.resolve_offset<Node>(next_leaf_);
+      const Node& leaf = table_.resolve<Node>(next_leaf_);
       while (!copy_leaf({&leaf, leaf.wait_for_version(), 0})) {
       }
-      prefetch_bytes(&table_.resolve_offset<Node>(next_leaf_), sizeof(Node));
+      prefetch_bytes(&table_.resolve<Node>(next_leaf_), sizeof(Node));
     } else if (!is_forward_ && entry_count_ > 0) {
-      seek(table_.resolve_offset<Entry>(entries_[entry_count_ - 1]).get_key());
+      seek(table_.resolve<Entry>(entries_[entry_count_ - 1]).get_key());
     }
     for (std::uint32_t index = index_; index < std::min(prefetch_distance, entry_count_); ++index) {
       prefetch_entry(index);
@@ -238,15 +238,15 @@ void RecentTable::clear() {
   root_.store(allocate_node(0));
 }
 
-bool RecentTable::has_capacity_for(std::size_t mutation_byte_count) const {
+bool RecentTable::has_room_for(std::size_t mutation_byte_count) const {
   return used_size_ + get_max_growth(mutation_byte_count) <= region_.get_size();
 }
 
 std::uint64_t& RecentTable::get_filter_word(KeyHash hash) const {
-  return resolve_offset<std::uint64_t>(static_cast<Offset>(hash.get_index(filter_word_count_)));
+  return resolve<std::uint64_t>(static_cast<Offset>(hash.get_index(filter_word_count_)));
 }
 
-RecentTable::Offset RecentTable::allocate_bytes(std::size_t size, std::size_t alignment) {
+RecentTable::Offset RecentTable::allocate(std::size_t size, std::size_t alignment) {
   const std::size_t begin = (used_size_ + alignment - 1) & ~(alignment - 1);
   used_size_ = begin + size;
   QUORATE_ASSERT(used_size_ <= region_.get_size(), "used_size={} exceeds reserved_size={}",
@@ -259,11 +259,11 @@ RecentTable::Offset RecentTable::allocate_node(std::uint32_t height) {
   const std::size_t size = height == 0 ? sizeof(Node) : sizeof(InnerNode);
   NodeChunk& chunk = height == 0 ? leaf_chunk_ : inner_chunk_;
   if (chunk.free_node_count == 0) {
-    chunk = {allocate_bytes(nodes_per_chunk * size, alignof(Node)), nodes_per_chunk};
+    chunk = {allocate(nodes_per_chunk * size, alignof(Node)), nodes_per_chunk};
   }
   --chunk.free_node_count;
   const Offset offset = std::exchange(chunk.next_node, chunk.next_node + size / offset_unit);
-  void* address = &resolve_offset<char>(offset);
+  void* address = &resolve<char>(offset);
   Node* node = height == 0 ? new (address) Node{} : new (address) InnerNode{};
   node->height = height;
   return offset;
@@ -272,8 +272,8 @@ RecentTable::Offset RecentTable::allocate_node(std::uint32_t height) {
 RecentTable::Offset RecentTable::append_entry(const Mutation& mutation,
                                               SequenceNumber sequence_number) {
   const Offset offset =
-      allocate_bytes(sizeof(Entry) + mutation.key.size() + mutation.value.size(), offset_unit);
-  auto* entry = new (&resolve_offset<char>(offset))
+      allocate(sizeof(Entry) + mutation.key.size() + mutation.value.size(), offset_unit);
+  auto* entry = new (&resolve<char>(offset))
       Entry{.sequence_number = sequence_number,
             .expiry = mutation.expiry,
             .value_size = static_cast<std::uint32_t>(mutation.value.size()),
@@ -293,7 +293,7 @@ int RecentTable::compare_slot(const Node& node, std::uint32_t index, const Searc
   }
   return key.key.size() <= inline_key_size
              ? 0
-             : resolve_offset<Entry>(node.entries[index].load()).get_key().compare(key.key);
+             : resolve<Entry>(node.entries[index].load()).get_key().compare(key.key);
 }
 
 std::uint32_t RecentTable::count_slots_before(const Node& node, const SearchKey& key,
@@ -322,14 +322,14 @@ std::uint32_t RecentTable::count_slots_before(const Node& node, const SearchKey&
 RecentTable::LeafPosition RecentTable::find_leaf(const SearchKey& key, bool includes_equal) const {
   while (true) {
     const Offset root = root_.load(std::memory_order_acquire);
-    const Node* node = &resolve_offset<Node>(root);
+    const Node* node = &resolve<Node>(root);
     std::uint32_t version = node->wait_for_version();
     for (bool is_valid = root == root_.load(std::memory_order_acquire); is_valid;) {
       const std::uint32_t index = count_slots_before(*node, key, includes_equal);
       if (node->height == 0) {
         return {node, version, index};
       }
-      const Node* child = &resolve_offset<Node>(
+      const Node* child = &resolve<Node>(
           static_cast<const InnerNode*>(node)->children[std::max(index, 1U) - 1].load());
       prefetch_bytes(child, node->height == 1 ? sizeof(Node) : sizeof(InnerNode));
       const std::uint32_t child_version = child->wait_for_version();
@@ -342,7 +342,7 @@ RecentTable::LeafPosition RecentTable::find_leaf(const SearchKey& key, bool incl
 
 const RecentTable::Entry* RecentTable::find_version(Offset newest, Interval interval) const {
   for (Offset offset = newest; offset != 0;) {
-    const Entry& entry = resolve_offset<Entry>(offset);
+    const Entry& entry = resolve<Entry>(offset);
     if (entry.sequence_number <= interval.through) {
       return entry.sequence_number > interval.after ? &entry : nullptr;
     }
@@ -351,12 +351,8 @@ const RecentTable::Entry* RecentTable::find_version(Offset newest, Interval inte
   return nullptr;
 }
 
-void RecentTable::prefetch_filter(KeyHash hash) const {
-  __builtin_prefetch(&get_filter_word(hash));
-}
-
-std::optional<StoredRow> RecentTable::find_row(std::string_view key, KeyHash hash,
-                                               Interval interval) const {
+std::optional<StoredRow> RecentTable::find(std::string_view key, KeyHash hash,
+                                           Interval interval) const {
   if (!hash.passes_filter(std::atomic_ref(get_filter_word(hash)).load(std::memory_order_relaxed))) {
     return std::nullopt;
   }
@@ -367,15 +363,15 @@ std::optional<StoredRow> RecentTable::find_row(std::string_view key, KeyHash has
                               ? leaf->entries[index - 1].load()
                               : 0;
     if (leaf->version.load() == version) {
-      prefetch_bytes(&resolve_offset<Entry>(newest), 4 * cache_line_size);
+      prefetch_bytes(&resolve<Entry>(newest), 4 * cache_line_size);
       const Entry* entry = find_version(newest, interval);
       return entry != nullptr ? std::optional(entry->get_row()) : std::nullopt;
     }
   }
 }
 
-std::unique_ptr<RowIterator> RecentTable::scan_range(KeyRange range, ScanDirection direction,
-                                                     Interval interval) const {
+std::unique_ptr<RowIterator> RecentTable::scan(KeyRange range, ScanDirection direction,
+                                               Interval interval) const {
   return std::make_unique<Iterator>(*this, range, direction, interval);
 }
 
@@ -384,7 +380,7 @@ double RecentTable::estimate_fraction_before(std::string_view key) const {
   const SearchKey search_key(key);
   double fraction = 0;
   double slot_share = 1;
-  for (const Node* node = &resolve_offset<Node>(root_.load(std::memory_order_acquire));;) {
+  for (const Node* node = &resolve<Node>(root_.load(std::memory_order_acquire));;) {
     slot_share /= std::max(node->slot_count.load(), 1U);
     const std::uint32_t index = count_slots_before(*node, search_key, false);
     if (node->height == 0) {
@@ -392,7 +388,7 @@ double RecentTable::estimate_fraction_before(std::string_view key) const {
     }
     const std::uint32_t child_index = std::max(index, 1U) - 1;
     fraction += slot_share * child_index;
-    node = &resolve_offset<Node>(static_cast<const InnerNode*>(node)->children[child_index].load());
+    node = &resolve<Node>(static_cast<const InnerNode*>(node)->children[child_index].load());
   }
 }
 
@@ -403,8 +399,8 @@ std::uint64_t RecentTable::estimate_size(KeyRange range) const {
                                     static_cast<double>(published_used_size_.load()));
 }
 
-InsertSummary RecentTable::insert_commits(std::span<const CommittedMutations> commits,
-                                          WallTime pause_time) {
+InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits,
+                                  WallTime pause_time) {
   ExpiryTimeRecorder recorder(pause_time);
   InsertSummary summary;
   std::array<Offset, insert_group_size> group{};
@@ -439,9 +435,9 @@ void RecentTable::insert_group(std::span<const Offset> entries) {
   std::array<SearchKey, insert_group_size> keys;
   std::array<KeyHash, insert_group_size> hashes;
   std::array<const Node*, insert_group_size> nodes{};
-  const Node& root = resolve_offset<Node>(root_.load(std::memory_order_relaxed));
+  const Node& root = resolve<Node>(root_.load(std::memory_order_relaxed));
   for (std::size_t index = 0; index < entries.size(); ++index) {
-    keys[index] = SearchKey(resolve_offset<Entry>(entries[index]).get_key());
+    keys[index] = SearchKey(resolve<Entry>(entries[index]).get_key());
     hashes[index] = KeyHash(keys[index].key);
     __builtin_prefetch(&get_filter_word(hashes[index]), 1);
     nodes[index] = &root;
@@ -449,8 +445,8 @@ void RecentTable::insert_group(std::span<const Offset> entries) {
   for (std::uint32_t height = root.height; height > 0; --height) {
     for (std::size_t index = 0; index < entries.size(); ++index) {
       const auto& parent = static_cast<const InnerNode&>(*nodes[index]);
-      nodes[index] = &resolve_offset<Node>(
-          parent.children[count_slots_before(parent, keys[index], true) - 1].load());
+      nodes[index] =
+          &resolve<Node>(parent.children[count_slots_before(parent, keys[index], true) - 1].load());
       prefetch_bytes(nodes[index], height == 1 ? sizeof(Node) : sizeof(InnerNode));
     }
   }
@@ -462,17 +458,16 @@ void RecentTable::insert_group(std::span<const Offset> entries) {
   }
 }
 
-// Splits full nodes on the way down, so that a parent always has space.
+// Splits full nodes on the way down, so that a parent always has room.
 void RecentTable::link_entry(const SearchKey& key, Offset entry) {
-  if (resolve_offset<Node>(root_.load(std::memory_order_relaxed)).slot_count.load() ==
-      node_capacity) {
+  if (resolve<Node>(root_.load(std::memory_order_relaxed)).slot_count.load() == node_capacity) {
     grow_root();
   }
-  Node* node = &resolve_offset<Node>(root_.load(std::memory_order_relaxed));
+  Node* node = &resolve<Node>(root_.load(std::memory_order_relaxed));
   while (node->height > 0) {
     auto& parent = static_cast<InnerNode&>(*node);
     const std::uint32_t child_index = count_slots_before(parent, key, true) - 1;
-    Node& child = resolve_offset<Node>(parent.children[child_index].load());
+    Node& child = resolve<Node>(parent.children[child_index].load());
     if (child.slot_count.load() == node_capacity) {
       split_child(parent, child_index);
     } else {
@@ -482,7 +477,7 @@ void RecentTable::link_entry(const SearchKey& key, Offset entry) {
 
   const std::uint32_t index = count_slots_before(*node, key, true);
   if (index > 0 && compare_slot(*node, index - 1, key) == 0) {
-    resolve_offset<Entry>(entry).previous_version = node->entries[index - 1].load();
+    resolve<Entry>(entry).previous_version = node->entries[index - 1].load();
     node->entries[index - 1].store(entry);
     return;
   }
@@ -500,9 +495,9 @@ void RecentTable::link_entry(const SearchKey& key, Offset entry) {
 
 void RecentTable::split_child(InnerNode& parent, std::uint32_t child_index) {
   constexpr std::uint32_t half = node_capacity / 2;
-  Node& left = resolve_offset<Node>(parent.children[child_index].load());
+  Node& left = resolve<Node>(parent.children[child_index].load());
   const Offset right_offset = allocate_node(left.height);
-  Node& right = resolve_offset<Node>(right_offset);
+  Node& right = resolve<Node>(right_offset);
   for (std::uint32_t slot = 0; slot < half; ++slot) {
     right.copy_slot(slot, left, half + slot);
     if (left.height > 0) {
@@ -532,8 +527,8 @@ void RecentTable::split_child(InnerNode& parent, std::uint32_t child_index) {
 // The old root becomes the only child, and is split like any other.
 void RecentTable::grow_root() {
   const Offset old_root = root_.load(std::memory_order_relaxed);
-  const Offset new_root = allocate_node(resolve_offset<Node>(old_root).height + 1);
-  auto& root = resolve_offset<InnerNode>(new_root);
+  const Offset new_root = allocate_node(resolve<Node>(old_root).height + 1);
+  auto& root = resolve<InnerNode>(new_root);
   root.children[0].store(old_root);
   root.slot_count.store(1);
   root_.store(new_root, std::memory_order_release);

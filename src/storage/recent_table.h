@@ -16,7 +16,7 @@
 
 namespace quorate {
 
-// What RecentTable::insert_commits() saw besides rows.
+// What RecentTable::insert() saw besides rows.
 struct InsertSummary {
   // Zero if no key under catalog_key_prefix changed.
   SequenceNumber last_catalog_change;
@@ -33,24 +33,24 @@ class RecentTable {
   static std::size_t get_max_growth(std::size_t mutation_byte_count);
 
   // Reserves address space only. Precondition: reserved_size is at most 32 GiB.
-  // `expected_size` sizes the filter that saves find_row() most searches for absent keys.
+  // `expected_size` sizes the filter that spares find() most searches for absent keys.
   explicit RecentTable(std::size_t reserved_size, std::size_t expected_size = 0);
 
   // Removes every version and keeps the memory. Precondition: no readers, and not spilled.
   void clear();
   // See MemoryRegion.
-  void populate_prefix(std::size_t size) { region_.populate_prefix(size); }
+  void populate(std::size_t size) { region_.populate(size); }
   [[nodiscard]] std::size_t get_populated_size() { return region_.get_populated_size(); }
-  [[nodiscard]] bool has_capacity_for(std::size_t mutation_byte_count) const;
-  // Precondition: has_capacity_for() the commits, whose sequence numbers exceed all earlier ones.
+  [[nodiscard]] bool has_room_for(std::size_t mutation_byte_count) const;
+  // Precondition: has_room_for() the commits, whose sequence numbers exceed all earlier ones.
   // `pause_time` is that of the expiry clock before the first commit.
-  InsertSummary insert_commits(std::span<const CommittedMutations> commits,
-                               WallTime pause_time = no_expiry);
+  InsertSummary insert(std::span<const CommittedMutations> commits,
+                       WallTime pause_time = no_expiry);
   // For the inserting thread, or once inserts have ended.
   [[nodiscard]] std::size_t get_used_size() const { return used_size_; }
   // See MemoryRegion. Precondition: inserts have ended.
   absl::Status spill_to_file(const std::filesystem::path& directory, WritePacer& pacer) {
-    return region_.spill_to_file({directory, &pacer}, used_size_);
+    return region_.spill_to_file(directory, used_size_, &pacer);
   }
 
   // The commits after `after`, through `through`.
@@ -58,13 +58,12 @@ class RecentTable {
     SequenceNumber after;
     SequenceNumber through;
   };
-  void prefetch_filter(KeyHash hash) const;
   // Both return a key's last version in `interval`. The views live as long as the table.
   // Precondition: the insertion of the commits in `interval` happened before the call.
-  [[nodiscard]] std::optional<StoredRow> find_row(std::string_view key, KeyHash hash,
+  [[nodiscard]] std::optional<StoredRow> find(std::string_view key, KeyHash hash,
+                                              Interval interval) const;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   Interval interval) const;
-  [[nodiscard]] std::unique_ptr<RowIterator> scan_range(KeyRange range, ScanDirection direction,
-                                                        Interval interval) const;
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const;
 
  private:
@@ -82,9 +81,9 @@ class RecentTable {
   };
 
   template <typename T>
-  [[nodiscard]] T& resolve_offset(Offset offset) const;
+  [[nodiscard]] T& resolve(Offset offset) const;
   [[nodiscard]] std::uint64_t& get_filter_word(KeyHash hash) const;
-  Offset allocate_bytes(std::size_t size, std::size_t alignment);
+  Offset allocate(std::size_t size, std::size_t alignment);
   Offset allocate_node(std::uint32_t height);
   Offset append_entry(const Mutation& mutation, SequenceNumber sequence_number);
 

@@ -16,7 +16,7 @@ void RetiredTables::prepare_spare(std::size_t reserved_size) {
   if (spare_ == nullptr) {
     lock.unlock();
     auto table = std::make_shared<RecentTable>(reserved_size, memory_limit_);
-    table->populate_prefix(fill_size_);
+    table->populate(fill_size_);
     lock.lock();
     spare_ = std::move(table);
   }

@@ -21,11 +21,9 @@ class RetiredTables {
         memory_limit_(memory_limit),
         spill_pacer_(spill_pacer) {}
 
-  void add_table(std::shared_ptr<RecentTable> table) { tables_.push_back({std::move(table)}); }
+  void add(std::shared_ptr<RecentTable> table) { tables_.push_back({std::move(table)}); }
   // The same for a replaced snapshot of the database, whose release may close that database.
-  void add_table(std::shared_ptr<const Snapshot> snapshot) {
-    snapshots_.push_back(std::move(snapshot));
-  }
+  void add(std::shared_ptr<const Snapshot> snapshot) { snapshots_.push_back(std::move(snapshot)); }
   // Frees the tables without readers. Beyond the memory limit, spills the oldest others to files.
   void release_memory();
   // Returns an empty table whose memory is already mapped, or null. Page faults would otherwise be

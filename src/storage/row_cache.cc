@@ -19,8 +19,6 @@ constexpr std::uint8_t expiry_flag = 0x80;
 constexpr std::size_t max_row_size = 4096;
 constexpr std::uint8_t max_use_count = 7;
 constexpr std::size_t max_prefetched_size = 256;
-// Several times the size of the slabs in which an allocator keeps objects of one size.
-constexpr std::size_t heap_region_size = std::size_t{256} << 10U;
 // The cache misses of this many writes overlap.
 constexpr std::size_t write_group_size = 32;
 
@@ -77,7 +75,7 @@ struct RowCache::Entry {
   RowVersion version;
   std::uint16_t key_size;
   std::uint16_t value_size;
-  // Rises with reads and with writes, which predict reads. Falls when another row needs space.
+  // Rises with reads and with writes, which predict reads. Falls when another row needs room.
   std::uint8_t use_count;
 
   // Includes an allocator's typical rounding.
@@ -154,40 +152,20 @@ RowCache::~RowCache() {
 
 void RowCache::set_capacity(std::size_t capacity) {
   row_capacity_ = capacity - std::min(capacity, region_.get_size());
-  peak_row_memory_usage_ = std::max(peak_row_memory_usage_, row_memory_usage_.load());
-  if (peak_row_memory_usage_ > row_capacity_ + std::max(row_capacity_ / 8, 16 * heap_region_size)) {
-    evict_heap_regions(1 - static_cast<double>(row_capacity_) /
-                               static_cast<double>(peak_row_memory_usage_));
-    peak_row_memory_usage_ = row_capacity_;
-  }
   while (row_memory_usage_ > row_capacity_) {
     Bucket& bucket = buckets_[eviction_bucket_index_++ % buckets_.size()];
     const std::scoped_lock lock(bucket);
     for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
-      if (bucket.entries[slot] != nullptr) {
-        age_entry(bucket, slot);
+      // Three passes empty the cache.
+      if (Entry* entry = bucket.entries[slot];
+          entry != nullptr && std::exchange(entry->use_count, entry->use_count / 4) == 0) {
+        evict_entry(bucket, slot);
       }
     }
   }
   // By now every page of buckets has been touched, so huge pages cost no more memory.
   if (row_memory_usage_ > region_.get_size() / 8 && !std::exchange(has_huge_pages_, true)) {
     region_.collapse_to_huge_pages();
-  }
-}
-
-// Evicting the least used rows would leave some row in nearly every page, and free no memory.
-void RowCache::evict_heap_regions(double share) {
-  const std::size_t seed = eviction_bucket_index_++;
-  const auto threshold = static_cast<std::size_t>(share * 1024);
-  for (Bucket& bucket : buckets_) {
-    const std::scoped_lock lock(bucket);
-    for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
-      // The multiplier spreads consecutive regions evenly.
-      const auto region = reinterpret_cast<std::uintptr_t>(bucket.entries[slot]) / heap_region_size;
-      if ((region + seed) * 633 % 1024 < threshold) {
-        evict_entry(bucket, slot);
-      }
-    }
   }
 }
 
@@ -199,18 +177,7 @@ void RowCache::prefetch_bucket(KeyHash hash) const {
   __builtin_prefetch(locate_hash(hash).bucket, 1);
 }
 
-void RowCache::prefetch_row(KeyHash hash) const {
-  const Location location = locate_hash(hash);
-  Bucket& bucket = *location.bucket;
-  const std::scoped_lock lock(bucket);
-  const std::size_t slot =
-      bucket.find_slot([&](std::size_t index) { return location.matches_tag(index); });
-  if (slot != no_slot) {
-    prefetch_bytes(bucket.entries[slot], max_prefetched_size);
-  }
-}
-
-bool RowCache::has_capacity_for(const StoredRow& row) const {
+bool RowCache::has_room_for(const StoredRow& row) const {
   return row_memory_usage_.load(std::memory_order_relaxed) + Entry::get_charge(get_row_size(row)) <=
          row_capacity_;
 }
@@ -239,12 +206,11 @@ void RowCache::age_entry(Bucket& bucket, std::size_t slot) {
 
 // A clock over all buckets. Each miss advances it by about one row of its own size, so a row stays
 // while it is used more often than the cache's contents are missed. See journal/row-cache.md.
-void RowCache::reserve_capacity_for(const StoredRow& row) {
+void RowCache::make_room_for(const StoredRow& row) {
   constexpr int max_bucket_count = 64;
   std::size_t aged_size = 0;
   for (int count = 0;
-       count < max_bucket_count && aged_size < get_row_size(row) && !has_capacity_for(row);
-       ++count) {
+       count < max_bucket_count && aged_size < get_row_size(row) && !has_room_for(row); ++count) {
     Bucket& bucket = buckets_[eviction_bucket_index_++ % buckets_.size()];
     const std::scoped_lock lock(bucket);
     for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
@@ -270,8 +236,8 @@ void RowCache::store_entry(const Location& location, std::size_t slot, const Sto
       location.get_tag() | (row.version.expiry != no_expiry ? expiry_flag : 0);
 }
 
-std::optional<RowVersion> RowCache::find_row(std::string_view key, KeyHash hash,
-                                             SequenceNumber snapshot, std::string* value) {
+std::optional<RowVersion> RowCache::find(std::string_view key, KeyHash hash,
+                                         SequenceNumber snapshot, std::string* value) {
   const Location location = locate_hash(hash);
   Bucket& bucket = *location.bucket;
   const std::scoped_lock lock(bucket);
@@ -292,11 +258,11 @@ std::optional<RowVersion> RowCache::find_row(std::string_view key, KeyHash hash,
   return row.version;
 }
 
-void RowCache::insert_read_row(const StoredRow& row, SequenceNumber snapshot) {
+void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
   if (get_row_size(row) > max_row_size) {
     return;
   }
-  reserve_capacity_for(row);
+  make_room_for(row);
   const Location location = locate_hash(KeyHash(row.key));
   Bucket& bucket = *location.bucket;
   const std::scoped_lock lock(bucket);
@@ -307,7 +273,7 @@ void RowCache::insert_read_row(const StoredRow& row, SequenceNumber snapshot) {
        ++slot) {
     age_entry(bucket, (slot + location.get_tag()) % slots_per_bucket);
   }
-  if (const std::size_t slot = bucket.find_free_slot(); slot != no_slot && has_capacity_for(row)) {
+  if (const std::size_t slot = bucket.find_free_slot(); slot != no_slot && has_room_for(row)) {
     store_entry(location, slot, row);
   }
 }
@@ -367,9 +333,6 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   // No reader that the cache answers has an earlier timestamp.
   const bool is_live = expiry_.is_live(row);
   std::size_t slot = location.find_key(row.key);
-  // The space that evictions make is for the rows that are read.
-  const bool is_admitted = slot != no_slot || row_memory_usage_ <= row_capacity_ / 4 * 3;
-  const std::uint8_t use_count = slot != no_slot ? bucket.entries[slot]->use_count : 0;
   if (slot != no_slot) {
     if (is_live && get_row_size(bucket.entries[slot]->get_row()) == get_row_size(row)) {
       store_entry(location, slot, row);
@@ -391,10 +354,8 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
     }
   }
   slot = bucket.find_free_slot();
-  if (is_admitted && slot != no_slot && get_row_size(row) <= max_row_size &&
-      has_capacity_for(row)) {
+  if (slot != no_slot && get_row_size(row) <= max_row_size && has_room_for(row)) {
     store_entry(location, slot, row);
-    bucket.entries[slot]->use_count = use_count;
   } else {
     bucket.missing_key_filter |= location.hash.get_filter_mask();
   }

@@ -18,7 +18,7 @@ namespace quorate {
 
 // The latest flushed version of some rows of one database. Flushes write through it, so unlike
 // a block cache it survives compactions. Each hash bucket has a small Bloom filter of the rows
-// that it had no space for, so the cache also knows most absent keys. Thread-safe.
+// that it had no room for, so the cache also knows most absent keys. Thread-safe.
 //
 // A reader passes its snapshot's sequence number, and must have found no version of the key in
 // its recent tables. The cache answers only if it holds no change after that snapshot.
@@ -28,13 +28,11 @@ class RowCache {
   ~RowCache();
 
   void prefetch_bucket(KeyHash hash) const;
-  // Waits for the bucket, so call prefetch_bucket() well before.
-  void prefetch_row(KeyHash hash) const;
   // Nullopt if unknown. The row may have expired.
-  [[nodiscard]] std::optional<RowVersion> find_row(std::string_view key, KeyHash hash,
-                                                   SequenceNumber snapshot, std::string* value);
+  [[nodiscard]] std::optional<RowVersion> find(std::string_view key, KeyHash hash,
+                                               SequenceNumber snapshot, std::string* value);
   // Adds a row that the reader got from the database, if it can evict one that is seldom used.
-  void insert_read_row(const StoredRow& row, SequenceNumber snapshot);
+  void fill(const StoredRow& row, SequenceNumber snapshot);
 
   // Evicts rows as necessary. The number of buckets stays that of the first capacity. One thread
   // at a time.
@@ -47,7 +45,7 @@ class RowCache {
   // Announces the changes through `sequence_number`. Then pass every
   // changed row to write_rows(), before any reader's recent tables lack it.
   void begin_flush(SequenceNumber sequence_number, ExpiryState expiry);
-  // Replaces or removes cached rows. Adds others only while a quarter of the capacity is free.
+  // Replaces or removes cached rows. Adds others only where there is room.
   void write_rows(std::span<const StoredRow> rows);
   // Call once write_rows() has received every row of the database.
   void mark_loaded() { is_loaded_ = true; }
@@ -69,10 +67,9 @@ class RowCache {
   void store_entry(const Location& location, std::size_t slot, const StoredRow& row);
   void free_entry(Bucket& bucket, std::size_t slot);
   void age_entry(Bucket& bucket, std::size_t slot);
-  void reserve_capacity_for(const StoredRow& row);
+  void make_room_for(const StoredRow& row);
   void evict_entry(Bucket& bucket, std::size_t slot);
-  void evict_heap_regions(double share);
-  [[nodiscard]] bool has_capacity_for(const StoredRow& row) const;
+  [[nodiscard]] bool has_room_for(const StoredRow& row) const;
 
   MemoryRegion region_;
   std::span<Bucket> buckets_;
@@ -81,8 +78,6 @@ class RowCache {
   std::atomic<bool> is_loaded_ = false;
   alignas(64) ExpiryState expiry_;
   bool has_huge_pages_ = false;
-  // Since the last evict_heap_regions().
-  std::size_t peak_row_memory_usage_ = 0;
   std::atomic<std::size_t> eviction_bucket_index_ = 0;
   std::atomic<std::size_t> row_memory_usage_ = 0;
 };

@@ -14,7 +14,7 @@ bool RowCacheLoader::load_next_rows(const Snapshot& flushed, RowCache& cache) {
   if (!next_key_) {
     return false;
   }
-  const auto rows = flushed.scan_range({.begin = *next_key_}, ScanDirection::forward);
+  const auto rows = flushed.scan({.begin = *next_key_}, ScanDirection::forward);
   for (int row_count = 0; const StoredRow* row = rows->read_next(); ++row_count) {
     if (row_count == rows_per_call) {
       next_key_ = row->key;

@@ -7,7 +7,7 @@ namespace quorate {
 
 absl::StatusOr<DataChecksum> compute_checksum(const Snapshot& snapshot, KeyRange range) {
   DataChecksum checksum;
-  const std::unique_ptr<RowIterator> rows = snapshot.scan_range(range, ScanDirection::forward);
+  const std::unique_ptr<RowIterator> rows = snapshot.scan(range, ScanDirection::forward);
   while (const StoredRow* row = rows->read_next()) {
     const auto deadline =
         static_cast<std::uint64_t>(row->version.expiry.time_since_epoch().count());

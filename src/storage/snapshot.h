@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -65,13 +64,11 @@ class Snapshot {
   [[nodiscard]] virtual std::optional<SequenceNumber> get_catalog_version() const = 0;
 
   // Assigns to `*value` unless it is null. For an absent row, its contents are unspecified.
-  [[nodiscard]] virtual absl::StatusOr<RowVersion> get_value(std::string_view key,
-                                                             std::string* value) const = 0;
-  // A hint that get_value() follows for `keys`, so that their CPU cache misses overlap.
-  virtual void prefetch_rows(std::span<const std::string> /*keys*/) const {}
+  [[nodiscard]] virtual absl::StatusOr<RowVersion> get(std::string_view key,
+                                                       std::string* value) const = 0;
   // Copies the bounds of `range`.
-  [[nodiscard]] virtual std::unique_ptr<RowIterator> scan_range(KeyRange range,
-                                                                ScanDirection direction) const = 0;
+  [[nodiscard]] virtual std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                          ScanDirection direction) const = 0;
   // The bytes of the rows in `range`, for query planning. It may count old versions and overhead.
   [[nodiscard]] virtual std::uint64_t estimate_size(KeyRange range) const = 0;
 };

@@ -20,7 +20,7 @@ inline constexpr char fragment_key_prefix = '\xFE';
 struct StagedMutations {
   // Whole mutations, in one or more fragments.
   struct Block {
-    // An offset in the stream. The block starts where the previous one ends.
+    // In the stream. The block starts where the previous one ends.
     std::uint64_t end_offset = 0;
     std::string first_key;
     std::string last_key;
@@ -74,7 +74,7 @@ class StagedMutationsBuilder {
   std::string buffer_;
   std::uint64_t buffer_offset_ = 0;
   std::uint64_t taken_offset_ = 0;
-  // The offset at which the open block starts.
+  // Of the open block.
   std::uint64_t block_offset_ = 0;
   StagedMutations::Block block_;
 };

@@ -13,8 +13,6 @@ namespace {
 constexpr std::size_t keys_per_filter_word = 4;
 // 8 MiB for one commit. Further blocks have no filter.
 constexpr std::size_t max_filter_word_count = std::size_t{1} << 20U;
-// In bytes. The offsets take 8 MiB for the largest commit.
-constexpr std::size_t min_offset_distance = 512;
 
 }  // namespace
 
@@ -40,18 +38,15 @@ class StagedRows::Iterator final : public RowIterator {
  private:
   // Can be repeated after a failure.
   bool load_next_block() {
-    const std::size_t block_number = is_forward_ ? unread_blocks_.begin : unread_blocks_.end - 1;
-    status_ = source_.read_block(block_number, block_);
+    status_ =
+        source_.read_block(is_forward_ ? unread_blocks_.begin : unread_blocks_.end - 1, block_);
     if (!status_.ok()) {
       return false;
     }
     rows_.clear();
     next_row_index_ = 0;
-    for (const Mutation& mutation : source_.seek_key(block_number, block_, begin_)) {
-      if (!is_key_less(mutation.key, end_)) {
-        break;
-      }
-      if (!is_key_less(mutation.key, begin_)) {
+    for (const Mutation& mutation : MutationReader(block_)) {
+      if (KeyRange{begin_, end_}.contains(mutation.key)) {
         rows_.push_back(source_.make_row(mutation));
       }
     }
@@ -101,7 +96,7 @@ absl::Status StagedRows::read_block(std::size_t index, std::string& bytes) const
   for (const std::uint64_t offset = get_block_offset(index);
        offset + bytes.size() < staged_.blocks[index].end_offset; bytes += later_fragment) {
     const std::uint64_t fragment_offset = offset + bytes.size();
-    const absl::StatusOr<RowVersion> version = fragments_->get_value(
+    const absl::StatusOr<RowVersion> version = fragments_->get(
         staged_.make_fragment_key(fragment_offset), bytes.empty() ? &bytes : &later_fragment);
     if (!version.ok()) {
       return version.status();
@@ -120,73 +115,45 @@ StoredRow StagedRows::make_row(const Mutation& mutation) const {
                                              : RowVersion{}};
 }
 
-void StagedRows::build_index(std::string_view block, BlockIndex& index) const {
-  const std::unique_lock lock(index_mutex_, std::try_to_lock);
-  if (!lock.owns_lock() || index.is_built) {
+// The next batch of a load checks the uniqueness of each of its keys against this commit.
+void StagedRows::build_filter(std::string_view block, BlockFilter& filter) const {
+  const std::unique_lock lock(filter_mutex_, std::try_to_lock);
+  if (!lock.owns_lock() || filter.is_built || filter_word_count_ >= max_filter_word_count) {
     return;
   }
-  // The next batch of a load checks the uniqueness of each of its keys against this commit.
-  const bool has_filter = filter_word_count_ < max_filter_word_count;
   std::vector<KeyHash> hashes;
-  std::vector<std::uint32_t> offsets{0};
-  for (Decoder decoder(block); !decoder.is_at_end();) {
-    const std::size_t offset = block.size() - decoder.get_remaining().size();
-    if (offset >= offsets.back() + min_offset_distance) {
-      offsets.push_back(static_cast<std::uint32_t>(offset));
-    }
-    if (const Mutation mutation = read_mutation(decoder); has_filter) {
-      hashes.emplace_back(mutation.key);
-    }
+  for (const Mutation& mutation : MutationReader(block)) {
+    hashes.emplace_back(mutation.key);
   }
-  index.offsets = offsets;
-  index.filter_words.resize(has_filter ? hashes.size() / keys_per_filter_word + 1 : 0);
+  filter.words.resize(hashes.size() / keys_per_filter_word + 1);
   for (const KeyHash hash : hashes) {
-    index.filter_words[hash.get_index(index.filter_words.size())] |= hash.get_filter_mask();
+    filter.words[hash.get_index(filter.words.size())] |= hash.get_filter_mask();
   }
-  filter_word_count_ += index.filter_words.size();
-  index.is_built = true;
+  filter_word_count_ += filter.words.size();
+  filter.is_built = true;
 }
 
-MutationReader StagedRows::seek_key(std::size_t block_number, std::string_view block,
-                                    std::string_view key) const {
-  // A long scan would gain nothing from an index.
-  if (is_key_less(key, staged_.blocks[block_number].first_key)) {
-    return MutationReader(block);
-  }
-  BlockIndex& index = block_indexes_[block_number];
-  if (!index.is_built) {
-    build_index(block, index);
-  }
-  // Another thread is building an index.
-  if (!index.is_built) {
-    return MutationReader(block);
-  }
-  const auto next = std::ranges::upper_bound(
-      index.offsets, key, is_key_less,
-      [&](std::uint32_t offset) { return (*MutationReader(block.substr(offset)).begin()).key; });
-  return MutationReader(block.substr(*std::prev(next)));
-}
-
-absl::StatusOr<std::optional<RowVersion>> StagedRows::find_row(std::string_view key,
-                                                               std::string* value) const {
+absl::StatusOr<std::optional<RowVersion>> StagedRows::find(std::string_view key,
+                                                           std::string* value) const {
   const auto found =
       std::ranges::lower_bound(staged_.blocks, key, is_key_less, &StagedMutations::Block::last_key);
   if (found == staged_.blocks.end() || is_key_less(key, found->first_key)) {
     return std::nullopt;
   }
-  const auto block_number = static_cast<std::size_t>(found - staged_.blocks.begin());
-  if (const BlockIndex& index = block_indexes_[block_number];
-      index.is_built && !index.filter_words.empty()) {
-    const KeyHash hash(key);
-    if (!hash.passes_filter(index.filter_words[hash.get_index(index.filter_words.size())])) {
-      return std::nullopt;
-    }
+  const auto index = static_cast<std::size_t>(found - staged_.blocks.begin());
+  BlockFilter& filter = filters_[index];
+  if (const KeyHash hash(key);
+      filter.is_built && !hash.passes_filter(filter.words[hash.get_index(filter.words.size())])) {
+    return std::nullopt;
   }
   std::string block;
-  if (absl::Status status = read_block(block_number, block); !status.ok()) {
+  if (absl::Status status = read_block(index, block); !status.ok()) {
     return status;
   }
-  for (const Mutation& mutation : seek_key(block_number, block, key)) {
+  if (!filter.is_built) {
+    build_filter(block, filter);
+  }
+  for (const Mutation& mutation : MutationReader(block)) {
     if (is_key_less(mutation.key, key)) {
       continue;
     }
@@ -201,7 +168,7 @@ absl::StatusOr<std::optional<RowVersion>> StagedRows::find_row(std::string_view 
   return std::nullopt;
 }
 
-std::unique_ptr<RowIterator> StagedRows::scan_range(KeyRange range, ScanDirection direction) const {
+std::unique_ptr<RowIterator> StagedRows::scan(KeyRange range, ScanDirection direction) const {
   return std::make_unique<Iterator>(*this, range, direction);
 }
 

@@ -25,10 +25,9 @@ class StagedRows {
              SequenceNumber sequence_number);
 
   // Nullopt if the commit does not write `key`. Assigns to `*value` unless it is null.
-  [[nodiscard]] absl::StatusOr<std::optional<RowVersion>> find_row(std::string_view key,
-                                                                   std::string* value) const;
-  [[nodiscard]] std::unique_ptr<RowIterator> scan_range(KeyRange range,
-                                                        ScanDirection direction) const;
+  [[nodiscard]] absl::StatusOr<std::optional<RowVersion>> find(std::string_view key,
+                                                               std::string* value) const;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction) const;
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const;
   [[nodiscard]] bool has_catalog_rows() const {
     return !staged_.blocks.empty() && staged_.blocks[0].first_key.starts_with(catalog_key_prefix);
@@ -46,19 +45,13 @@ class StagedRows {
     std::size_t end = 0;
   };
 
-  // Built by the first search of the block.
-  struct BlockIndex {
+  // A Bloom filter of one block's keys, built by the first look-up that reads the block.
+  struct BlockFilter {
     std::atomic<bool> is_built = false;
-    // Where some of the block's mutations start, in ascending order.
-    std::vector<std::uint32_t> offsets;
-    // A Bloom filter of the block's keys, or empty.
-    std::vector<std::uint64_t> filter_words;
+    std::vector<std::uint64_t> words;
   };
 
-  void build_index(std::string_view block, BlockIndex& index) const;
-  // The suffix of `block`, which is at `block_number`, that starts at or shortly before `key`.
-  [[nodiscard]] MutationReader seek_key(std::size_t block_number, std::string_view block,
-                                        std::string_view key) const;
+  void build_filter(std::string_view block, BlockFilter& filter) const;
   [[nodiscard]] BlockSpan find_blocks(KeyRange range) const;
   [[nodiscard]] std::uint64_t get_block_offset(std::size_t index) const;
   absl::Status read_block(std::size_t index, std::string& bytes) const;
@@ -67,9 +60,9 @@ class StagedRows {
   StagedMutations staged_;
   std::shared_ptr<const Snapshot> fragments_;
   SequenceNumber sequence_number_;
-  mutable std::vector<BlockIndex> block_indexes_{staged_.blocks.size()};
-  // Guards the building of indexes, and the next member.
-  mutable std::mutex index_mutex_;
+  mutable std::vector<BlockFilter> filters_{staged_.blocks.size()};
+  // Guards the building of filters, and the next member.
+  mutable std::mutex filter_mutex_;
   mutable std::size_t filter_word_count_ = 0;
 };
 

@@ -77,23 +77,23 @@ struct StorageStatistics {
   std::uint64_t memory_byte_count = 0;
   std::uint64_t unflushed_byte_count = 0;
   std::uint64_t pending_compaction_byte_count = 0;
-  // Each rises steadily from 0, while that work keeps up, to 1, where apply_commits() must wait for
-  // it. Every node slows its bulk writes from about 0.25 on.
+  // Each rises steadily from 0, while that work keeps up, to 1, where apply() must wait for it.
+  // Every node slows its bulk writes from about 0.25 on.
   double compaction_debt = 0;
   double flush_debt = 0;
-  // Reads of table files since the database was opened or replaced.
+  // Of table files, since the database was opened or replaced.
   std::uint64_t read_count = 0;
   std::uint64_t written_byte_count = 0;
-  // Total time that apply_commits() waited for flushes or compactions.
+  // Total time that apply() waited for flushes or compactions.
   Duration stall_duration{0};
 };
 
 // The replicated key-value state. Every method is synchronous.
 //
-// The apply methods, install_incoming_checkpoint() and discard_all() belong to one thread at a
-// time, the applier. The methods that receive a checkpoint also belong to one thread at a time,
-// which may be another one, and do not overlap install_incoming_checkpoint(). Everything else is
-// thread-safe. After an error from an applier method, the node must stop.
+// The apply methods, install_staged_checkpoint() and discard_all() belong to one thread at a time,
+// the applier. The staging methods also belong to one thread at a time, which may be another one,
+// and do not overlap install_staged_checkpoint(). Everything else is thread-safe. After an error
+// from an applier method, the node must stop.
 class Storage {
  public:
   virtual ~Storage() = default;
@@ -101,10 +101,10 @@ class Storage {
   // Applies `commits`, which may be empty and ascend by sequence number, and publishes a snapshot
   // at state.position before it returns. Blocks while unflushed data exceeds its bound. Larger
   // spans cost less per commit.
-  virtual absl::Status apply_commits(std::span<const CommittedMutations> commits,
-                                     const StorageState& state) = 0;
-  // As apply_commits(), for one commit at state.position whose fragments have been applied. Its
-  // cost is bounded, whatever their size.
+  virtual absl::Status apply(std::span<const CommittedMutations> commits,
+                             const StorageState& state) = 0;
+  // As apply(), for one commit at state.position whose fragments have been applied. Its cost is
+  // bounded, whatever their size.
   virtual absl::Status apply_staged_mutations(StagedMutations staged,
                                               const StorageState& state) = 0;
 
@@ -117,26 +117,23 @@ class Storage {
   // Starts to flush what has been applied, and returns at once. Storage also flushes by itself.
   virtual void request_flush() = 0;
   // Blocks until what has been applied is flushed.
-  virtual absl::Status flush_commits() = 0;
+  virtual absl::Status flush() = 0;
   // Does not wait for the disk.
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
 
   // The checkpoint is at or after the position applied before the call. Blocks for a flush.
   virtual absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() = 0;
   // Prepares to receive the stream of `manifest` and returns the offset to continue from: what was
-  // already stored for an equal manifest, or else 0. Does not affect the current data.
-  virtual absl::StatusOr<std::uint64_t> begin_incoming_checkpoint(
-      const CheckpointManifest& manifest) = 0;
-  // Appends to the incoming checkpoint, and syncs each file that this completes. Fails unless
-  // `offset` equals the stored size. ResourceExhausted: the rest fits the disk only after
-  // discard_all().
-  virtual absl::Status store_checkpoint_chunk(std::uint64_t offset, std::string_view chunk) = 0;
-  // Verifies the complete incoming checkpoint and replaces all data with it, atomically and
-  // durably. DataLoss means that verification failed: the received bytes are gone, the current data
-  // is intact and the node may continue. Earlier snapshots stay readable.
-  virtual absl::Status install_incoming_checkpoint() = 0;
-  // Durably returns to the empty state. An incoming checkpoint is kept; earlier snapshots stay
-  // readable.
+  // already staged for an equal manifest, or else 0. Does not affect the current data.
+  virtual absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) = 0;
+  // Appends to the staged stream, and syncs each file that this completes. Fails unless `offset`
+  // equals the staged size. ResourceExhausted: the rest fits the disk only after discard_all().
+  virtual absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) = 0;
+  // Verifies the complete staged checkpoint and replaces all data with it, atomically and durably.
+  // DataLoss means that verification failed: the staged bytes are gone, the current data is intact
+  // and the node may continue. Earlier snapshots stay readable.
+  virtual absl::Status install_staged_checkpoint() = 0;
+  // Durably returns to the empty state. Staged bytes are kept; earlier snapshots stay readable.
   virtual absl::Status discard_all() = 0;
 };
 

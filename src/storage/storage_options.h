@@ -53,8 +53,7 @@ struct DiskStorageOptions {
   std::uint64_t reserved_disk_size = std::uint64_t{384} << 20U;
   KeyPrefixRule key_prefix_rule;
   // Optional, and called from a thread of the storage: the bytes by which the process may still
-  // grow, or if negative must shrink. The caches yield up to three quarters of their share to it,
-  // and grow to twice their share while it has space.
+  // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
   std::function<std::int64_t()> measure_free_memory;
   // Opening deletes no file whose rows these entries cannot restore.
   RetainedEntries retained_entries;

@@ -18,9 +18,6 @@ class ReplicaChannel final : public CommitChannel {
   [[nodiscard]] ClusterVersion get_cluster_version() const override {
     return replica_.get_cluster_version();
   }
-  void distribute_mutations(std::string_view mutations, Task callback) override {
-    replica_.distribute_mutations(std::string(mutations), std::move(callback));
-  }
   void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
     replica_.submit_write_set(std::move(write_set), std::move(callback));
   }

@@ -3,7 +3,6 @@
 #include <memory>
 #include <string>
 
-#include "common/executor.h"
 #include "replication/status.h"
 #include "replication/submission.h"
 
@@ -21,7 +20,6 @@ class CommitChannel {
   [[nodiscard]] virtual ClusterVersion get_cluster_version() const {
     return latest_cluster_version;
   }
-  virtual void distribute_mutations(std::string_view /*mutations*/, Task callback) { callback(); }
   virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
   virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
   virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;

@@ -9,19 +9,17 @@
 #include "transaction/commit/revalidator.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/limits.h"
-#include "transaction/locks/key_cover.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
 namespace {
 
 std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction) {
-  if (transaction.get_workspace().writes.get_encoded_size() <=
-      (transaction.get_workspace().allows_revalidation ? staging_threshold
-                                                       : max_direct_mutations_size)) {
+  if (transaction.writes.get_encoded_size() <=
+      (transaction.allows_revalidation ? staging_threshold : max_direct_mutations_size)) {
     return std::nullopt;
   }
-  const std::shared_ptr<const Snapshot> latest = transaction.get_services().storage.get_snapshot();
+  const std::shared_ptr<const Snapshot> latest = transaction.services.storage.get_snapshot();
   return StagingOptions{.stage_id = generate_random_id(),
                         .expiry = latest->get_timestamp() + fragment_lifetime,
                         .recent_sequence_number = latest->get_sequence_number()};
@@ -31,9 +29,9 @@ class CommitDriver {
  public:
   CommitDriver(RunningTransaction& transaction, TransactionLocks& locks,
                const CommitOptions& options)
-      : services_(transaction.get_services()),
-        workspace_(transaction.get_workspace()),
-        client_(transaction.get_client()),
+      : services_(transaction.services),
+        workspace_(transaction),
+        client_(transaction.client),
         locks_(locks),
         staging_(choose_staging(transaction)),
         protocol_(workspace_, services_.hot_keys, options, staging_) {}
@@ -41,7 +39,6 @@ class CommitDriver {
   CommitDriver& operator=(const CommitDriver&) = delete;
   // If the cleanup fails too, the fragments expire.
   ~CommitDriver() {
-    fragments_.reset();
     if (std::optional<WriteSet> cleanup = protocol_.make_fragment_cleanup()) {
       services_.channel->submit_write_set(*std::move(cleanup), [](const Outcome&) {});
     }
@@ -80,11 +77,6 @@ class CommitDriver {
   }
 
   void perform_action(CommitProtocol::SubmitCommit& action) {
-    // Others wait for a transaction that has locks.
-    if (!staging_ && action.write_set.mutations.size() >= distribution_threshold &&
-        !locks_.needs_claim()) {
-      distribute_mutations(action.write_set.mutations);
-    }
     locks_.attach_claim(action.write_set.read_set);
     await_commit([&](OutcomeCallback callback) {
       services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
@@ -116,7 +108,7 @@ class CommitDriver {
     constexpr Duration lifetime = std::chrono::milliseconds(500);
     if (ImplicitLocks& implicit_locks = locks_.get_implicit_locks();
         !implicit_locks.holds_intervals()) {
-      implicit_locks.lock_keys({cover_rows(action.keys.get_intervals())}, lifetime);
+      implicit_locks.lock_intervals(cover_rows(action.keys.get_intervals()), lifetime);
     }
     protocol_.handle_outcome({});
   }
@@ -143,32 +135,19 @@ class CommitDriver {
     }
     locks_.finish_commit();
     services_.counters.count_commit(SystemClock().get_monotonic_time() - submission_time_);
-    result_ = {outcome.sequence_number, std::move(action.replay_result)};
-  }
-
-  void distribute_mutations(std::string_view mutations) {
-    const WaitScope wait(WaitEvent::admission);
-    const auto distribute = [&](OutcomeCallback callback) {
-      services_.channel->distribute_mutations(
-          mutations, [callback = std::move(callback)]() mutable { callback({}); });
-    };
-    if (!wait_for_outcome(client_, Duration::zero(), distribute)) {
-      client_->throw_interruption();
-    }
+    result_ = {outcome.sequence_number,
+               action.is_replayed ? std::optional(std::move(outcome.result)) : std::nullopt};
   }
 
   void await_commit(const auto& submit) {
     if (std::exchange(has_submitted_, true) || staging_) {
       throw_if_interrupted(client_);
     }
-    if (permit_) {
-      permit_->record_submission();
-    }
     protocol_.handle_outcome(wait_for_commit_outcome(client_, submit));
   }
 
   [[noreturn]] void throw_conflict(Outcome outcome) {
-    if (outcome.verdict.conflicting_key == revoked_lock_key) {
+    if (outcome.verdict.conflicting_key == lost_lock_key) {
       // A deadlock has its own error.
       locks_.wait_for_grants();
     }
@@ -184,7 +163,7 @@ class CommitDriver {
   }
 
   TransactionServices& services_;
-  const Workspace& workspace_;
+  Workspace& workspace_;
   TransactionClient* client_;
   TransactionLocks& locks_;
   const MonotonicTime submission_time_ = SystemClock().get_monotonic_time();

@@ -13,10 +13,6 @@ namespace {
 constexpr std::size_t max_history_count = 1024;
 constexpr std::size_t max_intervals_size = 1024;
 
-bool are_intervals_small(const std::vector<KeyInterval>& intervals) {
-  return encode(intervals).size() <= max_intervals_size;
-}
-
 }  // namespace
 
 std::atomic<int>& SharedConflictHistories::get_bound_count(std::string_view bound) {
@@ -24,7 +20,7 @@ std::atomic<int>& SharedConflictHistories::get_bound_count(std::string_view boun
 }
 
 void SharedConflictHistories::count_bounds(const ConflictHistory& history, int increment) {
-  for (const KeyInterval& interval : history.contended_intervals) {
+  for (const KeyInterval& interval : history.intervals) {
     get_bound_count(interval.begin) += increment;
     get_bound_count(interval.end) += increment;
   }
@@ -38,19 +34,14 @@ ConflictHistory SharedConflictHistories::extract_history(HistoryList::iterator h
 }
 
 void SharedConflictHistories::add_history(const ConflictHistory& history) {
-  if (!are_intervals_small(history.contended_intervals)) {
+  if (encode(history.intervals).size() > max_intervals_size) {
     return;
-  }
-  ConflictHistory copy = history;
-  if (!are_intervals_small(copy.cover.exclusive_intervals) ||
-      !are_intervals_small(copy.cover.shared_intervals)) {
-    copy.cover = {.exclusive_intervals = copy.contended_intervals};
   }
   const std::scoped_lock lock(mutex_);
   if (histories_.size() == max_history_count) {
     extract_history(histories_.begin());
   }
-  count_bounds(histories_.emplace_back(std::move(copy)), 1);
+  count_bounds(histories_.emplace_back(history), 1);
 }
 
 void SharedConflictHistories::remove_history(const ConflictHistory& history) {
@@ -64,8 +55,7 @@ void SharedConflictHistories::remove_history(const ConflictHistory& history) {
   }
 }
 
-std::optional<ConflictHistory> SharedConflictHistories::take_history(KeyRange range,
-                                                                     int min_abort_count) {
+std::optional<ConflictHistory> SharedConflictHistories::take_history(KeyRange range) {
   if (get_bound_count(range.begin) == 0 && (range.end.empty() || get_bound_count(range.end) == 0)) {
     return std::nullopt;
   }
@@ -75,10 +65,9 @@ std::optional<ConflictHistory> SharedConflictHistories::take_history(KeyRange ra
     extract_history(histories_.begin());
   }
   const auto found = std::ranges::find_if(histories_, [&](const ConflictHistory& copy) {
-    return copy.abort_count >= min_abort_count &&
-           std::ranges::any_of(copy.contended_intervals, [&](const KeyInterval& interval) {
-             return interval.begin == range.begin || interval.end == range.end;
-           });
+    return std::ranges::any_of(copy.intervals, [&](const KeyInterval& interval) {
+      return interval.begin == range.begin || interval.end == range.end;
+    });
   });
   return found == histories_.end() ? std::nullopt : std::optional(extract_history(found));
 }

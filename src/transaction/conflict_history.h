@@ -15,27 +15,16 @@
 
 namespace quorate {
 
-// The keys of an implicit lock.
-struct KeyCover {
-  std::vector<KeyInterval> exclusive_intervals;
-  // Those that were only read. Several retries may hold them together.
-  std::vector<KeyInterval> shared_intervals;
-};
-
 // The consecutive aborts of one transaction and its retries.
 struct ConflictHistory {
   int abort_count = 0;
-  // What the attempts have lost on. A transaction of any session that reads one may be the retry.
-  std::vector<KeyInterval> contended_intervals;
-  // All that the attempts have used, which a retry locks.
-  KeyCover cover;
-  // Two attempts have lost on one row, or on one range into which they write.
-  bool has_repeated_conflict = false;
+  // What a retry should lock.
+  std::vector<KeyInterval> intervals;
   // One abort has wasted enough work to justify a lock.
   bool is_large = false;
   // The last conflict was on a key that the transaction had only read.
   bool has_read_conflict = false;
-  // The duration of the last attempt, without its waits for locks.
+  // Of the last attempt, without its waits for locks.
   Duration attempt_duration{0};
   MonotonicTime abort_time;
   // The lock owner that ran the last attempt.
@@ -53,10 +42,9 @@ class SharedConflictHistories {
   // May evict the oldest history.
   void add_history(const ConflictHistory& history);
   void remove_history(const ConflictHistory& history);
-  // Removes the oldest history with at least `min_abort_count` and a contended interval that shares
-  // a bound with `range`: a scan that stops early repeats only the bound at which it starts.
-  // Usually two atomic loads.
-  [[nodiscard]] std::optional<ConflictHistory> take_history(KeyRange range, int min_abort_count);
+  // Removes the oldest history with an interval that shares a bound with `range`: a scan that stops
+  // early repeats only the bound at which it starts. Usually two atomic loads.
+  [[nodiscard]] std::optional<ConflictHistory> take_history(KeyRange range);
 
  private:
   using HistoryList = std::list<ConflictHistory>;

@@ -99,7 +99,7 @@ void deliver_outcome(std::shared_ptr<PendingOutcome> pending, Outcome outcome) {
   auto deliver = [pending = std::move(pending), outcome = std::move(outcome)]() mutable {
     pending->outcome = std::move(outcome);
     pending->is_delivered.store(true, std::memory_order_release);
-    pending->completion.signal();
+    pending->completion.signal_and_resume();
   };
   if (executor != nullptr) {
     executor->post(std::move(deliver));

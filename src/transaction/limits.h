@@ -13,9 +13,6 @@ inline constexpr std::size_t staging_threshold = std::size_t{2} << 20U;
 // The same for a transaction that cannot be revalidated, which staging usually requires.
 inline constexpr std::size_t max_direct_mutations_size =
     max_submission_size - 4 * max_read_set_size;
-// Mutations of at least this size reach the nodes before their submission, which adds a few round
-// trips to their commit and keeps their bytes from delaying other commits.
-inline constexpr std::size_t distribution_threshold = std::size_t{256} << 10U;
 inline constexpr std::size_t max_mutations_size = std::size_t{1} << 30U;
 // Includes overwritten and rolled-back versions.
 inline constexpr std::size_t max_write_buffer_size = std::size_t{4} << 30U;

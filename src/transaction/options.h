@@ -126,18 +126,12 @@ struct CommitOptions {
   Duration replay_timeout = Duration::max();
 };
 
-struct CommittedReplay {
-  // From ReplayExecutor, for the commands that were encoded last.
-  std::string output;
-  // Those of them that it has skipped, ascending. Their first execution stands.
-  CommandList retained_commands;
-};
-
 struct CommitResult {
   // Zero if there was nothing to certify.
   SequenceNumber sequence_number;
-  // Present if a replay committed in place of the first execution.
-  std::optional<CommittedReplay> replay_result;
+  // From ReplayExecutor, if the commands that were encoded last committed in place of their first
+  // execution.
+  std::optional<std::string> replay_result;
 };
 
 }  // namespace quorate

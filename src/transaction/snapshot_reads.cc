@@ -68,7 +68,7 @@ void run_on_reader_thread(absl::FunctionRef<void()> work) {
 
 RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value) {
   const absl::StatusOr<RowVersion> version =
-      read_without_blocking([&] { return snapshot.get_value(key, value); });
+      read_without_blocking([&] { return snapshot.get(key, value); });
   require_success(version.status());
   return *version;
 }

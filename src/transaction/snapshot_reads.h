@@ -13,7 +13,7 @@
 
 namespace quorate {
 
-// Both functions throw StorageReadError.
+// Both throw StorageReadError.
 RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value);
 const StoredRow* read_next_row(RowIterator& rows);
 

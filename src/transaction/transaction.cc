@@ -4,29 +4,99 @@
 #include <optional>
 
 #include "common/assert.h"
+#include "common/removal_spill_scope.h"
 #include "runtime/fiber.h"
+#include "storage/overlay_iterator.h"
 #include "transaction/commit/revalidator.h"
 #include "transaction/commit_driver.h"
 #include "transaction/errors.h"
-#include "transaction/locks/transaction_locks.h"
-#include "transaction/running_transaction.h"
+#include "transaction/limits.h"
 #include "transaction/snapshot_reads.h"
+#include "transaction/transaction_state.h"
 
 namespace quorate {
+namespace {
 
-// Transaction passes each call to one of these two parts, or coordinates them.
-struct Transaction::Parts {
-  Parts(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
-        const TransactionOptions& options)
-      : running(services, std::move(snapshot), options),
-        locks(running, options.session_locks),
-        confirmation_scope(options.confirmation_scope) {}
+// The keys that a spilling transaction holds in memory. A larger tree would only miss the cache.
+constexpr std::size_t max_spilling_tree_size = std::size_t{16} << 20U;
+// Every point read tests each of them.
+constexpr std::size_t max_empty_range_count = 8;
 
-  RunningTransaction running;
-  TransactionLocks locks;
-  const ConfirmationScope confirmation_scope;
-  bool is_finished = false;
-};
+// A reference to a row that the snapshot has too does not depend on the command that updated it.
+void trace_own_write(Transaction::State& state, const BufferedWrite& write, ReadIntent intent) {
+  if (!state.trace.is_enabled()) {
+    return;
+  }
+  const Mutation& mutation = write.mutation;
+  const bool is_reference = intent == ReadIntent::existence && mutation.kind == MutationKind::put &&
+                            read_row(*state.snapshot, mutation.key, nullptr).is_present();
+  state.trace.record_access(CommandTrace::AccessKind::uncertified_read,
+                            {is_reference ? ReadKind::existence : ReadKind::key, mutation.key});
+}
+
+RowVersion read_visible_row(Transaction::State& state, std::string_view key, std::string* value,
+                            ReadMode mode) {
+  if (const auto* write = state.writes.find(key, state.get_visible_position(mode.visibility))) {
+    trace_own_write(state, *write, mode.intent);
+    const StoredRow row = make_uncommitted_row(*write);
+    if (value != nullptr) {
+      value->assign(row.value);
+    }
+    return row.version.is_live_at(state.snapshot->get_expiry_time()) ? row.version : RowVersion{};
+  }
+  if (mode.intent != ReadIntent::uncertified) {
+    state.locks.get_implicit_locks().observe_read({key, {}});
+  }
+  const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
+    return KeyRange{range.begin, range.end}.contains(key);
+  });
+  const RowVersion version = is_absent ? RowVersion{} : read_row(*state.snapshot, key, value);
+  ReadSet* read_set = state.select_read_set(mode.intent);
+  if (read_set != nullptr) {
+    const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
+    read_set->add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
+  }
+  return state.observe_deadline(key, version, read_set);
+}
+
+// Blocks, so it runs outside a fiber.
+void spill_writes(Transaction::State& state, std::size_t max_tree_size) {
+  std::optional<RemovalSpillScope> scope;
+  if (!state.adds_rows) {
+    // The commit writes the mutations twice: to the log, and to fragments or table files.
+    scope.emplace(2 * state.writes.get_encoded_size() +
+                  state.services.storage.get_statistics().unflushed_byte_count);
+  }
+  state.writes.spill_to_files(state.services.write_memory.spill_directory, max_tree_size);
+}
+
+void add_write(Transaction::State& state, const Mutation& mutation) {
+  QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
+  if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
+    state.services.admission->require_disk_space(
+        state.writes.get_encoded_size() + mutation.key.size() + mutation.value.size(),
+        /*adds_rows=*/true);
+    state.adds_rows = true;
+  }
+  state.writes.add(mutation);
+  state.trace.record_access(CommandTrace::AccessKind::write, {.key = mutation.key});
+  if (mutation.kind != MutationKind::discard_range) {
+    state.reads.drop_last_read(mutation.key);
+  }
+  // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
+  WriteBuffer& writes = state.writes;
+  state.write_memory.grow_to(
+      writes.get_memory_size() + std::min(writes.get_encoded_size(), staging_threshold),
+      state.client);
+  const WriteMemoryPool& pool = state.services.write_memory;
+  const std::size_t max_tree_size = std::min(pool.capacity / 4, max_spilling_tree_size);
+  if (state.write_memory.is_exempt() && !pool.spill_directory.empty() &&
+      writes.is_spill_due(max_tree_size)) [[unlikely]] {
+    run_on_reader_thread([&] { spill_writes(state, max_tree_size); });
+  }
+}
+
+}  // namespace
 
 std::string get_prefix_end(std::string_view prefix) {
   std::string end(prefix.substr(0, prefix.find_last_not_of('\xFF') + 1));
@@ -37,38 +107,54 @@ std::string get_prefix_end(std::string_view prefix) {
   return end;
 }
 
+Transaction::State::State(TransactionServices& node_services,
+                          std::shared_ptr<const Snapshot> initial_snapshot,
+                          const TransactionOptions& options)
+    : RunningTransaction(node_services, std::move(initial_snapshot), options),
+      locks(*this, options.session_locks),
+      confirmation_scope(options.confirmation_scope) {
+  if (options.is_replayable) {
+    trace.enable_recording();
+  }
+}
+
+Transaction::State::~State() {
+  for (Cursor::State* cursor : cursors) {
+    cursor->transaction = nullptr;
+    cursor->rows.reset();
+  }
+}
+
+void Transaction::State::record_cursor_ranges() {
+  for (const Cursor::State* cursor : cursors) {
+    cursor->record_passed_range();
+  }
+}
+
+bool Transaction::State::try_detach_snapshot() {
+  if (std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
+        return !cursor->is_started || cursor->current_row != nullptr;
+      })) {
+    return false;
+  }
+  for (Cursor::State* cursor : cursors) {
+    cursor->rows.reset();
+  }
+  empty_ranges.clear();
+  return true;
+}
+
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
                          const TransactionOptions& options)
-    : parts_(std::make_unique<Parts>(services, std::move(snapshot), options)) {
-  parts_->locks.get_implicit_locks().begin_attempt(options.attempt_kind);
+    : state_(std::make_unique<State>(services, std::move(snapshot), options)) {
+  state_->locks.get_implicit_locks().begin_attempt(options.attempt_kind);
 }
 Transaction::Transaction(Transaction&&) noexcept = default;
 Transaction& Transaction::operator=(Transaction&&) noexcept = default;
 Transaction::~Transaction() = default;
 
-const Workspace& Transaction::get_workspace() const {
-  return parts_->running.get_workspace();
-}
-
-WorkspaceReader& Transaction::get_reader() const {
-  return parts_->running.get_reader();
-}
-
-WorkspaceReader& Transaction::prepare_read(KeyRange range, ReadMode mode) {
-  if (mode.intent != ReadIntent::uncertified) {
-    parts_->locks.get_implicit_locks().observe_read(range);
-  }
-  return get_reader();
-}
-
-void Transaction::add_write(const Mutation& mutation) {
-  QUORATE_ASSERT(!parts_->is_finished, "transaction is written to after commit()");
-  parts_->running.add_write(mutation);
-}
-
-bool Transaction::get_value(std::string_view key, std::string& value, ReadMode mode,
-                            WallTime* expiry) {
-  const RowVersion version = prepare_read({key, {}}, mode).read_visible_row(key, &value, mode);
+bool Transaction::get(std::string_view key, std::string& value, ReadMode mode, WallTime* expiry) {
+  const RowVersion version = read_visible_row(*state_, key, &value, mode);
   if (expiry != nullptr) {
     *expiry = version.expiry;
   }
@@ -76,229 +162,254 @@ bool Transaction::get_value(std::string_view key, std::string& value, ReadMode m
 }
 
 bool Transaction::contains(std::string_view key, ReadMode mode) {
-  return prepare_read({key, {}}, mode).read_visible_row(key, nullptr, mode).is_present();
+  return read_visible_row(*state_, key, nullptr, mode).is_present();
 }
 
 SequenceNumber Transaction::read_committed_version(std::string_view key) {
   certify_key(key);
-  return read_row(*get_workspace().snapshot, key, nullptr).sequence_number;
+  return read_row(*state_->snapshot, key, nullptr).sequence_number;
 }
 
-Cursor Transaction::scan_range(KeyRange range, ScanDirection direction, ReadMode mode) {
-  return prepare_read(range, mode).scan_range(range, direction, mode);
+Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
+  if (mode.intent != ReadIntent::uncertified) {
+    state_->locks.get_implicit_locks().observe_read(range);
+  }
+  auto cursor = std::make_unique<Cursor::State>();
+  cursor->direction = direction;
+  cursor->read_set = state_->select_read_set(mode.intent);
+  if (cursor->read_set != nullptr) {
+    cursor->begin = range.begin;
+    cursor->end = range.end;
+  }
+  cursor->rows = state_->snapshot->scan(range, direction);
+  if (auto written_rows =
+          state_->writes.scan(range, direction, state_->get_visible_position(mode.visibility))) {
+    cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
+                                         direction, state_->snapshot->get_expiry_time());
+  }
+  state_->cursors.push_back(cursor.get());
+  cursor->transaction = state_.get();
+  return Cursor(std::move(cursor));
 }
 
 Cursor Transaction::scan_prefix(std::string_view prefix, ScanDirection direction, ReadMode mode) {
-  return scan_range({prefix, get_prefix_end(prefix)}, direction, mode);
-}
-
-void Transaction::prefetch_rows(std::span<const std::string> keys) const {
-  get_workspace().snapshot->prefetch_rows(keys);
+  return scan({prefix, get_prefix_end(prefix)}, direction, mode);
 }
 
 std::uint64_t Transaction::estimate_range_size(KeyRange range) const {
-  const WriteBuffer& writes = get_workspace().writes;
+  const WriteBuffer& writes = state_->writes;
   const bool has_written_rows = writes.get_index().contains_key_in(range);
-  return get_workspace().snapshot->estimate_size(range) +
+  return state_->snapshot->estimate_size(range) +
          (has_written_rows ? writes.get_encoded_size() : 0);
 }
 
 void Transaction::find_empty_range(KeyRange range, std::string_view start_key) {
-  get_reader().find_empty_range(range, start_key);
+  const auto find_first_key = [&] {
+    const auto rows = state_->snapshot->scan(range, ScanDirection::forward);
+    const StoredRow* row = read_next_row(*rows);
+    return std::string(row != nullptr ? row->key : range.end);
+  };
+  std::string end_key = find_first_key();
+  if (end_key != range.end) {
+    if (start_key.empty()) {
+      return;
+    }
+    range.begin = start_key;
+    end_key = find_first_key();
+  }
+  if (state_->empty_ranges.size() == max_empty_range_count) {
+    state_->empty_ranges.erase(state_->empty_ranges.begin());
+  }
+  state_->empty_ranges.push_back({std::string(range.begin), std::move(end_key)});
 }
 
 void Transaction::certify_key(std::string_view key) {
-  parts_->running.certify_read({.key = key});
+  state_->reads.add({.key = key});
 }
 
 void Transaction::certify_range(KeyRange range) {
-  parts_->running.certify_read({ReadKind::range, range.begin, range.end});
+  state_->reads.add({ReadKind::range, range.begin, range.end});
 }
 
 void Transaction::uncertify_key(std::string_view key) {
-  get_reader().uncertify_key(key);
+  state_->reads.remove_key(key);
 }
 
-void Transaction::put_value(std::string_view key, std::string_view value, WallTime expiry) {
-  add_write({MutationKind::put, key, value, expiry});
+void Transaction::put(std::string_view key, std::string_view value, WallTime expiry) {
+  add_write(*state_, {MutationKind::put, key, value, expiry});
 }
 
-void Transaction::remove_key(std::string_view key) {
-  add_write({.kind = MutationKind::remove, .key = key});
+void Transaction::remove(std::string_view key) {
+  add_write(*state_, {.kind = MutationKind::remove, .key = key});
 }
 
 void Transaction::discard_range(KeyRange range) {
   range.end = std::min(range.end, key_space_end);
   if (range.begin < range.end) {
-    add_write({MutationKind::discard_range, range.begin, range.end});
+    add_write(*state_, {MutationKind::discard_range, range.begin, range.end});
   }
-}
-
-void Transaction::change_ttl(std::string_view prefix, const TtlChange& change) {
-  const Workspace& workspace = get_workspace();
-  // Storage converts only the rows of earlier commits.
-  if (const auto rows =
-          workspace.writes.scan_range({prefix, get_prefix_end(prefix)}, ScanDirection::forward,
-                                      workspace.writes.get_position())) {
-    while (const StoredRow* row = rows->read_next()) {
-      if (row->version.is_live_at(workspace.snapshot->get_expiry_time())) {
-        put_value(row->key, row->value, change.convert_deadline(row->version.expiry));
-      }
-    }
-  }
-  put_value(make_ttl_change_key(prefix, get_snapshot_sequence_number(),
-                                static_cast<std::uint32_t>(get_reader().get_ttl_change_count())),
-            encode(change));
-  get_reader().add_ttl_change(prefix, change);
 }
 
 WritePosition Transaction::begin_statement() {
-  parts_->locks.begin_statement();
-  return get_reader().begin_statement();
+  state_->reads.begin_statement();
+  state_->query_reads.begin_statement();
+  state_->locks.begin_statement();
+  return state_->statement_start = state_->writes.get_position();
 }
 
 void Transaction::resume_statement(WritePosition statement_start) {
-  get_reader().resume_statement(statement_start);
+  state_->statement_start = statement_start;
 }
 
 bool Transaction::is_written_by_current_statement(std::string_view key) const {
-  const WriteBuffer& writes = get_workspace().writes;
-  const BufferedWrite* write = writes.find_write(key, writes.get_position());
-  return write != nullptr && write->position >= get_reader().get_statement_start().write_count;
+  const auto* write = state_->writes.find(key, state_->writes.get_position());
+  return write != nullptr && write->position >= state_->statement_start.write_count;
 }
 
 WritePosition Transaction::create_savepoint() const {
-  return get_workspace().writes.get_position();
+  return state_->writes.get_position();
 }
 
 void Transaction::roll_back_to(WritePosition savepoint) {
-  parts_->running.roll_back_to(savepoint);
+  state_->writes.roll_back_to(savepoint);
+  state_->trace.roll_back_to(savepoint);
+  std::erase_if(state_->ttl_changes, [&](const State::UncommittedTtlChange& change) {
+    return change.position.write_count > savepoint.write_count;
+  });
 }
 
 void Transaction::begin_command() {
-  parts_->running.begin_command();
-  parts_->locks.begin_command();
+  state_->is_command_writing = state_->has_command_queried = false;
+  state_->locks.begin_command();
 }
 
 void Transaction::advance_past_own_commit(SequenceNumber entry) {
-  if (!parts_->running.try_advance_snapshot(AdvancePoint::between_commands, entry)) {
+  if (!state_->try_advance_snapshot(AdvancePoint::between_commands, entry)) {
     throw ConflictError({}, entry, get_snapshot_sequence_number());
   }
 }
 
 bool Transaction::has_used_range(KeyRange range) const {
-  return get_reader().has_used_range(range);
+  const KeyIntervalSet keys({{std::string(range.begin), std::string(range.end)}});
+  bool is_used = !state_->cursors.empty() || state_->writes.get_index().contains_key_in(range);
+  for (const ReadSet* reads : {&state_->reads, &state_->query_reads}) {
+    reads->visit_recorded_reads(
+        [&](const CertifiedRead& read) { is_used |= keys.intersects(read); });
+  }
+  return is_used;
 }
 
 TransactionLocks& Transaction::get_locks() {
-  return parts_->locks;
+  return state_->locks;
 }
 
 CommandId Transaction::begin_traced_command() {
-  CommandTrace& trace = parts_->running.get_trace();
-  return trace.is_enabled() ? trace.begin_command() : no_command;
+  return state_->trace.is_enabled() ? state_->trace.begin_command() : no_command;
 }
 
 void Transaction::end_traced_command(bool is_replayable) {
-  get_reader().record_cursor_ranges();
-  parts_->running.get_trace().end_command(is_replayable, get_workspace().writes.get_position());
+  state_->record_cursor_ranges();
+  state_->trace.end_command(is_replayable, state_->writes.get_position());
 }
 
 void Transaction::require_certification() {
-  RunningTransaction& running = parts_->running;
-  if (!is_replay() && running.get_services().channel->get_state() == NodeState::non_primary) {
+  if (!state_->is_replay && state_->services.channel->get_state() == NodeState::non_primary) {
     throw NotPrimaryError();
   }
-  running.set_requires_certification(true);
-  get_reader().mark_command_writing();
+  state_->requires_certification = state_->is_command_writing = true;
+  // A query has called a function that writes. Its reads are not kept apart from earlier ones.
+  if (std::exchange(state_->has_command_queried, false)) [[unlikely]] {
+    state_->reads.add_all(state_->query_reads);
+    for (Cursor::State* cursor : state_->cursors) {
+      cursor->read_set = cursor->read_set != nullptr ? &state_->reads : nullptr;
+    }
+  }
 }
 
 void Transaction::wait_for_barrier() {
-  std::ignore = parts_->running.wait_for_barrier();
+  std::ignore = state_->wait_for_barrier();
 }
 
 void Transaction::waive_certification() {
-  parts_->running.set_requires_certification(false);
+  state_->requires_certification = false;
 }
 
 void Transaction::confirm_reads() {
   // A forwarded transaction's outcome is certified and ordered even when it is an error.
-  if (is_replay()) {
+  if (state_->is_replay) {
     return;
   }
-  const SequenceNumber barrier_sequence_number = parts_->running.wait_for_barrier();
-  get_reader().record_cursor_ranges();
-  TransactionServices& services = parts_->running.get_services();
-  const Workspace& workspace = get_workspace();
+  const SequenceNumber barrier_sequence_number = state_->wait_for_barrier();
+  state_->record_cursor_ranges();
   try {
-    ++services.counters.revalidation_count;
-    Revalidator revalidator(workspace, services.storage, *services.channel,
-                            parts_->running.get_client());
-    if (parts_->confirmation_scope == ConfirmationScope::last_command &&
-        workspace.trace.is_enabled()) {
-      std::ignore = revalidator.validate_reads(workspace.encode_last_command_dependencies());
+    ++state_->services.counters.revalidation_count;
+    Revalidator revalidator(*state_, state_->services.storage, *state_->services.channel,
+                            state_->client);
+    if (state_->confirmation_scope == ConfirmationScope::last_command &&
+        state_->trace.is_enabled()) {
+      std::ignore = revalidator.validate_reads(state_->encode_last_command_dependencies());
     } else {
       revalidator.advance_snapshot();
     }
   } catch (ConflictError& conflict) {
     conflict.barrier_sequence_number = barrier_sequence_number;
-    parts_->locks.get_implicit_locks().record_conflict(conflict);
+    state_->locks.get_implicit_locks().record_conflict(conflict);
     throw;
   }
 }
 
 CommitResult Transaction::commit(const CommitOptions& options) {
-  QUORATE_ASSERT(!parts_->is_finished && !is_replay(), "commit() with is_finished={}, is_replay={}",
-                 parts_->is_finished, is_replay());
-  parts_->is_finished = true;
-  if (!has_writes() && !requires_certification()) {
-    parts_->locks.wait_for_grants();
+  State& state = *state_;
+  QUORATE_ASSERT(!state.is_finished && !state.is_replay,
+                 "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
+  state.is_finished = true;
+  if (state.writes.is_empty() && !state.requires_certification) {
+    state.locks.wait_for_grants();
     return {};
   }
   // The destructor reads these after the wait.
-  add_fiber_working_set(&get_workspace().trace, sizeof(CommandTrace));
-  add_fiber_working_set(&get_workspace().reads, sizeof(ReadSet));
-  get_reader().record_cursor_ranges();
-  return drive_commit(parts_->running, parts_->locks, options);
+  add_fiber_working_set(&state.trace, sizeof(state.trace));
+  add_fiber_working_set(&state.reads, sizeof(state.reads));
+  state.record_cursor_ranges();
+  return drive_commit(state, state.locks, options);
 }
 
 WriteSet Transaction::make_write_set() {
-  get_reader().record_cursor_ranges();
-  return get_workspace().make_write_set(get_snapshot_sequence_number());
+  state_->record_cursor_ranges();
+  return state_->make_write_set(get_snapshot_sequence_number());
 }
 
 std::optional<SequenceNumber> Transaction::get_catalog_version() const {
-  return get_workspace().writes.has_catalog_writes()
-             ? std::nullopt
-             : get_workspace().snapshot->get_catalog_version();
+  return state_->writes.has_catalog_writes() ? std::nullopt
+                                             : state_->snapshot->get_catalog_version();
 }
 
 SequenceNumber Transaction::get_snapshot_sequence_number() const {
-  return get_workspace().snapshot->get_sequence_number();
+  return state_->snapshot->get_sequence_number();
 }
 
 ClusterVersion Transaction::get_cluster_version() const {
-  return parts_->running.get_services().channel->get_cluster_version();
+  return state_->services.channel->get_cluster_version();
 }
 
 WallTime Transaction::get_snapshot_timestamp() const {
-  return get_workspace().snapshot->get_timestamp();
+  return state_->snapshot->get_timestamp();
 }
 
 bool Transaction::has_writes() const {
-  return !get_workspace().writes.is_empty();
+  return !state_->writes.is_empty();
 }
 
 bool Transaction::requires_certification() const {
-  return parts_->running.requires_certification();
+  return state_->requires_certification;
 }
 
 std::size_t Transaction::get_written_byte_count() const {
-  return get_workspace().writes.get_encoded_size();
+  return state_->writes.get_encoded_size();
 }
 
 bool Transaction::is_replay() const {
-  return parts_->running.is_replay();
+  return state_->is_replay;
 }
 
 }  // namespace quorate

@@ -14,19 +14,42 @@
 #include "storage/snapshot.h"
 #include "transaction/errors.h"
 #include "transaction/options.h"
-#include "transaction/reading/cursor.h"
 
 namespace quorate {
 
 struct TransactionServices;
 struct TtlChange;
 class TransactionLocks;
-struct Workspace;
-class WorkspaceReader;
 struct WriteSet;
 
 // The least key that is greater than every key that starts with `prefix`.
 [[nodiscard]] std::string get_prefix_end(std::string_view prefix);
+
+// Iterates a key range. Only the part of the range that next() has passed is certified. Writes
+// made after it was opened are invisible to it, and do not invalidate it. It may be destroyed
+// after its transaction, but not used after that or after commit().
+class Cursor {
+ public:
+  struct State;
+
+  explicit Cursor(std::unique_ptr<State> state);
+  Cursor(Cursor&&) noexcept;
+  Cursor& operator=(Cursor&&) noexcept;
+  ~Cursor();
+
+  // Moves to the first row, then to each following one. Returns false at the end.
+  [[nodiscard]] bool next();
+  // Valid until the next call of next().
+  [[nodiscard]] std::string_view get_key() const { return key_; }
+  [[nodiscard]] std::string_view get_value() const { return value_; }
+  [[nodiscard]] WallTime get_expiry() const { return expiry_; }
+
+ private:
+  std::unique_ptr<State> state_;
+  std::string_view key_;
+  std::string_view value_;
+  WallTime expiry_ = no_expiry;
+};
 
 // Reads one snapshot and buffers its writes until commit(). Destruction rolls back. Methods throw
 // subclasses of TransactionError. Those marked "Waits" suspend the calling fiber, or block the
@@ -34,6 +57,8 @@ struct WriteSet;
 // common/mutation.h defines valid keys.
 class Transaction {
  public:
+  struct State;
+
   // Use TransactionManager::begin().
   Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
               const TransactionOptions& options);
@@ -43,23 +68,21 @@ class Transaction {
 
   // Assigns to `value`, and to `*expiry` unless it is null, and returns true if the row exists.
   // `value` is assigned after any suspension, so it may be a buffer that fibers share.
-  [[nodiscard]] bool get_value(std::string_view key, std::string& value, ReadMode mode = {},
-                               WallTime* expiry = nullptr);
+  [[nodiscard]] bool get(std::string_view key, std::string& value, ReadMode mode = {},
+                         WallTime* expiry = nullptr);
   [[nodiscard]] bool contains(std::string_view key, ReadMode mode = {});
   // The commit that wrote the snapshot's row, or zero if it is absent. Ignores the transaction's
   // own writes. Certified at every level.
   [[nodiscard]] SequenceNumber read_committed_version(std::string_view key);
   // Copies the bounds of `range`.
-  [[nodiscard]] Cursor scan_range(KeyRange range, ScanDirection direction = ScanDirection::forward,
-                                  ReadMode mode = {});
+  [[nodiscard]] Cursor scan(KeyRange range, ScanDirection direction = ScanDirection::forward,
+                            ReadMode mode = {});
   [[nodiscard]] Cursor scan_prefix(std::string_view prefix,
                                    ScanDirection direction = ScanDirection::forward,
                                    ReadMode mode = {});
-  // A hint that get_value() follows for `keys`. It changes no result and no certification.
-  void prefetch_rows(std::span<const std::string> keys) const;
   // The approximate bytes of the rows in `range`, for planning. Not certified.
   [[nodiscard]] std::uint64_t estimate_range_size(KeyRange range) const;
-  // Saves later point reads their storage access where the snapshot has no rows: in all of `range`
+  // Spares later point reads their storage access where the snapshot has no rows: in all of `range`
   // if it is empty, otherwise from `start_key`, unless that is empty, up to the next row. It
   // changes no result and no certification.
   void find_empty_range(KeyRange range, std::string_view start_key);
@@ -71,8 +94,8 @@ class Transaction {
 
   // Written keys are certified at every level. Copies the arguments, then waits
   // if large transactions have used up the memory for writes.
-  void put_value(std::string_view key, std::string_view value, WallTime expiry = no_expiry);
-  void remove_key(std::string_view key);
+  void put(std::string_view key, std::string_view value, WallTime expiry = no_expiry);
+  void remove(std::string_view key);
   // Removes `range` at commit, after all other writes, in constant time. For dropped tables and
   // indexes: the caller ensures, through a certified schema key, that no later transaction uses the
   // range. This transaction's reads do not observe the removal.
@@ -141,15 +164,7 @@ class Transaction {
   [[nodiscard]] bool is_replay() const;
 
  private:
-  struct Parts;
-
-  [[nodiscard]] const Workspace& get_workspace() const;
-  [[nodiscard]] WorkspaceReader& get_reader() const;
-  // A retry may take its implicit locks here. An empty `range.end` selects one key.
-  [[nodiscard]] WorkspaceReader& prepare_read(KeyRange range, ReadMode mode);
-  void add_write(const Mutation& mutation);
-
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace quorate

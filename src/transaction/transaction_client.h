@@ -23,7 +23,7 @@ class TransactionClient {
   [[nodiscard]] virtual Duration get_lock_timeout() const { return {}; }
   [[nodiscard]] virtual std::int32_t get_process_id() const { return 0; }
   // Another session may now be granted the lock. Called on any thread; must not block.
-  virtual void handle_advisory_lock_revocation() {}
+  virtual void handle_advisory_lock_loss() {}
 };
 
 // `client` may be null. Precondition: no submission that could commit the transaction is undecided.

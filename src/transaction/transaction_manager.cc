@@ -79,10 +79,6 @@ bool TransactionManager::handle_marker(std::string_view payload) {
   return services_->lock_client.handle_marker(payload) || payload.starts_with("reservation/");
 }
 
-std::vector<LockRequest> TransactionManager::list_inheritable_locks() const {
-  return services_->lock_client.list_inheritable_locks();
-}
-
 void TransactionManager::handle_state_change(NodeState node_state) {
   report_state_change(services_->lock_client, node_state,
                       services_->channel->get_cluster_version());

@@ -26,7 +26,7 @@ enum class NodeState : std::uint8_t;
 // One per node. Thread-safe. Must outlive its transactions.
 class TransactionManager {
  public:
-  // `replica` and `storage` must outlive the manager. Construct it before Replica::start().
+  // Both must outlive the manager. Construct it before Replica::start().
   TransactionManager(Replica& replica, Storage& storage);
   TransactionManager(std::unique_ptr<CommitChannel> channel, Storage& storage);
   ~TransactionManager();
@@ -42,8 +42,6 @@ class TransactionManager {
   void set_write_memory_limit(std::size_t byte_count, std::filesystem::path spill_directory = {});
   // Call from ReplicaHooks::handle_marker. Returns false if the marker is another module's.
   bool handle_marker(std::string_view payload);
-  // Implements ReplicaHooks::list_inheritable_locks.
-  [[nodiscard]] std::vector<LockRequest> list_inheritable_locks() const;
   // Call from ReplicaHooks::handle_state_change.
   void handle_state_change(NodeState node_state);
 

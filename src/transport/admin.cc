@@ -22,11 +22,10 @@ class TlsAdminClient final : public AdminClient {
             std::make_shared<TlsConnection>(asio::ip::tcp::socket(io_context_), credentials)) {}
 
   absl::Status open_connection(Duration timeout) {
-    return run_operation(connection_->connect_to_peer(node_name_, address_, BootId{}), timeout)
-        .status();
+    return run_operation(connection_->connect(node_name_, address_, BootId{}), timeout).status();
   }
 
-  absl::StatusOr<std::string> send_request(std::string_view request, Duration timeout) override {
+  absl::StatusOr<std::string> call(std::string_view request, Duration timeout) override {
     if (request.size() > max_admin_message_byte_count) {
       return absl::ResourceExhaustedError(fmt::format("request of {} bytes exceeds the limit of {}",
                                                       request.size(),
@@ -54,7 +53,7 @@ class TlsAdminClient final : public AdminClient {
     try {
       return future.get();
     } catch (const ConnectionError& error) {
-      connection_->close_with_reason(error.get_status());
+      connection_->close(error.get_status());
       return absl::Status(error.get_status().code(),
                           fmt::format("node \"{}\" at {}: {}", node_name_, address_, error.what()));
     }
@@ -68,9 +67,10 @@ class TlsAdminClient final : public AdminClient {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<AdminClient>> AdminClient::connect_to_node(
-    const TlsCredentials& credentials, std::string_view node_name, std::string_view address,
-    Duration timeout) {
+absl::StatusOr<std::unique_ptr<AdminClient>> AdminClient::connect(const TlsCredentials& credentials,
+                                                                  std::string_view node_name,
+                                                                  std::string_view address,
+                                                                  Duration timeout) {
   if (credentials.get_identity().role != CertificateRole::admin) {
     return absl::PermissionDeniedError(fmt::format(
         "administrative calls require the administrator's certificate, not that of node \"{}\"",

@@ -27,13 +27,14 @@ using AdminHandler = absl::AnyInvocable<void(std::string request, AdminResponder
 class AdminClient {
  public:
   // Fails unless the node at `address` (host:port) holds the certificate of `node_name`.
-  static absl::StatusOr<std::unique_ptr<AdminClient>> connect_to_node(
-      const TlsCredentials& credentials, std::string_view node_name, std::string_view address,
-      Duration timeout);
+  static absl::StatusOr<std::unique_ptr<AdminClient>> connect(const TlsCredentials& credentials,
+                                                              std::string_view node_name,
+                                                              std::string_view address,
+                                                              Duration timeout);
   virtual ~AdminClient() = default;
 
   // After a timeout or a connection failure, every later call fails.
-  virtual absl::StatusOr<std::string> send_request(std::string_view request, Duration timeout) = 0;
+  virtual absl::StatusOr<std::string> call(std::string_view request, Duration timeout) = 0;
 };
 
 }  // namespace quorate

@@ -45,8 +45,7 @@ class MessageQueue {
   std::deque<SharedBytes> messages_;
   std::size_t front_offset_ = 0;
   std::size_t byte_count_ = 0;
-  std::size_t largest_message_byte_count_ =
-      0;  // The largest message since the queue was last empty.
+  std::size_t largest_message_byte_count_ = 0;  // Since the queue was last empty.
 };
 
 // The sending half of the control channel to one peer: each block is sent once, at once.
@@ -110,7 +109,7 @@ class ReliableSender {
   std::size_t in_flight_byte_count_ = 0;
   std::size_t lost_block_count_ = 0;
   int oldest_block_loss_count_ = 0;
-  MonotonicTime oldest_block_loss_time_;  // The time of the first of those losses.
+  MonotonicTime oldest_block_loss_time_;  // Of the first of those losses.
 };
 
 }  // namespace quorate

@@ -97,7 +97,7 @@ void CongestionWindow::handle_sample(const PathSample& sample, Duration round_tr
   }
 }
 
-void CongestionWindow::restart_estimation(MonotonicTime now) {
+void CongestionWindow::restart(MonotonicTime now) {
   base_delay_ = previous_base_delay_ = Duration::max();
   ineffective_reduction_count_ = 0;
   round_ = {.start_time = now};
@@ -120,7 +120,7 @@ void CongestionWindow::finish_round() {
     overflow_byte_count_ = 0;
   }
   const Duration queue_delay = get_queue_delay(round_.min_delay);
-  const bool has_high_loss_rate =
+  const bool has_heavy_loss =
       round_.lost_block_count >= min_congestion_lost_block_count ||
       (round_.lost_shard_count >= min_congestion_loss_count &&
        static_cast<double>(round_.lost_shard_count) >
@@ -129,8 +129,8 @@ void CongestionWindow::finish_round() {
   if (reset_base_delay_if_persistent(has_long_queue)) {
     return;
   }
-  if (has_high_loss_rate || has_long_queue) {
-    reduce_window(queue_delay, has_high_loss_rate);
+  if (has_heavy_loss || has_long_queue) {
+    reduce_window(queue_delay, has_heavy_loss);
   } else {
     increase_window(queue_delay);
   }
@@ -152,7 +152,7 @@ bool CongestionWindow::reset_base_delay_if_persistent(bool has_long_queue) {
   return false;
 }
 
-void CongestionWindow::reduce_window(Duration queue_delay, bool has_high_loss_rate) {
+void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) {
   // A flow that sent almost nothing did not cause the congestion and learned nothing about it.
   if (round_.peak_in_flight_byte_count < min_byte_count) {
     return;
@@ -165,12 +165,12 @@ void CongestionWindow::reduce_window(Duration queue_delay, bool has_high_loss_ra
               static_cast<double>(std::max<std::int64_t>(round_.sent_shard_count, 1));
   const double loss_factor =
       std::clamp(delivered_share, min_loss_reduction_factor, options_.max_loss_reduction_factor);
-  const double factor = std::clamp(1 - excess_share, 0.5, has_high_loss_rate ? loss_factor : 0.9);
+  const double factor = std::clamp(1 - excess_share, 0.5, has_heavy_loss ? loss_factor : 0.9);
   const std::size_t used_byte_count = std::min(byte_count_, round_.peak_in_flight_byte_count);
   // At most half per round: a flow with headroom rides out a single false alarm.
   byte_count_ = std::max({static_cast<std::size_t>(factor * static_cast<double>(used_byte_count)),
                           byte_count_ / 2, min_byte_count});
-  overflow_byte_count_ = has_high_loss_rate ? used_byte_count : 0;
+  overflow_byte_count_ = has_heavy_loss ? used_byte_count : 0;
   overflow_expiry_time_ = round_.start_time + overflow_memory;
   uncongested_round_count_ = 0;
 }

@@ -13,7 +13,7 @@ struct CongestionOptions {
   Duration max_queue_delay{};
   // The window is multiplied by this in each round while the path shows spare capacity.
   double fast_growth_factor = 2;
-  // Windows per round trip that pacing allows. More shortens bursts; less suits shallow buffers.
+  // Windows per round trip that pacing allows. More shortens bursts; less spares shallow buffers.
   double pacing_gain = 1.5;
   // Pacing lets this much time's worth leave at once, which also makes up for a late thread.
   Duration max_burst_duration = std::chrono::milliseconds(12);
@@ -39,7 +39,7 @@ class CongestionWindow {
   void handle_sample(const PathSample& sample, Duration round_trip_time,
                      std::size_t in_flight_byte_count, MonotonicTime now);
   // Forgets the delays of the previous route.
-  void restart_estimation(MonotonicTime now);
+  void restart(MonotonicTime now);
 
   // The earliest time at which pacing admits a block.
   [[nodiscard]] MonotonicTime get_release_time() const;
@@ -64,7 +64,7 @@ class CongestionWindow {
   // Returns true if it has concluded that the queue is not this flow's, and has reset the base
   // delay.
   bool reset_base_delay_if_persistent(bool has_long_queue);
-  void reduce_window(Duration queue_delay, bool has_high_loss_rate);
+  void reduce_window(Duration queue_delay, bool has_heavy_loss);
   void increase_window(Duration queue_delay);
   [[nodiscard]] double get_pacing_bytes_per_microsecond() const;
   [[nodiscard]] Duration get_queue_delay(Duration delay) const;

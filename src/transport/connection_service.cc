@@ -128,7 +128,7 @@ class AsioConnectionService final : public ConnectionService {
     });
   }
 
-  void dial_peer(PeerAddress peer) override {
+  void dial(PeerAddress peer) override {
     asio::post(io_context_, [this, peer = std::move(peer)] { spawn_task(agree_on_key(peer)); });
   }
 
@@ -158,7 +158,7 @@ class AsioConnectionService final : public ConnectionService {
     connection->set_timeout(handshake_timeout);
     connection->set_address_family(local_endpoint_.protocol());
     try {
-      const Hello hello = co_await connection->connect_to_peer(peer.name, peer.address, boot_id_);
+      const Hello hello = co_await connection->connect(peer.name, peer.address, boot_id_);
       listener_.handle_dial_success(peer, export_agreement(*connection, hello));
     } catch (const ConnectionError& error) {
       listener_.handle_dial_failure(peer, error.what());
@@ -223,16 +223,15 @@ class AsioConnectionService final : public ConnectionService {
     // Closing the oldest, rather than refusing the newest, keeps idle sockets from locking out
     // the cluster's own nodes.
     if (unauthenticated_connections_.size() == max_unauthenticated_connection_count) {
-      unauthenticated_connections_.front()->close_with_reason(
-          absl::ResourceExhaustedError(fmt::format("more than {} unauthenticated connections",
-                                                   max_unauthenticated_connection_count)));
+      unauthenticated_connections_.front()->close(absl::ResourceExhaustedError(fmt::format(
+          "more than {} unauthenticated connections", max_unauthenticated_connection_count)));
       unauthenticated_connections_.pop_front();
     }
     unauthenticated_connections_.push_back(connection.get());
     const absl::Cleanup remove_entry = [&] {
       unauthenticated_connections_.remove(connection.get());
     };
-    co_return co_await connection->accept_handshake();
+    co_return co_await connection->accept();
   }
 
   // Returns the server's hello, or the reason for the refusal.

@@ -53,7 +53,7 @@ class ConnectionService {
 
   virtual void start() = 0;
   // Starts one handshake, unless two with that peer are connected and still in progress.
-  virtual void dial_peer(PeerAddress peer) = 0;
+  virtual void dial(PeerAddress peer) = 0;
   [[nodiscard]] virtual SocketAddress get_local_address() const = 0;
 };
 

@@ -27,6 +27,8 @@ class DatagramProtocol {
   // Call after each burst of the calls above, and at the time that it returns.
   MonotonicTime transmit_packets(MonotonicTime now);
 
+  // The round trip within which a majority of the nodes, this one included, can be reached.
+  [[nodiscard]] Duration get_majority_round_trip_time() const;
   [[nodiscard]] std::uint64_t count_retransmitted_packets() const;
   [[nodiscard]] NodeId get_local_node() const { return local_node_.id; }
   [[nodiscard]] const PeerSession& get_session(NodeId peer) const { return sessions_.at(peer); }

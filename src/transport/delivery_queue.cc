@@ -20,7 +20,7 @@ void DeliveryQueue::push_message(NodeId sender, Channel channel, SharedBytes mes
   unflushed_.push_back({sender, channel, std::move(message)});
 }
 
-void DeliveryQueue::flush_messages() {
+void DeliveryQueue::flush() {
   if (unflushed_.empty()) {
     return;
   }

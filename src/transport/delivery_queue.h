@@ -23,10 +23,10 @@ class DeliveryQueue : public std::enable_shared_from_this<DeliveryQueue> {
   // On the protocol thread. Without a receiver, messages are dropped.
   void set_receiver(Network::Receiver receiver) { receiver_ = std::move(receiver); }
 
-  // By one thread at a time. Pushed messages are delivered after the next flush_messages().
+  // By one thread at a time. Pushed messages are delivered after the next flush().
   [[nodiscard]] bool is_full(Channel channel) const;
   void push_message(NodeId sender, Channel channel, SharedBytes message);
-  void flush_messages();
+  void flush();
 
  private:
   struct Delivery {

@@ -47,7 +47,7 @@ void LinkKeys::send_packet(std::string_view header, std::string_view body, UdpSo
       remote_address_, cipher_overhead_byte_count + header.size() + body.size());
   std::copy_n(body.data(), body.size(),
               std::copy_n(header.data(), header.size(), &datagram[cipher_header_byte_count]));
-  encryptor_->encrypt_datagram(datagram);
+  encryptor_->encrypt(datagram);
 }
 
 std::optional<std::string_view> LinkKeys::decrypt_datagram(std::span<char> datagram) {
@@ -57,7 +57,7 @@ std::optional<std::string_view> LinkKeys::decrypt_datagram(std::span<char> datag
   if (position == receive_keys_.end()) {
     return std::nullopt;
   }
-  const std::optional<std::string_view> packet = position->decryptor.decrypt_datagram(datagram);
+  const std::optional<std::string_view> packet = position->decryptor.decrypt(datagram);
   if (packet) {
     std::rotate(receive_keys_.begin(), position, position + 1);
     const MonotonicTime earliest_time = receive_keys_.front().agreement_time - key_overlap;

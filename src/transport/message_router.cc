@@ -12,14 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr char forwarded_message_tag = 3;
-// Compressing less rarely saves a packet, and every message has a fixed cost for its code tables.
-constexpr std::size_t min_compressed_stream_message_size = std::size_t{4} << 10U;
 // Compressing this much holds up other messages for about 3 ms.
 constexpr std::size_t max_compressed_stream_message_size = std::size_t{1} << 20U;
 // The link timeout, and a round trip between distant sites.
 constexpr Duration retention_duration = RouteTable::link_timeout + 85ms;
-// Forwarding would save one of these copies, and delay a node that every quorum may then need.
-constexpr std::size_t max_direct_copy_count = 2;
 constexpr Duration rate_period = 250ms;
 // Forwarding continues down to this share of the rate that starts it, so routes do not oscillate.
 constexpr double min_continued_rate_fraction = 0.85;
@@ -45,14 +41,16 @@ void MessageRouter::send_message(std::span<const NodeId> destinations, Channel c
                        [&](NodeId node) { return routes_.has_peer(node); });
   const std::size_t byte_count = message.size();
   // Within a site, bandwidth costs less than the processor time to save it.
-  if (channel == Channel::stream && byte_count >= min_compressed_stream_message_size &&
-      byte_count <= max_compressed_stream_message_size &&
+  if (channel == Channel::stream && byte_count <= max_compressed_stream_message_size &&
       std::ranges::any_of(
-          peers, [&](NodeId peer) { return routes_.get_site(peer) != routes_.get_local_site(); })) {
+          peers, [&](NodeId peer) { return routes_.get_site(peer) != routes_.get_local_site(); }) &&
+      std::ranges::all_of(peers, [&](NodeId peer) {
+        return protocol_.get_session(peer).get_message_version() >= compressed_message_version;
+      })) {
     message = compress_message(std::move(message));
   }
   if (channel == Channel::stream && peers.size() > 1) {
-    update_rate(peers.size() > max_direct_copy_count ? byte_count : 0, now);
+    update_rate(byte_count, now);
     send_through_forwarders(peers, message, now);
     return;
   }

@@ -19,7 +19,7 @@ class MessageRouter {
   // Forwarding halves the sequencer's packets, and adds a hop within a site to some nodes' latency.
   static constexpr std::uint64_t min_forwarded_bytes_per_second = std::uint64_t{18} << 20U;
   // After a burst of loss, half of that rate suffices for this long.
-  static constexpr Duration loss_memory_duration = std::chrono::minutes(15);
+  static constexpr Duration loss_memory_duration = std::chrono::minutes(2);
   // A node forwards only once it has been reachable for this long.
   static constexpr Duration min_route_age = std::chrono::seconds(1);
 

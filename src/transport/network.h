@@ -35,11 +35,12 @@ inline constexpr std::size_t max_message_byte_count = (std::size_t{256} + 16) <<
 // Limit on one message of the control channel.
 inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} << 10U;
 
-// Every release understands the messages of base_message_version. Nodes announce their latest
-// version to each other, so that the releases in a rolling upgrade can be mixed.
-inline constexpr std::uint32_t base_message_version = 2;
+// Every release understands the messages of version 1. Nodes announce their latest version to each
+// other, so that the releases in a rolling upgrade can be mixed.
+inline constexpr std::uint32_t base_message_version = 1;
+inline constexpr std::uint32_t compressed_message_version = 2;
 inline constexpr std::uint32_t forwarded_message_version = 3;
-inline constexpr std::uint32_t latest_message_version = 4;
+inline constexpr std::uint32_t latest_message_version = 3;
 
 struct PeerAddress {
   NodeId id;
@@ -64,8 +65,7 @@ class Network {
   // One call with several destinations is cheaper than several calls, but its messages can be
   // reordered or repeated when a route changes. On the stream and transfer channels, the first
   // bytes 2 and 3 are reserved, except that a result of compress_message() arrives decompressed.
-  virtual void send_message(std::span<const NodeId> destinations, Channel channel,
-                            SharedBytes message) = 0;
+  virtual void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) = 0;
   // Replaces the set of nodes that may exchange messages with this one. May include the local node.
   virtual void set_peers(std::vector<PeerAddress> peers) = 0;
   // Later handshakes with a release that does not support `version` fail, and tell it why.

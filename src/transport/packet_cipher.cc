@@ -68,7 +68,7 @@ std::optional<std::uint32_t> get_key_id(std::span<const char> datagram) {
 PacketEncryptor::PacketEncryptor(const PacketKey& key)
     : key_(key), context_(create_context(key, true)) {}
 
-void PacketEncryptor::encrypt_datagram(std::span<char> datagram) {
+void PacketEncryptor::encrypt(std::span<char> datagram) {
   const std::uint64_t packet_number = next_packet_number_++;
   std::memcpy(datagram.data(), &key_.id, sizeof(key_.id));
   std::memcpy(&datagram[packet_number_offset], &packet_number, sizeof(packet_number));
@@ -81,7 +81,7 @@ void PacketEncryptor::encrypt_datagram(std::span<char> datagram) {
 PacketDecryptor::PacketDecryptor(const PacketKey& key)
     : key_(key), context_(create_context(key, false)) {}
 
-std::optional<std::string_view> PacketDecryptor::decrypt_datagram(std::span<char> datagram) {
+std::optional<std::string_view> PacketDecryptor::decrypt(std::span<char> datagram) {
   if (quorate::get_key_id(datagram) != key_.id) {
     return std::nullopt;
   }

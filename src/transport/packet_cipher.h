@@ -41,7 +41,7 @@ class PacketEncryptor {
   explicit PacketEncryptor(const PacketKey& key);
 
   // Encrypts in place. The plaintext lies between the header and the tag, which this fills in.
-  void encrypt_datagram(std::span<char> datagram);
+  void encrypt(std::span<char> datagram);
   [[nodiscard]] std::uint64_t get_packet_count() const { return next_packet_number_; }
 
  private:
@@ -58,7 +58,7 @@ class PacketDecryptor {
   explicit PacketDecryptor(const PacketKey& key);
 
   // Decrypts in place. Empty if the datagram is forged, replayed or older than the replay window.
-  std::optional<std::string_view> decrypt_datagram(std::span<char> datagram);
+  std::optional<std::string_view> decrypt(std::span<char> datagram);
   [[nodiscard]] std::uint32_t get_key_id() const { return key_.id; }
 
  private:

@@ -55,7 +55,7 @@ std::optional<PathSample> PathEstimator::handle_feedback(const Feedback& feedbac
   return sample;
 }
 
-void PathEstimator::restart_estimation(MonotonicTime now) {
+void PathEstimator::restart(MonotonicTime now) {
   restart_time_ = now;
   exclude_outage(now);
 }

@@ -13,7 +13,7 @@ struct PathSample {
   MonotonicTime send_time;
   // Includes the offset between the two clocks, so only differences are meaningful.
   Duration one_way_delay{};
-  // The counts are increases since the previous sample.
+  // Since the previous sample.
   std::int64_t sent_shard_count = 0;
   // Negative when reordered shards, counted as lost before, have arrived.
   std::int64_t lost_shard_count = 0;
@@ -22,12 +22,12 @@ struct PathSample {
 // Estimates the round-trip time and the loss rate of the route to one peer.
 class PathEstimator {
  public:
-  // Returns nothing for feedback on packets that precede the latest restart_estimation().
+  // Returns nothing for feedback on packets that precede the latest restart().
   std::optional<PathSample> handle_feedback(const Feedback& feedback,
                                             MonotonicTime report_send_time,
                                             MonotonicTime report_arrival_time);
   // Call when the route changes or the peer restarts.
-  void restart_estimation(MonotonicTime now);
+  void restart(MonotonicTime now);
   // Packets sent until now do not count as lost.
   void exclude_outage(MonotonicTime now);
 

@@ -11,9 +11,9 @@
 
 #include "common/assert.h"
 #include "common/random.h"
-#include "common/thread_priority.h"
 #include "runtime/epoll_loop.h"
 #include "transport/connection_service.h"
+#include "transport/cycle_limiter.h"
 #include "transport/datagram_protocol.h"
 #include "transport/delivery_queue.h"
 #include "transport/handshake.h"
@@ -67,7 +67,7 @@ class UdpPeerNetwork final : public PeerNetwork,
       return connections.status();
     }
     connections_ = *std::move(connections);
-    auto socket = UdpSocket::bind_address(connections_->get_local_address());
+    auto socket = UdpSocket::bind(connections_->get_local_address());
     if (!socket.ok()) {
       return absl::UnavailableError(fmt::format("cannot bind peer_address {} for UDP: {}",
                                                 local_node_.address,
@@ -81,7 +81,6 @@ class UdpPeerNetwork final : public PeerNetwork,
           socket_->get_receive_buffer_byte_count(), recommended_receive_buffer_byte_count);
     }
     loop_.post([this] {
-      shorten_time_slice();
       const bool is_watched = loop_.watch_descriptor(socket_->get_descriptor(), EPOLLIN, *this);
       QUORATE_ASSERT(is_watched, "cannot watch the UDP socket: errno={}", errno);
     });
@@ -89,16 +88,12 @@ class UdpPeerNetwork final : public PeerNetwork,
     return absl::OkStatus();
   }
 
-  void send_message(std::span<const NodeId> destinations, Channel channel,
-                    SharedBytes message) override {
+  void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override {
     std::unique_lock lock(mutex_);
     outbox_.push_back({{destinations.begin(), destinations.end()}, channel, std::move(message)});
-    if (outbox_.size() == 1) {
+    if (!std::exchange(is_cycle_posted_, true)) {
       lock.unlock();
-      serving_loop_.load()->post([this] {
-        const std::lock_guard cycle_lock(cycle_mutex_);
-        transmit_packets();
-      });
+      post_cycle();
     }
   }
 
@@ -251,12 +246,30 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void handle_events(std::uint32_t /*events*/) override { run_cycle(); }
 
+  void post_cycle() {
+    serving_loop_.load()->post([this] {
+      if (loop_.is_current_thread()) {
+        run_cycle();
+      } else {
+        // The protocol's step has already gathered these messages.
+        const std::lock_guard lock(cycle_mutex_);
+        transmit_packets();
+      }
+      const std::lock_guard lock(mutex_);
+      is_cycle_posted_ = !outbox_.empty();
+      if (is_cycle_posted_) {
+        post_cycle();
+      }
+    });
+  }
+
   void run_cycle() {
     const std::lock_guard lock(cycle_mutex_);
     exchange_packets();
   }
 
   void exchange_packets() {
+    cycle_limiter_.wait_for_next_cycle();
     receive_packets();
     transmit_packets();
   }
@@ -265,11 +278,11 @@ class UdpPeerNetwork final : public PeerNetwork,
     const double seconds = to_seconds(now - next_statistics_time_ + statistics_interval);
     if (static_cast<double>(std::exchange(interval_byte_count_, 0)) >=
         max_shared_bytes_per_second * seconds) {
-      last_high_rate_time_ = now;
+      heavy_traffic_time_ = now;
     }
     const MonotonicTime hold_start_time = now - dedicated_thread_hold_time;
     EpollLoop& loop =
-        last_high_rate_time_ >= hold_start_time || router_.has_broadcast_since(hold_start_time)
+        heavy_traffic_time_ >= hold_start_time || router_.has_broadcast_since(hold_start_time)
             ? loop_
             : protocol_executor_;
     if (&loop != serving_loop_ &&
@@ -287,7 +300,7 @@ class UdpPeerNetwork final : public PeerNetwork,
           socket_->receive_datagrams([&](std::span<char> datagram, MonotonicTime arrival_time) {
             handle_datagram(datagram, arrival_time, std::max(now, arrival_time));
           });
-      deliveries_->flush_messages();
+      deliveries_->flush();
     }
   }
 
@@ -313,7 +326,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     const MonotonicTime now = get_current_time();
     router_.forward_messages(now);
     const MonotonicTime deadline = protocol_.transmit_packets(now);
-    socket_->flush_datagrams();
+    socket_->flush();
     maintain_links(now);
     publish_state(now);
     if (deadline < timer_deadline_) {
@@ -361,7 +374,7 @@ class UdpPeerNetwork final : public PeerNetwork,
         link.last_error.clear();
       }
       if (link.keys.begin_dial_if_due(is_neighbor, now)) {
-        connections_->dial_peer(link.address);
+        connections_->dial(link.address);
       }
       const NodeId next_hop = protocol_.get_routes().get_next_hop(peer);
       if (std::exchange(link.logged_next_hop, next_hop) != next_hop) {
@@ -376,6 +389,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     if (is_statistics_due) {
       select_serving_loop(now);
       next_statistics_time_ = now + statistics_interval;
+      cycle_limiter_.set_round_trip_time(protocol_.get_majority_round_trip_time());
     }
     const std::lock_guard lock(mutex_);
     for (const auto& [peer, link] : links_) {
@@ -436,6 +450,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::optional<std::vector<PeerAddress>> new_peers_;
   bool has_peer_list_ = false;
   std::vector<OutboundMessage> outbox_;
+  bool is_cycle_posted_ = false;
 
   // Locked before mutex_.
   std::mutex cycle_mutex_;
@@ -443,11 +458,12 @@ class UdpPeerNetwork final : public PeerNetwork,
   DatagramProtocol protocol_;
   MessageRouter router_{protocol_};
   std::map<NodeId, Link> links_;
+  CycleLimiter cycle_limiter_;
   std::vector<OutboundMessage> taken_messages_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   MonotonicTime next_statistics_time_;
   std::uint64_t interval_byte_count_ = 0;
-  MonotonicTime last_high_rate_time_;
+  MonotonicTime heavy_traffic_time_;
   EpollLoop loop_{"peer-udp"};
 };
 

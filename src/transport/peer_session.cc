@@ -165,14 +165,14 @@ void PeerSession::set_next_hop(NodeId next_hop, MonotonicTime now) {
 }
 
 void PeerSession::restart_path(MonotonicTime now) {
-  path_.restart_estimation(now);
+  path_.restart(now);
   for (ReliableSender& sender : senders_) {
-    sender.get_window().restart_estimation(now);
+    sender.get_window().restart(now);
   }
 }
 
 void PeerSession::transmit_blocks(MonotonicTime now) {
-  silence_detector_.update_silence(now);
+  silence_detector_.update(now);
   const std::size_t datagram_byte_count = get_datagram_byte_count();
   control_sender_.transmit_blocks(datagram_byte_count, [&](const OutboundBlock& block) {
     transmit_block(Channel::control, block, now);

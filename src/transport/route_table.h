@@ -32,7 +32,7 @@ class RouteTable {
   [[nodiscard]] bool has_peer(NodeId node) const { return links_.contains(node); }
   [[nodiscard]] const std::string& get_local_site() const { return local_site_; }
   [[nodiscard]] const std::string& get_site(NodeId peer) const { return links_.at(peer).site; }
-  // Returns the time since which `peer` has had a next hop without interruption.
+  // Since when the peer has had a next hop without interruption.
   [[nodiscard]] MonotonicTime get_reachable_time(NodeId peer) const {
     return links_.at(peer).reachable_time;
   }

@@ -29,12 +29,12 @@ class SilenceDetector {
   }
   // The interval between these calls counts too: what pauses this thread may pause the peer, or the
   // network between them.
-  void update_silence(MonotonicTime now) {
+  void update(MonotonicTime now) {
     record_interval(now - update_time_, now);
     update_time_ = now;
   }
 
-  // The result refers to the time of the last update_silence().
+  // As of the last update().
   [[nodiscard]] bool is_silent() const { return update_time_ >= get_deadline(); }
   [[nodiscard]] MonotonicTime get_deadline() const {
     return arrival_time_ + get_timeout(arrival_time_);

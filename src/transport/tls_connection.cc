@@ -45,7 +45,7 @@ void TlsConnection::set_timeout(Duration timeout) {
     // A handler that was already queued cannot be cancelled, so the expiry time decides.
     const auto self = weak_self.lock();
     if (self && self->timer_.expiry() <= std::chrono::steady_clock::now()) {
-      self->close_with_reason(absl::DeadlineExceededError(
+      self->close(absl::DeadlineExceededError(
           fmt::format("timed out after {} ms", timeout / std::chrono::milliseconds(1))));
     }
   });
@@ -55,14 +55,14 @@ void TlsConnection::cancel_timeout() {
   timer_.expires_at(asio::steady_timer::time_point::max());
 }
 
-void TlsConnection::close_with_reason(absl::Status reason) {
+void TlsConnection::close(absl::Status reason) {
   failure_.Update(std::move(reason));
   boost::system::error_code ignored;
   std::ignore = stream_.next_layer().close(ignored);
 }
 
-asio::awaitable<Hello> TlsConnection::connect_to_peer(std::string node_name, std::string address,
-                                                      BootId local_boot_id) {
+asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
+                                              BootId local_boot_id) {
   co_await connect_socket(std::move(address));
   const Identity identity = co_await run_handshake(asio::ssl::stream_base::client);
   if (identity.role != CertificateRole::node || identity.name != node_name) {
@@ -76,7 +76,7 @@ asio::awaitable<Hello> TlsConnection::connect_to_peer(std::string node_name, std
   co_return get_value_or_throw(decode_hello(get_value_or_throw(decode_result(reply))));
 }
 
-asio::awaitable<Identity> TlsConnection::accept_handshake() {
+asio::awaitable<Identity> TlsConnection::accept() {
   return run_handshake(asio::ssl::stream_base::server);
 }
 

@@ -50,13 +50,12 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void set_timeout(Duration timeout);
   void cancel_timeout();
   // Pending and later operations fail with `reason`.
-  void close_with_reason(absl::Status reason);
+  void close(absl::Status reason);
 
   // Connects to `address`, checks that it is the node `node_name`, and returns its hello.
-  Awaitable<Hello> connect_to_peer(std::string node_name, std::string address,
-                                   BootId local_boot_id);
+  Awaitable<Hello> connect(std::string node_name, std::string address, BootId local_boot_id);
   // Completes the server's side of the TLS handshake and returns the client's identity.
-  Awaitable<Identity> accept_handshake();
+  Awaitable<Identity> accept();
 
   Awaitable<std::string> read_frame(std::size_t max_byte_count);
   Awaitable<void> write_frame(std::string_view frame);
@@ -70,7 +69,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   }
   // Whether the TCP connection has been established.
   [[nodiscard]] bool has_connected() const { return remote_endpoint_.port() != 0; }
-  // Restricts connect_to_peer() to addresses of this protocol's family.
+  // Restricts connect() to addresses of this protocol's family.
   void set_address_family(boost::asio::ip::tcp protocol) { address_family_ = protocol.family(); }
 
  private:

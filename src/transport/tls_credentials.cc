@@ -127,11 +127,6 @@ absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
   if (!peer_context.ok() || !sql_context.ok()) {
     return peer_context.ok() ? sql_context.status() : peer_context.status();
   }
-  // PostgreSQL 18's groups. Some systems prefer P-384, whose handshake takes ten times longer.
-  if (SSL_CTX_set1_groups_list(sql_context->get(), "X25519:P-256") != 1) {
-    return absl::FailedPreconditionError(
-        fmt::format("cannot use the TLS groups X25519 and P-256: {}", take_openssl_error()));
-  }
   if (auto status = trust_authorities(**peer_context, files); !status.ok()) {
     return status;
   }
@@ -149,7 +144,7 @@ absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
                   .sql_context = *sql_context};
 }
 
-absl::Status TlsCredentials::reload_files() {
+absl::Status TlsCredentials::reload() {
   auto contents = read_contents(files_);
   if (!contents.ok()) {
     return contents.status();

@@ -34,7 +34,7 @@ class TlsCredentials {
 
   // Reads the files again; later connections use them. On failure, including a change of
   // identity, the previous certificates stay in use.
-  absl::Status reload_files();
+  absl::Status reload();
 
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
   // When the certificate or its authority expires, whichever is earlier.

@@ -55,7 +55,7 @@ ReceiveMetadata read_metadata(msghdr& header, ReceiveMetadata metadata) {
 
 }  // namespace
 
-absl::StatusOr<UdpSocket> UdpSocket::bind_address(const SocketAddress& address) {
+absl::StatusOr<UdpSocket> UdpSocket::bind(const SocketAddress& address) {
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket.get() < 0 || ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address.storage),
@@ -92,7 +92,7 @@ std::span<char> UdpSocket::append_datagram(const SocketAddress& destination,
     return runs_.empty() ? 0 : runs_.back().offset + runs_.back().byte_count;
   };
   if (runs_.size() == max_run_count || get_end_offset() + byte_count > send_buffer_.size()) {
-    flush_datagrams();
+    flush();
   }
   const std::size_t offset = get_end_offset();
   SegmentRun* run = runs_.empty() ? nullptr : &runs_.back();
@@ -107,7 +107,7 @@ std::span<char> UdpSocket::append_datagram(const SocketAddress& destination,
   return {&send_buffer_[offset], byte_count};
 }
 
-void UdpSocket::flush_datagrams() {
+void UdpSocket::flush() {
   std::array<mmsghdr, max_run_count> messages;
   std::array<iovec, max_run_count> vectors;
   std::array<ControlBuffer, max_run_count> controls;

@@ -22,12 +22,12 @@ class UdpSocket {
   using DatagramHandler =
       absl::FunctionRef<void(std::span<char> datagram, MonotonicTime arrival_time)>;
 
-  static absl::StatusOr<UdpSocket> bind_address(const SocketAddress& address);
+  static absl::StatusOr<UdpSocket> bind(const SocketAddress& address);
 
   // Returns space for one datagram, which the caller fills before the next call. May flush.
   std::span<char> append_datagram(const SocketAddress& destination, std::size_t byte_count);
   // Sends the appended datagrams. Those that the kernel refuses are lost.
-  void flush_datagrams();
+  void flush();
   // Invokes `handler` for a bounded number of waiting datagrams; returns whether more may wait.
   bool receive_datagrams(DatagramHandler handler);
 

@@ -3,6 +3,7 @@
 
 import statistics
 import time
+from pathlib import Path
 
 import measure
 
@@ -27,7 +28,7 @@ def compute_stage_milliseconds(before, after):
 
 
 def count_written_bytes(cluster):
-    texts = (node.read_process_file("io") for node in cluster.nodes)
+    texts = (Path(f"/proc/{node.process.pid}/io").read_text() for node in cluster.nodes)
     return sum(int(text.split("\nwrite_bytes:")[1].split()[0]) for text in texts)
 
 

@@ -1,14 +1,12 @@
 """Measures clerks' and dashboards' queries over skewed data on one Quorate node and on PostgreSQL.
 
-PYTHONPATH=tests/library python3 tests/benchmarks/compare_clerk_queries.py
+PYTHONPATH=tests/integration python3 tests/benchmarks/compare_clerk_queries.py
 
 Each query is sent unprepared, with literals and with parameters. The times are the servers' CPU
 times, planning included, and the results must be equal.
 """
 
 import argparse
-import itertools
-import os
 import re
 import statistics
 from concurrent.futures import ThreadPoolExecutor
@@ -19,12 +17,7 @@ from string import Template
 from compare_queries import Server, compare_statement, start_servers, wait_until_idle
 
 QUERY_DIRECTORY = Path(__file__).with_name("clerk_queries")
-# Each directory has a schema, a script that loads one batch of rows, and sets of queries.
-QUERY_SETS = [
-    f"{path.parent.name}/{path.stem}"
-    for path in sorted(QUERY_DIRECTORY.glob("*/*.sql"))
-    if path.stem not in ("schema", "load")
-]
+QUERY_SETS = ("development", "validation", "holdout", "untuned")
 LOAD_BATCH_SIZE = 20_000
 VALUE_PATTERN = re.compile(r"\{('[^']*'|[\d.]+)\}")
 
@@ -33,37 +26,24 @@ def read_script(name: str, **values: int) -> str:
     return Template((QUERY_DIRECTORY / f"{name}.sql").read_text()).substitute(values)
 
 
-def load_data(schema_name: str, row_count: int, server: Server) -> None:
-    server.connection.execute(read_script(f"{schema_name}/schema", row_count=row_count))
-    for first in range(1, row_count + 1, LOAD_BATCH_SIZE):
-        last = min(first + LOAD_BATCH_SIZE - 1, row_count)
+def load_data(parcel_count: int, server: Server) -> None:
+    server.connection.execute(read_script("schema", parcel_count=parcel_count))
+    for first in range(1, parcel_count + 1, LOAD_BATCH_SIZE):
+        last = min(first + LOAD_BATCH_SIZE - 1, parcel_count)
         server.connection.execute(
-            read_script(f"{schema_name}/load", row_count=row_count, first=first, last=last)
+            read_script("load", parcel_count=parcel_count, first=first, last=last)
         )
     server.connection.execute("VACUUM ANALYZE")
     wait_until_idle(server)
 
 
-def read_queries(set_name: str, name_pattern: str) -> list[tuple[str, str]]:
-    queries = re.findall(r"^-- (.*)\n([^-].*);$", read_script(set_name), re.MULTILINE)
-    return [(name, query) for name, query in queries if re.search(name_pattern, name)]
-
-
-def warm_up(server: Server, queries: list[tuple[str, str]]) -> None:
-    """A table's first use can start a sample, whose CPU time would count for later queries."""
-    for _, query in queries:
-        server.connection.execute(VALUE_PATTERN.sub(r"\1", query))
-    wait_until_idle(server)
-
-
 def print_comparison(servers: list[Server], set_name: str, arguments: argparse.Namespace) -> None:
-    queries = read_queries(set_name, arguments.filter)
-    for server in servers:
-        warm_up(server, queries)
     print(f"| Query of {set_name} | Quorate, ms | PostgreSQL, ms | Ratio | With parameters |")
     print("|---|---|---|---|---|")
     ratios = []
-    for name, query in queries:
+    for name, query in re.findall(r"^-- (.*)\n([^-].*);$", read_script(set_name), re.MULTILINE):
+        if not re.search(arguments.filter, name):
+            continue
         values = [value.strip("'") for value in VALUE_PATTERN.findall(query)]
         forms = [
             (VALUE_PATTERN.sub(r"\1", query), None),
@@ -92,19 +72,18 @@ def print_comparison(servers: list[Server], set_name: str, arguments: argparse.N
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--row-count", type=int, default=1_000_000)
+    parser.add_argument("--parcel-count", type=int, default=1_000_000)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--filter", default="", help="a regular expression for query names")
     parser.add_argument("--sets", nargs="+", default=QUERY_SETS, choices=QUERY_SETS)
     arguments = parser.parse_args()
-    for schema_name, set_names in itertools.groupby(arguments.sets, os.path.dirname):
-        with start_servers(
-            shared_buffers="2GB", default_transaction_isolation="read committed"
-        ) as servers:
-            with ThreadPoolExecutor(len(servers)) as pool:
-                list(pool.map(partial(load_data, schema_name, arguments.row_count), servers))
-            for set_name in set_names:
-                print_comparison(servers, set_name, arguments)
+    with start_servers(
+        shared_buffers="2GB", default_transaction_isolation="read committed"
+    ) as servers:
+        with ThreadPoolExecutor(len(servers)) as pool:
+            list(pool.map(partial(load_data, arguments.parcel_count), servers))
+        for set_name in arguments.sets:
+            print_comparison(servers, set_name, arguments)
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
@@ -19,7 +20,7 @@ import time
 from pathlib import Path
 
 os.environ.setdefault("QUORATE_BINARY_DIRECTORY", "build/release")
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "library"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
 
 from cluster import (  # noqa: E402
     BINARY_DIRECTORY,
@@ -29,7 +30,6 @@ from cluster import (  # noqa: E402
     make_cheap_verifier,
     wait_until,
 )
-from fault_injector import FaultInjector  # noqa: E402
 
 RATES = {
     "quorate": [25_000, 60_000, 100_000, 125_000, 150_000, 175_000, 200_000, 250_000],
@@ -42,21 +42,10 @@ FULL_SIZE_BYTES_PER_PARCEL = 750
 EVENTS_PER_WRITE = 0.9207
 # The peers use a thread or process per connection, and are fastest with fewer than 10,200.
 PEER_CONNECTION_COUNTS = [1000, 2500]
-
-
-def count_device_interrupts(processor):
-    header, *rows = map(str.split, Path("/proc/interrupts").read_text().splitlines())
-    column_index = 1 + header.index(f"CPU{processor}")
-    return sum(int(row[column_index]) for row in rows if row[0].rstrip(":").isdigit())
-
-
-PROCESSORS = sorted(os.sched_getaffinity(0))
 # Quorate's clients get a quarter of the processors to themselves. The peers may use all of them.
-# The servers get those that handle the disk's interrupts, which would delay a client's thread
-# during every flush. See journal/read-latency.md.
-PROCESSORS_BY_INTERRUPT_COUNT = sorted(PROCESSORS, key=count_device_interrupts, reverse=True)
-CLIENT_PROCESSORS = PROCESSORS_BY_INTERRUPT_COUNT[len(PROCESSORS) * 3 // 4 :]
-SERVER_PROCESSORS = PROCESSORS_BY_INTERRUPT_COUNT[: len(PROCESSORS) * 3 // 4] or PROCESSORS
+PROCESSORS = sorted(os.sched_getaffinity(0))
+CLIENT_PROCESSORS = PROCESSORS[len(PROCESSORS) * 3 // 4 :]
+SERVER_PROCESSORS = PROCESSORS[: len(PROCESSORS) * 3 // 4] or PROCESSORS
 
 
 @contextlib.contextmanager
@@ -130,7 +119,10 @@ def start_load(options, directory, *flags, workload="evening-sort", **values):
         event_count = FULL_SIZE_EVENTS_PER_PARCEL * options.parcels
         values["events_per_parcel"] = FULL_SIZE_EVENTS_PER_PARCEL
         values["retention"] = round(event_count / (EVENTS_PER_WRITE * options.rate))
-    return Benchmark(directory, directory / "load.log", [workload, *flags, *options.flags], values)
+    command = [BINARY_DIRECTORY / "quorate-bench", workload, "--json", "--directory", directory]
+    for name, value in values.items():
+        command += [f"--{name.replace('_', '-')}", value]
+    return Benchmark(list(map(str, [*command, *flags, *options.flags])), directory / "load.log")
 
 
 def start_quorate_load(options, cluster, *flags, **values):
@@ -141,7 +133,10 @@ def start_quorate_load(options, cluster, *flags, **values):
     load = start_load(options, cluster.directory, *flags, **values)
     os.sched_setaffinity(0, SERVER_PROCESSORS)
     wait_until(
-        lambda: load.process.poll() is not None or load.count_progress_lines() >= values["warmup"],
+        lambda: (
+            load.process.poll() is not None
+            or load.log_path.read_text().count("writes/s") >= values["warmup"]
+        ),
         "the warm-up ends",
         timeout=3600,
     )
@@ -177,7 +172,8 @@ def collect_report(load):
 
 
 def read_node_peak_memory(node):
-    return node.read_memory_size("VmHWM") >> 20
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10
 
 
 def read_peak_memory(cluster):
@@ -193,10 +189,12 @@ def measure_peak(options):
 
 
 def sample_resources(node):
+    process_directory = Path(f"/proc/{node.process.pid}")
+    status = (process_directory / "status").read_text()
     metrics = node.get_metrics()
     return {
-        "resident_mib": node.read_memory_size("VmRSS") >> 20,
-        "descriptors": len(os.listdir(f"/proc/{node.process.pid}/fd")),
+        "resident_mib": int(status.split("VmRSS:")[1].split()[0]) >> 10,
+        "descriptors": len(os.listdir(process_directory / "fd")),
         "storage_mib": int(metrics["quorate_storage_disk_bytes"]) >> 20,
         "log_mib": int(metrics["quorate_log_bytes"]) >> 20,
         "view_changes": int(metrics["quorate_view_changes_total"]),
@@ -269,8 +267,8 @@ def measure_overload(options):
         # All connections in a closed loop are an overload already, so fewer might achieve more.
         connection_count = max((2500, 5000, 10_200), key=lambda each: measure_saturation(each, 30))
         capacities = [measure_saturation(connection_count, burst_seconds)]
-        baseline = run_load("--skip-check", rate=capacities[0] // 2, duration=30)
-        record_result(options, "half the capacity", baseline)
+        usual = run_load("--skip-check", rate=capacities[0] // 2, duration=30)
+        record_result(options, "half the capacity", usual)
         for _ in range(3):
             report = run_load(
                 rate=capacities[-1] // 2,
@@ -288,7 +286,7 @@ def measure_overload(options):
                 report,
                 capacities=capacities[-2:],
                 goodput_share=round(goodput / statistics.mean(capacities[-2:]), 2),
-                recovery_seconds=count_recovery_seconds(later, 2 * baseline["writes"]["p99_ms"]),
+                recovery_seconds=count_recovery_seconds(later, 2 * usual["writes"]["p99_ms"]),
                 later_p99_ms=[each["p99_ms"] and round(each["p99_ms"]) for each in later],
                 memory_mib=read_peak_memory(cluster),
                 epoch=cluster.find_sequencer().get_status()["epoch"],
@@ -357,15 +355,17 @@ def measure_failures(options):
     """T5 and T9: one short run per fault, which strikes after 3 s and ends 4 s later."""
 
     def crash_nodes(nodes):
-        FaultInjector(cluster).kill_nodes(nodes)
+        for node in nodes:
+            node.kill_process()
         time.sleep(4)
         start_time = time.monotonic()
         cluster.start_nodes(nodes)
         return time.monotonic() - start_time
 
     def pause_node(node):
-        with FaultInjector(cluster).pause_nodes([node]):
-            time.sleep(4)
+        node.send_signal(signal.SIGSTOP)
+        time.sleep(4)
+        node.send_signal(signal.SIGCONT)
 
     def restart_node(node):
         node.stop_process()
@@ -398,11 +398,10 @@ def measure_flapping(options):
             sync_seconds, cut_sites = [], set()
             while time.monotonic() < end_time:
                 site = cluster.find_sequencer().site if target == "sequencer" else target
+                cluster.run_emulator("set", "--between" if "," in site else "--site", site, "--cut")
                 cut_sites.add(site)
-                with FaultInjector(cluster).cut_links(
-                    ["--between" if "," in site else "--site", site]
-                ):
-                    time.sleep(random.uniform(3, 10))
+                time.sleep(random.uniform(3, 10))
+                cluster.run_emulator("set", "--heal")
                 heal_time = time.monotonic()
                 cluster.wait_until_synced()
                 sync_seconds.append(time.monotonic() - heal_time)

@@ -58,8 +58,8 @@ void ClusterOperator::supervise_nodes() {
       });
     }
   }
-  scheduler.schedule_task(draw_duration(scheduler.get_random(), 1ms, 120ms),
-                          [this] { supervise_nodes(); });
+  scheduler.schedule(draw_duration(scheduler.get_random(), 1ms, 120ms),
+                     [this] { supervise_nodes(); });
 }
 
 Configuration ClusterOperator::make_configuration_file(std::size_t node_index) const {
@@ -82,7 +82,7 @@ void ClusterOperator::update_configuration_files() {
     SimulatedNode& node = *nodes_[index];
     if (node.is_running() && !node.is_synced() &&
         (configured & ~node.get_configuration_file().nodes).any()) {
-      node.crash_process(false);
+      node.crash(false);
     }
   }
 }

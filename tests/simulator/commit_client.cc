@@ -6,9 +6,6 @@ namespace quorate::simulation {
 
 using namespace std::chrono_literals;
 
-// Of the commits that first take an implicit lock, as a retry does.
-constexpr int retry_percent = 3;
-
 CommitClient::CommitClient(const Environment& environment, SimulatedNode& node,
                            TransactionPlan plan)
     : environment_(environment),
@@ -34,35 +31,7 @@ void CommitClient::start_commit(HotKeyTable& hot_keys, ReplayPolicy replay_polic
   }
   protocol_.emplace(workspace_, hot_keys, CommitOptions{replay_policy, this},
                     is_staged ? std::optional(draw_staging_options()) : std::nullopt);
-  locks_.emplace(environment_, node_);
-  if (!environment_.scheduler.get_random().draw_percent(retry_percent)) {
-    advance_protocol(std::nullopt);
-  } else if (OutcomeCallback callback =
-                 callbacks_.track_submission([self = shared_from_this()](const Outcome&) {
-                   self->advance_protocol(std::nullopt);
-                 })) {
-    locks_->acquire_lock(make_retry_request(), std::move(callback));
-  }
-}
-
-std::vector<KeyInterval> CommitClient::list_keys(
-    std::vector<std::size_t> CommandPlan::* keys) const {
-  std::vector<KeyInterval> intervals;
-  for (const CommandPlan& command : plan_.commands) {
-    for (const std::size_t key_index : command.*keys) {
-      intervals.push_back(KeyInterval::from_read({.key = format_key(key_index)}));
-    }
-  }
-  return intervals;
-}
-
-LockRequest CommitClient::make_retry_request() const {
-  LockRequest request{.kind = LockKind::retry,
-                      .mode = LockMode::share,
-                      .intervals = list_keys(&CommandPlan::written_keys)};
-  request.exclusive_interval_count = static_cast<std::uint32_t>(request.intervals.size());
-  std::ranges::move(list_keys(&CommandPlan::read_keys), std::back_inserter(request.intervals));
-  return request;
+  advance_protocol(std::nullopt);
 }
 
 std::optional<std::string> CommitClient::encode_commands(const CommandList& commands) {
@@ -85,9 +54,6 @@ StagingOptions CommitClient::draw_staging_options() {
 
 void CommitClient::advance_protocol(std::optional<Outcome> outcome) {
   try {
-    if (outcome && outcome->kind == OutcomeKind::locked) {
-      locks_->check_rejection(outcome->verdict.conflicting_key);
-    }
     if (outcome) {
       protocol_->handle_outcome(*std::move(outcome));
     }
@@ -104,20 +70,8 @@ OutcomeCallback CommitClient::make_protocol_callback() {
 }
 
 void CommitClient::submit_write_set(WriteSet write_set, OutcomeCallback callback) {
-  OutcomeCallback tracked = callbacks_.track_submission(std::move(callback));
-  if (!tracked) {
-    return;
-  }
-  const std::string mutations = write_set.mutations;
-  Task submit = [self = shared_from_this(), write_set = std::move(write_set),
-                 tracked = std::move(tracked)]() mutable {
-    self->channel_->submit_write_set(std::move(write_set), std::move(tracked));
-  };
-  if (environment_.scheduler.get_random().draw_percent(
-          environment_.parameters.distributed_percent)) {
-    channel_->distribute_mutations(mutations, std::move(submit));
-  } else {
-    submit();
+  if (OutcomeCallback tracked = callbacks_.track_submission(std::move(callback))) {
+    channel_->submit_write_set(std::move(write_set), std::move(tracked));
   }
 }
 
@@ -132,7 +86,6 @@ void CommitClient::finish_commit(Outcome outcome) {
   if (std::optional<WriteSet> cleanup = protocol_->make_fragment_cleanup()) {
     submit_write_set(*std::move(cleanup), [](const Outcome&) {});
   }
-  locks_->release_locks();
   callbacks_.report_outcome(std::move(outcome));
 }
 
@@ -151,36 +104,13 @@ void CommitClient::perform_action(CommitProtocol::SubmitFragments& action) {
   deliver_fragment_outcome();
 }
 
-void CommitClient::perform_action(CommitProtocol::Finish& action) {
-  action.outcome.result = action.replay_result.value_or(CommittedReplay()).output;
-  finish_commit(std::move(action.outcome));
-}
-
 void CommitClient::perform_action(CommitProtocol::SubmitCommit& action) {
-  locks_->attach_claim(action.write_set.read_set);
   submit_write_set(std::move(action.write_set), make_protocol_callback());
 }
 
 void CommitClient::perform_action(CommitProtocol::SubmitReplay& action) {
-  std::string claim;
-  locks_->attach_claim(claim);
-  action.request.append(claim);
   if (OutcomeCallback callback = callbacks_.track_submission(make_protocol_callback())) {
     channel_->submit_forwarded_request(std::move(action.request), std::move(callback));
-  }
-}
-
-void CommitClient::perform_action(CommitProtocol::LockKeys& action) {
-  if (OutcomeCallback callback = callbacks_.track_submission(make_protocol_callback())) {
-    locks_->acquire_lock({.kind = LockKind::retry, .intervals = action.keys.get_intervals()},
-                         std::move(callback));
-  }
-}
-
-void CommitClient::perform_action(CommitProtocol::AwaitLock& action) {
-  if (OutcomeCallback callback = callbacks_.track_submission(make_protocol_callback())) {
-    locks_->await_writers_turn(action.key, list_keys(&CommandPlan::written_keys),
-                               std::move(callback));
   }
 }
 

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "commit_locks.h"
 #include "simulated_node.h"
 #include "transaction/commit/commit_protocol.h"
 #include "transaction/commit/revalidator.h"
@@ -34,10 +33,6 @@ class CommitClient final : public std::enable_shared_from_this<CommitClient>,
  private:
   std::optional<std::string> encode_commands(const CommandList& commands) override;
   [[nodiscard]] StagingOptions draw_staging_options();
-  // What a retry of the transaction would lock.
-  [[nodiscard]] LockRequest make_retry_request() const;
-  [[nodiscard]] std::vector<KeyInterval> list_keys(
-      std::vector<std::size_t> CommandPlan::* keys) const;
   // Passes `outcome`, if any, to the protocol, and performs the next action.
   void advance_protocol(std::optional<Outcome> outcome);
   [[nodiscard]] OutcomeCallback make_protocol_callback();
@@ -50,9 +45,9 @@ class CommitClient final : public std::enable_shared_from_this<CommitClient>,
   void perform_action(CommitProtocol::SubmitCommit& action);
   void perform_action(CommitProtocol::SubmitReplay& action);
   void perform_action(CommitProtocol::Revalidate& action);
-  void perform_action(CommitProtocol::Finish& action);
-  void perform_action(CommitProtocol::LockKeys& action);
-  void perform_action(CommitProtocol::AwaitLock& action);
+  void perform_action(CommitProtocol::Finish& action) { finish_commit(std::move(action.outcome)); }
+  // The locks of a commit only delay others, and may be lost at any time.
+  void perform_action(auto& /*lock_action*/) { advance_protocol(Outcome()); }
 
   Environment environment_;
   SimulatedNode& node_;
@@ -60,7 +55,6 @@ class CommitClient final : public std::enable_shared_from_this<CommitClient>,
   Workspace workspace_;
   Callbacks callbacks_;
   std::unique_ptr<CommitChannel> channel_;
-  std::optional<CommitLocks> locks_;
   std::optional<Revalidator> revalidator_;
   std::optional<CommitProtocol> protocol_;
   // By the index of the submission.

@@ -25,7 +25,7 @@ LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
   LogContents contents{metadata.empty() ? DurableState{} : decode<DurableState>(metadata),
                        log->get_state()};
   SequenceNumber last = contents.log_state.base_position.sequence_number;
-  for (absl::StatusOr<SharedBytes> bytes; (bytes = log->read_batches(last + 1, 1 << 20)).ok();) {
+  for (absl::StatusOr<SharedBytes> bytes; (bytes = log->read(last + 1, 1 << 20)).ok();) {
     for (const Batch& batch : parse_batches(*bytes)) {
       last = batch.get_last_position().sequence_number;
       if (batch.get_header().kind == BatchKind::view) {
@@ -50,7 +50,7 @@ void FaultInjector::start() {
   });
 }
 
-void FaultInjector::make_faults_permanent() {
+void FaultInjector::freeze() {
   spdlog::info("simulator: freeze faults");
   is_frozen_ = true;
   environment_.network.set_conditions({});
@@ -81,7 +81,7 @@ void FaultInjector::schedule_next_fault() {
 }
 
 void FaultInjector::schedule_unless_frozen(Duration delay, Task task) {
-  environment_.scheduler.schedule_task(delay, [this, task = std::move(task)]() mutable {
+  environment_.scheduler.schedule(delay, [this, task = std::move(task)]() mutable {
     if (!is_frozen_) {
       workload_.record_connectivity();
       task();
@@ -171,7 +171,7 @@ void FaultInjector::inject_fault(SimulatedNode& node) {
 }
 
 void FaultInjector::crash_node(SimulatedNode& node, bool loses_power) {
-  node.crash_process(loses_power);
+  node.crash(loses_power);
   operator_.set_restart_time(node.get_index(),
                              environment_.scheduler.get_time() + draw_fault_duration());
 }
@@ -183,9 +183,9 @@ void FaultInjector::restart_gracefully(SimulatedNode& node) {
   spdlog::info("simulator: leave node=n{}", node.get_index());
   node.get_replica().leave_group(
       [this, &node, generation = node.get_generation()](const absl::Status&) {
-        environment_.scheduler.schedule_task(0s, [this, &node, generation] {
+        environment_.scheduler.schedule(0s, [this, &node, generation] {
           if (generation == node.get_generation()) {
-            is_frozen_ ? node.crash_process(false) : crash_node(node, false);
+            is_frozen_ ? node.crash(false) : crash_node(node, false);
           }
         });
       });

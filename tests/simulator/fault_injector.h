@@ -8,8 +8,7 @@
 
 namespace quorate::simulation {
 
-// Starts overlapping faults at random times. Each one ends by itself, until
-// make_faults_permanent().
+// Starts overlapping faults at random times. Each one ends by itself, until freeze().
 class FaultInjector {
  public:
   FaultInjector(const Environment& environment, const NodeList& nodes,
@@ -22,7 +21,7 @@ class FaultInjector {
 
   void start();
   // Starts no more faults, and makes the current ones permanent.
-  void make_faults_permanent();
+  void freeze();
   // Ends the faults of `nodes` and of the links among them.
   void repair_nodes(NodeSet nodes);
 

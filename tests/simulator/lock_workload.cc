@@ -30,7 +30,7 @@ void LockWorkload::run_step() {
       node.get_replica().get_cluster_version() >= ClusterVersion::v2) {
     start_client(node);
   }
-  environment_.scheduler.schedule_task(draw_duration(random, 0s, 80ms), [this] { run_step(); });
+  environment_.scheduler.schedule(draw_duration(random, 0s, 80ms), [this] { run_step(); });
 }
 
 void LockWorkload::start_client(SimulatedNode& node) {

@@ -219,7 +219,7 @@ void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,
   for (std::size_t key_index = 0; key_index < max_key_count; ++key_index) {
     const Write latest = find_write(key_index, number);
     const Write expected = latest.expiry > snapshot.get_timestamp() ? latest : Write{};
-    const RowVersion version = snapshot.get_value(format_key(key_index), &value).value();
+    const RowVersion version = snapshot.get(format_key(key_index), &value).value();
     QUORATE_EXPECT(version.sequence_number == expected.sequence_number &&
                        (!version.is_present() || value == expected.value),
                    property, "n{} at entry {} holds version {} of key {}, expected {}", node_index,

@@ -58,7 +58,7 @@ class Model {
     std::size_t written_key_count = 0;
     SequenceNumber commit_sequence_number;
     bool is_reported_unwritten = false;
-    // The earliest expiry of the rows read and of the fragments.
+    // Of the rows read and of the fragments.
     WallTime earliest_expiry = no_expiry;
   };
 

@@ -20,10 +20,6 @@ inline std::string_view get_node_name(std::size_t node_index) {
   return std::string_view("n0n1n2n3n4n5n6n7n8n9").substr(2 * node_index, 2);
 }
 
-inline std::string get_site_name(std::size_t node_index) {
-  return "s" + std::to_string(node_index % 3);
-}
-
 inline std::size_t parse_node_index(std::string_view node_name) {
   return node_name.at(1) - '0';
 }
@@ -68,7 +64,7 @@ struct Configuration {
     std::vector<NodeDescriptor> descriptors;
     for (const std::size_t index : list_node_indexes(nodes)) {
       const std::string name(get_node_name(index));
-      descriptors.push_back({name, get_site_name(index), name + ":1", weights[index]});
+      descriptors.push_back({name, "s" + std::to_string(index % 3), name + ":1", weights[index]});
     }
     return descriptors;
   }

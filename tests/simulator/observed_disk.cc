@@ -106,11 +106,11 @@ class ObservedStorage final : public Storage {
         model_(model),
         node_index_(node_index) {}
 
-  absl::Status apply_commits(std::span<const CommittedMutations> commits,
-                             const StorageState& state) override {
+  absl::Status apply(std::span<const CommittedMutations> commits,
+                     const StorageState& state) override {
     model_.record_apply(node_index_, storage_.get_snapshot()->get_sequence_number(), commits,
                         state);
-    absl::Status status = storage_.apply_commits(commits, state);
+    absl::Status status = storage_.apply(commits, state);
     // Storage also flushes by itself.
     if (state.position.sequence_number.value % 16 == node_index_) {
       request_flush();
@@ -129,8 +129,8 @@ class ObservedStorage final : public Storage {
     return storage_.apply_staged_mutations(std::move(staged), state);
   }
 
-  absl::Status install_incoming_checkpoint() override {
-    absl::Status status = storage_.install_incoming_checkpoint();
+  absl::Status install_staged_checkpoint() override {
+    absl::Status status = storage_.install_staged_checkpoint();
     if (status.ok()) {
       model_.record_installed_checkpoint(node_index_, storage_);
     }
@@ -151,25 +151,22 @@ class ObservedStorage final : public Storage {
   [[nodiscard]] LogPosition get_flushed_position() const override {
     return storage_.get_flushed_position();
   }
-  absl::Status flush_commits() override { return storage_.flush_commits(); }
+  absl::Status flush() override { return storage_.flush(); }
   [[nodiscard]] StorageStatistics get_statistics() const override {
     return storage_.get_statistics();
   }
   absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override {
     return draw_transfer_error_() ? make_transfer_error() : storage_.create_checkpoint();
   }
-  absl::StatusOr<std::uint64_t> begin_incoming_checkpoint(
-      const CheckpointManifest& manifest) override {
-    return draw_transfer_error_() ? make_transfer_error()
-                                  : storage_.begin_incoming_checkpoint(manifest);
+  absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
+    return draw_transfer_error_() ? make_transfer_error() : storage_.begin_staging(manifest);
   }
-  absl::Status store_checkpoint_chunk(std::uint64_t offset, std::string_view chunk) override {
+  absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override {
     if (!draw_transfer_error_()) {
-      return storage_.store_checkpoint_chunk(offset, chunk);
+      return storage_.stage_chunk(offset, chunk);
     }
-    return draw_transfer_error_()
-               ? storage_.store_checkpoint_chunk(offset, std::string(chunk.size(), '?'))
-               : make_transfer_error();
+    return draw_transfer_error_() ? storage_.stage_chunk(offset, std::string(chunk.size(), '?'))
+                                  : make_transfer_error();
   }
   absl::Status discard_all() override { return storage_.discard_all(); }
 

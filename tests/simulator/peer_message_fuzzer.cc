@@ -32,10 +32,9 @@ void certify_submissions(const SubmissionBatch& batch) {
   SequenceNumber sequence_number;
   for (const Submission& submission : batch.submissions) {
     const std::string_view mutations = submission.body.get_view();
-    if (index.certify_write_set(submission.read_set.get_view(), mutations, {}).kind ==
-        VerdictKind::commit) {
+    if (index.certify(submission.read_set.get_view(), mutations, {}).kind == VerdictKind::commit) {
       sequence_number = sequence_number + 1;
-      index.record_mutations(mutations, sequence_number);
+      index.record(mutations, sequence_number);
     }
   }
 }

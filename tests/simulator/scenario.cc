@@ -56,7 +56,6 @@ ReplicaOptions draw_replica_options(Random& random) {
   options.transfer_chunk_size = draw_one_of<std::size_t>(random, {700, 3000, 1 << 20});
   options.transfer_bytes_per_second = draw_one_of<std::uint64_t>(random, {100'000, 1 << 27});
   options.transfer_timeout = draw_one_of<Duration>(random, {600ms, 2s});
-  options.min_parallel_fetch_byte_count = draw_one_of<std::uint64_t>(random, {0, 1 << 28});
   options.pin_timeout = draw_one_of<Duration>(random, {1500ms, 30s});
   return options;
 }
@@ -103,11 +102,6 @@ const std::vector<Scenario>& list_scenarios() {
        .fault_kinds = {crash, crash, total_power_loss, graceful_restart, partition, partition,
                        wiped_disk, pause, hung_disk, wrong_clock},
        .forces_staging_and_expiry = true},
-      {.name = "datagrams",
-       .fault_kinds = {cut_links, cut_links, cut_links, flapping, one_way_partition, crash, pause,
-                       degraded_network},
-       .min_node_count = 5,
-       .uses_datagrams = true},
   };
   return scenarios;
 }
@@ -116,7 +110,6 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
   Parameters parameters{
       .configuration = draw_configuration(scenario, random),
       .is_seeded = !scenario.loses_any_disk && random.draw_percent(3),
-      .uses_datagrams = scenario.uses_datagrams,
       .replica_options = draw_replica_options(random),
       .log_options = {draw_one_of<std::uint64_t>(random, {1200, 3000, 20000})},
       .fault_kinds = scenario.fault_kinds.empty() ? draw_fault_kinds(random) : scenario.fault_kinds,
@@ -136,16 +129,6 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
   if (scenario.forces_staging_and_expiry || random.draw_percent(20)) {
     parameters.staged_percent = draw_one_of<std::uint64_t>(random, {10, 50});
     parameters.expiring_percent = draw_one_of<std::uint64_t>(random, {20, 80});
-  }
-  if (scenario.uses_datagrams) {
-    // Batches are large enough to be compressed.
-    parameters.max_padding_size = 6000;
-  }
-  if (scenario.forces_staging_and_expiry || random.draw_percent(20)) {
-    parameters.distributed_percent = draw_one_of<std::uint64_t>(random, {20, 100});
-    parameters.replica_options.min_payload_size = 1;
-    parameters.replica_options.payload_cache_byte_count =
-        draw_one_of<std::size_t>(random, {600, 1 << 20});
   }
   if (scenario.forces_snapshots ||
       random.draw_percent(scenario.forces_staging_and_expiry ? 40 : 10)) {

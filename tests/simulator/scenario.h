@@ -33,7 +33,7 @@ enum class FaultKind : std::uint8_t {
   configuration_change,
 };
 
-// A family of executions; the seed selects one. docs/simulator.md describes each scenario.
+// A family of executions; the seed selects one. docs/testing.md describes each scenario.
 struct Scenario {
   std::string_view name;
   // Empty: a subset that depends on the seed. Repeating a kind makes it more frequent.
@@ -46,8 +46,6 @@ struct Scenario {
   bool forces_snapshots = false;
   // Many transactions are staged, and many rows expire. In other scenarios, the seed decides.
   bool forces_staging_and_expiry = false;
-  // The simulated network carries the transport's packets instead of whole messages.
-  bool uses_datagrams = false;
 };
 
 const std::vector<Scenario>& list_scenarios();
@@ -57,7 +55,6 @@ struct Parameters {
   Configuration configuration;
   // As after a restore: one node has the data, and the cluster starts without `init`.
   bool is_seeded = false;
-  bool uses_datagrams = false;
   ReplicaOptions replica_options;
   LogOptions log_options;
   std::vector<FaultKind> fault_kinds;
@@ -76,8 +73,6 @@ struct Parameters {
   // Of the write-sets, and of the transactions.
   std::uint64_t staged_percent = 0;
   std::uint64_t expiring_percent = 0;
-  // Of the write-sets, whose mutations then reach the nodes before their submission.
-  std::uint64_t distributed_percent = 0;
   // Checkpoint operations that fail, or corrupt a chunk, while faults are injected.
   std::uint64_t transfer_error_percent = 0;
 };

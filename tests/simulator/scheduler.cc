@@ -4,7 +4,7 @@
 
 namespace quorate::simulation {
 
-void Scheduler::schedule_task(Duration delay, Task task) {
+void Scheduler::schedule(Duration delay, Task task) {
   std::size_t task_index = tasks_.size();
   if (free_task_indexes_.empty()) {
     tasks_.push_back(std::move(task));
@@ -43,12 +43,12 @@ void SimulatedExecutor::post(Task task) {
 }
 
 void SimulatedExecutor::post_after(Duration delay, Task task) {
-  scheduler_.schedule_task(delay, [self = shared_from_this(), task = std::move(task)]() mutable {
-    self->dispatch_task(std::move(task));
+  scheduler_.schedule(delay, [self = shared_from_this(), task = std::move(task)]() mutable {
+    self->dispatch(std::move(task));
   });
 }
 
-void SimulatedExecutor::dispatch_task(Task task) {
+void SimulatedExecutor::dispatch(Task task) {
   if (is_stopped_ || is_blocked_ || !tasks_.empty()) {
     post(std::move(task));
     return;
@@ -70,8 +70,8 @@ void SimulatedExecutor::stop() {
 void SimulatedExecutor::schedule_next_task() {
   if (!is_scheduled_ && !is_blocked_ && !tasks_.empty()) {
     is_scheduled_ = true;
-    scheduler_.schedule_task(latency_.draw_latency(scheduler_.get_random()),
-                             [self = shared_from_this()] { self->run_next_task(); });
+    scheduler_.schedule(latency_.draw_latency(scheduler_.get_random()),
+                        [self = shared_from_this()] { self->run_next_task(); });
   }
 }
 

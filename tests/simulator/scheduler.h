@@ -25,7 +25,7 @@ class Scheduler {
 
   [[nodiscard]] Duration get_time() const { return time_; }
   Random& get_random() { return random_; }
-  void schedule_task(Duration delay, Task task);
+  void schedule(Duration delay, Task task);
   // Runs every event that is due within `duration`.
   void run_for(Duration duration);
 
@@ -84,7 +84,7 @@ class SimulatedExecutor final : public Executor,
   void post(Task task) override;
   void post_after(Duration delay, Task task) override;
   // Like post(), for a caller that is the scheduler: an idle thread runs the task at once.
-  void dispatch_task(Task task);
+  void dispatch(Task task);
 
   // Tasks accumulate while the thread is blocked.
   void set_blocked(bool is_blocked);

@@ -16,10 +16,12 @@ namespace {
 constexpr Duration silence_timeout = std::chrono::milliseconds(180);
 
 bool has_base_message_version(const SharedBytes& message) {
-  const PeerMessage content = decode_message(decompress_message(message)).message;
-  return !std::holds_alternative<PayloadTransfer>(content) &&
-         !std::holds_alternative<PayloadReceipt>(content) &&
-         !std::holds_alternative<DeduplicatedMessage>(content);
+  if (Decoder(message).read_varint() != Envelope::current_format_version) {
+    return false;
+  }
+  const PeerMessage content = decode_message(message).message;
+  return !std::holds_alternative<FetchNotice>(content) &&
+         !std::holds_alternative<RelayedBatch>(content);
 }
 
 }  // namespace
@@ -29,9 +31,8 @@ SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, std::size_t node
     : network_(network),
       node_index_(node_index),
       executor_(executor),
-      message_version_(!network.carries_packets_ && network.scheduler_.get_random().draw_percent(10)
-                           ? base_message_version
-                           : latest_message_version) {
+      message_version_(network.scheduler_.get_random().draw_percent(10) ? base_message_version
+                                                                        : latest_message_version) {
   network_.endpoints_[node_index_] = this;
 }
 
@@ -39,12 +40,12 @@ SimulatedNetwork::Endpoint::~Endpoint() {
   network_.endpoints_[node_index_] = nullptr;
 }
 
-void SimulatedNetwork::Endpoint::send_message(std::span<const NodeId> destinations, Channel channel,
-                                              SharedBytes message) {
+void SimulatedNetwork::Endpoint::send(std::span<const NodeId> destinations, Channel channel,
+                                      SharedBytes message) {
   QUORATE_ASSERT(channel != Channel::control || message.size() <= max_control_message_byte_count,
                  "control message size={}", message.size());
   network_.scheduler_.add_to_fingerprint(XXH3_64bits(message.get_view().data(), message.size()));
-  if (network_.observer_ && !network_.carries_packets_) {
+  if (network_.observer_) {
     network_.observer_(message);
   }
   const auto& ids = network_.node_ids_;
@@ -52,7 +53,7 @@ void SimulatedNetwork::Endpoint::send_message(std::span<const NodeId> destinatio
     const auto receiver =
         static_cast<std::size_t>(std::ranges::find(ids, destination) - ids.begin());
     if (receiver < max_node_count && receiver != node_index_ && peers_[receiver]) {
-      network_.transmit_message(node_index_, receiver, channel, message);
+      network_.transmit(node_index_, receiver, channel, message);
     }
   }
 }
@@ -76,9 +77,8 @@ void SimulatedNetwork::Endpoint::set_peers(std::vector<PeerAddress> peers) {
   }
 }
 
-SimulatedNetwork::SimulatedNetwork(Scheduler& scheduler, Duration max_link_delay,
-                                   bool carries_packets)
-    : scheduler_(scheduler), carries_packets_(carries_packets) {
+SimulatedNetwork::SimulatedNetwork(Scheduler& scheduler, Duration max_link_delay)
+    : scheduler_(scheduler) {
   for (std::size_t first = 0; first < max_node_count; ++first) {
     node_ids_[first] = make_node_id(get_node_name(first));
     for (std::size_t second = 0; second < first; ++second) {
@@ -96,8 +96,8 @@ void SimulatedNetwork::set_links_cut(NodeSet senders, NodeSet receivers, bool is
   }
 }
 
-void SimulatedNetwork::transmit_message(std::size_t sender, std::size_t receiver, Channel channel,
-                                        const SharedBytes& message) {
+void SimulatedNetwork::transmit(std::size_t sender, std::size_t receiver, Channel channel,
+                                const SharedBytes& message) {
   Link& link = links_[sender][receiver];
   Random& random = scheduler_.get_random();
   if (link.is_cut || random.draw_percent(conditions_.loss_percent)) {
@@ -113,16 +113,15 @@ void SimulatedNetwork::transmit_message(std::size_t sender, std::size_t receiver
       last_arrival_time = std::max(last_arrival_time, scheduler_.get_time() + delay);
       delay = last_arrival_time - scheduler_.get_time();
     }
-    scheduler_.schedule_task(
-        delay, [this, sender, receiver, version = endpoints_[sender]->message_version_,
-                message = message]() mutable {
-          deliver_message(sender, receiver, version, std::move(message));
-        });
+    scheduler_.schedule(
+        delay,
+        [this, sender, receiver, version = endpoints_[sender]->message_version_,
+         message = message]() mutable { deliver(sender, receiver, version, std::move(message)); });
   }
 }
 
-void SimulatedNetwork::deliver_message(std::size_t sender, std::size_t receiver,
-                                       std::uint32_t sender_message_version, SharedBytes message) {
+void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
+                               std::uint32_t sender_message_version, SharedBytes message) {
   Endpoint* endpoint = endpoints_[receiver];
   if (endpoint == nullptr || !endpoint->peers_[sender] || !endpoint->receiver_) {
     return;
@@ -132,11 +131,9 @@ void SimulatedNetwork::deliver_message(std::size_t sender, std::size_t receiver,
   if (endpoint->message_version_ == base_message_version && !has_base_message_version(message)) {
     return;
   }
-  endpoint->executor_.dispatch_task(
+  endpoint->executor_.dispatch(
       [endpoint, sender_id = node_ids_[sender], message = std::move(message)]() mutable {
-        endpoint->receiver_(sender_id, endpoint->network_.carries_packets_
-                                           ? std::move(message)
-                                           : decompress_message(std::move(message)));
+        endpoint->receiver_(sender_id, decompress_message(std::move(message)));
       });
 }
 

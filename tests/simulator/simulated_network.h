@@ -14,7 +14,7 @@ struct NetworkConditions {
   Duration max_jitter{0};
   std::uint64_t loss_percent = 0;
   std::uint64_t duplication_percent = 0;
-  // Messages that are delayed by up to max_extra_delay, and reordered even on an ordered channel.
+  // Messages that are delayed by up to max_extra_delay, and overtaken even on an ordered channel.
   std::uint64_t reordering_percent = 0;
   Duration max_extra_delay{0};
 };
@@ -29,8 +29,7 @@ class SimulatedNetwork {
     Endpoint(SimulatedNetwork& network, std::size_t node_index, SimulatedExecutor& executor);
     ~Endpoint() override;
 
-    void send_message(std::span<const NodeId> destinations, Channel channel,
-                      SharedBytes message) override;
+    void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) override;
     void set_peers(std::vector<PeerAddress> peers) override;
     void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
     [[nodiscard]] bool is_peer_silent(NodeId peer) const override;
@@ -43,7 +42,7 @@ class SimulatedNetwork {
     std::size_t node_index_;
     SimulatedExecutor& executor_;
     std::uint32_t message_version_;
-    // The version of the process whose message arrived last, so it can be outdated.
+    // Of the process whose message arrived last, so it can be outdated.
     std::map<NodeId, std::uint32_t> peer_message_versions_;
     std::map<NodeId, Duration> arrival_times_;
     NodeSet peers_;
@@ -52,8 +51,7 @@ class SimulatedNetwork {
 
   using MessageObserver = absl::AnyInvocable<void(const SharedBytes&)>;
 
-  // With `carries_packets`, its messages are opaque, and no process acts like an earlier release.
-  SimulatedNetwork(Scheduler& scheduler, Duration max_link_delay, bool carries_packets);
+  SimulatedNetwork(Scheduler& scheduler, Duration max_link_delay);
 
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Affects only the direction from `senders` to `receivers`.
@@ -70,13 +68,12 @@ class SimulatedNetwork {
     std::array<Duration, 3> last_arrival_times{};
   };
 
-  void transmit_message(std::size_t sender, std::size_t receiver, Channel channel,
-                        const SharedBytes& message);
-  void deliver_message(std::size_t sender, std::size_t receiver,
-                       std::uint32_t sender_message_version, SharedBytes message);
+  void transmit(std::size_t sender, std::size_t receiver, Channel channel,
+                const SharedBytes& message);
+  void deliver(std::size_t sender, std::size_t receiver, std::uint32_t sender_message_version,
+               SharedBytes message);
 
   Scheduler& scheduler_;
-  bool carries_packets_;
   NetworkConditions conditions_;
   std::array<NodeId, max_node_count> node_ids_;
   std::array<Endpoint*, max_node_count> endpoints_{};

@@ -1,6 +1,5 @@
 #include "simulated_node.h"
 
-#include "datagram_endpoint.h"
 #include "observed_disk.h"
 #include "replication/lock_wiring.h"
 #include "transactions.h"
@@ -56,7 +55,6 @@ struct SimulatedNode::Process {
         apply_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         background_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         maintenance_thread(make_thread(node, node.environment_.parameters.disk_latency)),
-        compression_thread(make_thread(node, node.environment_.parameters.thread_latency)),
         flush_thread(make_thread(node, {200ms})),
         endpoint(node.environment_.network, node.index_, *protocol_thread),
         file_system(
@@ -70,9 +68,8 @@ struct SimulatedNode::Process {
             node.environment_.model, node.index_)) {}
 
   ~Process() {
-    for (const auto& thread :
-         {protocol_thread, rerun_thread, log_thread, apply_thread, background_thread,
-          maintenance_thread, compression_thread, flush_thread}) {
+    for (const auto& thread : {protocol_thread, rerun_thread, log_thread, apply_thread,
+                               background_thread, maintenance_thread, flush_thread}) {
       thread->stop();
     }
   }
@@ -92,10 +89,8 @@ struct SimulatedNode::Process {
   std::shared_ptr<SimulatedExecutor> apply_thread;
   std::shared_ptr<SimulatedExecutor> background_thread;
   std::shared_ptr<SimulatedExecutor> maintenance_thread;
-  std::shared_ptr<SimulatedExecutor> compression_thread;
   std::shared_ptr<SimulatedExecutor> flush_thread;
   SimulatedNetwork::Endpoint endpoint;
-  std::unique_ptr<Network> datagram_endpoint;
   std::unique_ptr<FileSystem> file_system;
   std::unique_ptr<Storage> storage;
   std::unique_ptr<Log> log;
@@ -129,7 +124,7 @@ void SimulatedNode::start(const Configuration& configuration) {
   update_blocked_threads();
   if (const absl::Status status = open_replica(); !status.ok()) {
     handle_fatal_error(status);
-    crash_process(environment_.scheduler.get_random().draw_percent(50));
+    crash(environment_.scheduler.get_random().draw_percent(50));
   }
 }
 
@@ -144,18 +139,11 @@ absl::Status SimulatedNode::open_replica() {
   options.node_name = get_node_name(index_);
   options.nodes = process.configuration_file.make_descriptors();
   options.random_seed = environment_.scheduler.get_random().draw_bits();
-  if (environment_.parameters.uses_datagrams) {
-    process.datagram_endpoint = make_datagram_endpoint(
-        process.endpoint, *process.protocol_thread, process.clock,
-        {make_node_id(options.node_name), options.node_name, get_site_name(index_)},
-        BootId{options.random_seed});
-  }
-  Network& network = process.datagram_endpoint ? *process.datagram_endpoint : process.endpoint;
   auto replica = Replica::open(
       options,
-      {process.clock, network, *process.log, *process.storage, *process.protocol_thread,
+      {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
        *process.log_thread, *process.apply_thread, *process.background_thread,
-       *process.maintenance_thread, *process.compression_thread},
+       *process.maintenance_thread},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
        .handle_state_change = [this](NodeState state) { handle_state_change(state); },
        .handle_marker =
@@ -163,9 +151,7 @@ absl::Status SimulatedNode::open_replica() {
              if (!process_->lock_client->handle_marker(payload)) {
                environment_.model.record_marker(index_, payload, *snapshot);
              }
-           },
-       .list_inheritable_locks =
-           [this] { return process_->lock_client->list_inheritable_locks(); }});
+           }});
   if (!replica.ok()) {
     return replica.status();
   }
@@ -184,12 +170,12 @@ void SimulatedNode::handle_fatal_error(const absl::Status& status) {
       disk_.log_directory->has_failed() || process_->has_seen_full_disk || is_disk_damaged_,
       "progress", "n{} stops without a disk fault: {}", index_, status.ToString());
   Scheduler& scheduler = environment_.scheduler;
-  scheduler.schedule_task(draw_duration(scheduler.get_random(), 0ms, 20ms),
-                          [this, generation = generation_] {
-                            if (generation == generation_) {
-                              crash_process(environment_.scheduler.get_random().draw_percent(70));
-                            }
-                          });
+  scheduler.schedule(draw_duration(scheduler.get_random(), 0ms, 20ms),
+                     [this, generation = generation_] {
+                       if (generation == generation_) {
+                         crash(environment_.scheduler.get_random().draw_percent(70));
+                       }
+                     });
 }
 
 void SimulatedNode::handle_state_change(NodeState state) {
@@ -209,12 +195,12 @@ LockClient& SimulatedNode::get_lock_client() const {
   return *process_->lock_client;
 }
 
-void SimulatedNode::crash_process(bool loses_power) {
+void SimulatedNode::crash(bool loses_power) {
   spdlog::info("simulator: crash node=n{} loses_power={}", index_, loses_power);
   ++generation_;
   process_.reset();
   is_paused_ = false;
-  disk_.table_files->simulate_crash(*disk_.storage, loses_power);
+  disk_.table_files->crash(*disk_.storage, loses_power);
   disk_.log_directory->clear_failure();
   if (loses_power) {
     disk_.log_directory->lose_power();
@@ -258,7 +244,7 @@ void SimulatedNode::fail_disk_after(std::uint64_t operation_count) {
 
 void SimulatedNode::clear_faults() {
   if (disk_.log_directory->has_failed()) {
-    crash_process(true);
+    crash(true);
   }
   disk_.log_directory->clear_failure();
   transfer_error_percent_ = 0;
@@ -272,7 +258,6 @@ void SimulatedNode::update_blocked_threads() {
     return;
   }
   process_->protocol_thread->set_blocked(is_paused_);
-  process_->compression_thread->set_blocked(is_paused_);
   std::uint64_t thread_bit = 1;
   for (const auto& thread :
        {process_->log_thread, process_->apply_thread, process_->background_thread,

@@ -40,7 +40,7 @@ class SimulatedNode {
   // `configuration` is the configuration file. The process may exit at once if a disk fault is set.
   void start(const Configuration& configuration);
   // Ends the process. Without a power loss, the page cache survives.
-  void crash_process(bool loses_power);
+  void crash(bool loses_power);
   void set_paused(bool is_paused);
   // Blocks every thread that uses the disk, or a random one of them.
   void set_disk_hung(bool is_hung);

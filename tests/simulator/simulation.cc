@@ -46,7 +46,7 @@ class Simulation {
       : scenario_(scenario),
         scheduler_(seed),
         parameters_(draw_parameters(scenario, scheduler_.get_random())),
-        network_(scheduler_, parameters_.max_link_delay, parameters_.uses_datagrams),
+        network_(scheduler_, parameters_.max_link_delay),
         model_(scheduler_),
         environment_{scheduler_, parameters_, network_, model_},
         operator_(environment_, nodes_),
@@ -81,7 +81,7 @@ class Simulation {
     }
     fault_injector_.start();
     scheduler_.run_for(parameters_.fault_phase_duration);
-    fault_injector_.make_faults_permanent();
+    fault_injector_.freeze();
     // Long enough for the deadline of P3.
     if (scheduler_.get_random().draw_percent(10)) {
       scheduler_.run_for(6s);

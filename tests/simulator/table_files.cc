@@ -1,7 +1,5 @@
 #include "table_files.h"
 
-#include <future>
-
 #include "storage/overlay_iterator.h"
 #include "storage/tables/table_store.h"
 #include "violation.h"
@@ -17,14 +15,14 @@ class ChangeIterator final : public RowIterator {
   ChangeIterator(const Snapshot& base, const Snapshot& target)
       : base_(base),
         target_(target),
-        keys_(make_overlay_iterator(target.scan_range({}, ScanDirection::forward),
-                                    base.scan_range({}, ScanDirection::forward),
-                                    ScanDirection::forward, std::nullopt)) {}
+        keys_(make_overlay_iterator(target.scan({}, ScanDirection::forward),
+                                    base.scan({}, ScanDirection::forward), ScanDirection::forward,
+                                    std::nullopt)) {}
 
   const StoredRow* read_next() override {
     for (std::string base_value; const StoredRow* row = keys_->read_next();) {
-      const RowVersion version = target_.get_value(row->key, &value_).value();
-      if (base_.get_value(row->key, &base_value).value() != version ||
+      const RowVersion version = target_.get(row->key, &value_).value();
+      if (base_.get(row->key, &base_value).value() != version ||
           (version.is_present() && base_value != value_)) {
         row_ = {row->key, value_, version};
         return &row_;
@@ -52,7 +50,7 @@ absl::Status flush_changes(TableStore& store, const Storage& source) {
   const auto base = store.take_snapshot({});
   const auto target = source.get_snapshot();
   ChangeIterator changes(*base, *target);
-  return store.ingest_rows(changes, {}, source.get_applied_state());
+  return store.ingest(changes, {}, source.get_applied_state());
 }
 
 }  // namespace
@@ -61,13 +59,7 @@ TableFiles::TableFiles(std::uint64_t seed) : random_(seed), directory_(random_.d
   tables::throw_if_error(TableStore::create(directory_));
 }
 
-void TableFiles::simulate_crash(MemoryStorage& storage, bool loses_power) {
-  // Merges depend on a sample of the reads, which a thread-local generator draws. On a new thread,
-  // earlier seeds cannot influence it.
-  std::async(std::launch::async, [&] { crash_and_recover(storage, loses_power); }).get();
-}
-
-void TableFiles::crash_and_recover(MemoryStorage& storage, bool loses_power) {
+void TableFiles::crash(MemoryStorage& storage, bool loses_power) {
   std::unique_ptr<TableStore> store = open_store(directory_);
   tables::throw_if_error(flush_changes(*store, *storage.copy_flushed_state()));
   // A flush takes eight operations. Most crashes must lose it, so that the log is replayed.
@@ -84,7 +76,7 @@ void TableFiles::crash_and_recover(MemoryStorage& storage, bool loses_power) {
 
   store = open_store(directory_);
   if (is_flushed || store->get_state() == storage.get_applied_state()) {
-    tables::throw_if_error(storage.flush_commits());
+    tables::throw_if_error(storage.flush());
   }
   storage.drop_unflushed_state();
   const auto recovered = store->take_snapshot({});

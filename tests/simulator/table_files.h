@@ -13,11 +13,9 @@ class TableFiles {
 
   // Interrupts a flush of the applied state, or the merges after it, at a random operation. Checks
   // that a restart finds the flushed or the applied state, and returns `storage` to that one.
-  void simulate_crash(MemoryStorage& storage, bool loses_power);
+  void crash(MemoryStorage& storage, bool loses_power);
 
  private:
-  void crash_and_recover(MemoryStorage& storage, bool loses_power);
-
   Random random_;
   SimulatedFileSystem directory_;
 };

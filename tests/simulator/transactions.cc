@@ -1,7 +1,7 @@
 #include "transactions.h"
 
 #include "model.h"
-#include "transaction/replay/pending_replay.h"
+#include "transaction/commit/replay_request.h"
 
 namespace quorate::simulation {
 namespace {
@@ -15,7 +15,7 @@ struct ObservedRow {
 ObservedRow read_row(const std::string& key, const Snapshot& snapshot, const OrderedTail* tail,
                      WallTime timestamp) {
   std::string value;
-  WallTime expiry = snapshot.get_value(key, &value).value().expiry;
+  WallTime expiry = snapshot.get(key, &value).value().expiry;
   if (tail != nullptr) {
     for (const OrderedCommit& commit : tail->commits) {
       for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
@@ -36,27 +36,14 @@ struct RequestRun {
   Executor& executor;
   std::shared_ptr<OrderingService> service;
   ForwardedRequest request;
-  // Null before the first execution.
-  std::unique_ptr<PendingReplay> replay;
-  int remaining_attempt_count = 5;
+  int remaining_attempt_count = 3;
 };
 
 void schedule_run(RequestRun run);
 
-// A request that depends on no snapshot would commit again if it were accepted twice.
-SharedBytes remove_unused_snapshot(const SharedBytes& payload, const OrderedTail& tail) {
-  auto request = ReplayRequest::from_bytes(payload.get_view());
-  const auto plan = decode<ReplayPlan>(request.commands);
-  if (plan.commands.size() == plan.transaction.commands.size() &&
-      request.conditional_groups.empty()) {
-    request.retained.read_set = begin_read_set({tail.last_sequence_number});
-  }
-  return SharedBytes(encode(request).append(request.lock_claim));
-}
-
 void execute_request(RequestRun run) {
   if (run.remaining_attempt_count-- == 0) {
-    run.service->decline_submission(run.request.id);
+    run.service->decline(run.request.id);
     return;
   }
   const auto snapshot = run.storage.get_snapshot();
@@ -65,21 +52,20 @@ void execute_request(RequestRun run) {
     schedule_run(std::move(run));
     return;
   }
-  if (!run.replay) {
-    run.replay = std::make_unique<PendingReplay>(
-        ForwardedRequest{run.request.id, remove_unused_snapshot(run.request.payload, *tail)});
+  auto request = ReplayRequest::from_bytes(run.request.payload.get_view());
+  const auto plan = decode<ReplayPlan>(request.commands);
+  // A request that depends on no snapshot would commit again if it were accepted twice.
+  if (plan.commands.size() == plan.transaction.commands.size()) {
+    request.retained.read_set = begin_read_set({tail->last_sequence_number});
   }
-  const auto plan = decode<ReplayPlan>(run.replay->get_request().commands);
   Workspace workspace(snapshot);
-  for (std::uint32_t index = 0; index < plan.commands.size(); ++index) {
-    if (!std::ranges::binary_search(run.replay->get_retained_indexes(), index)) {
-      execute_command(plan.transaction, plan.commands[index], workspace, &*tail);
-    }
+  for (const CommandId command : plan.commands) {
+    execute_command(plan.transaction, command, workspace, &*tail);
   }
   Executor& executor = run.executor;
-  executor.post([run = std::move(run),
+  executor.post([run = std::move(run), request,
                  write_set = workspace.make_write_set(tail->last_sequence_number)]() mutable {
-    if (!run.replay->try_finish_replay(*run.service, write_set, write_set.mutations)) {
+    if (!try_finish_replay(*run.service, run.request.id, request, write_set, write_set.mutations)) {
       schedule_run(std::move(run));
     }
   });
@@ -100,9 +86,8 @@ void execute_command(const TransactionPlan& plan, CommandId command, Workspace& 
                  .padding = std::string(plan.padding_size, 'p')};
   const auto read_key = [&](std::size_t key_index) {
     const std::string key = format_key(key_index);
-    workspace.reads.add_read({.key = key});
-    if (const BufferedWrite* write =
-            workspace.writes.find_write(key, workspace.writes.get_position())) {
+    workspace.reads.add({.key = key});
+    if (const BufferedWrite* write = workspace.writes.find(key, workspace.writes.get_position())) {
       auto own_value = decode<RowValue>(write->mutation.value);
       value.observed_writers.merge(own_value.observed_writers);
       value.has_missed_own_write |= own_value.has_missed_own_write;
@@ -122,7 +107,7 @@ void execute_command(const TransactionPlan& plan, CommandId command, Workspace& 
   }
   for (const std::size_t key_index : keys.written_keys) {
     const std::string key = format_key(key_index);
-    workspace.writes.add_mutation(
+    workspace.writes.add(
         {MutationKind::put, key, encode(value),
          plan.lifetime == Duration::zero() ? no_expiry : timestamp + plan.lifetime});
     workspace.trace.record_access(CommandTrace::AccessKind::write, {.key = key});

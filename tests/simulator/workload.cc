@@ -49,7 +49,7 @@ void Workload::submit_requests() {
                                         "P4");
     }
   }
-  environment_.scheduler.schedule_task(
+  environment_.scheduler.schedule(
       draw_duration(random, 0s, 2 * environment_.parameters.mean_request_interval),
       [this] { submit_requests(); });
 }
@@ -105,7 +105,7 @@ void Workload::start_transaction(SimulatedNode& node, Duration think_time,
     return is_stopped_ || (is_staged && !has_load_) ? nullptr
                                                     : track_request(node, std::move(callback));
   };
-  environment_.scheduler.schedule_task(
+  environment_.scheduler.schedule(
       think_time, [=, this, &node, generation = node.get_generation(), id = plan.transaction_id,
                    client = std::make_shared<CommitClient>(environment_, node, plan)] {
         if (generation == node.get_generation() && !is_stopped_) {
@@ -213,13 +213,13 @@ void Workload::check_refusal_deadline() {
                      request_id);
     }
   }
-  environment_.scheduler.schedule_task(100ms, [this] { check_refusal_deadline(); });
+  environment_.scheduler.schedule(100ms, [this] { check_refusal_deadline(); });
 }
 
 // Paused nodes are included, because a client's thread can resume before the protocol thread.
 void Workload::check_read_staleness() {
   constexpr Duration max_staleness = 3s;
-  environment_.scheduler.schedule_task(
+  environment_.scheduler.schedule(
       max_staleness, [this, acknowledged = environment_.model.get_acknowledged_sequence_number()] {
         for (const auto& node : nodes_) {
           QUORATE_EXPECT(
@@ -229,7 +229,7 @@ void Workload::check_read_staleness() {
               node->get_index(), acknowledged);
         }
       });
-  environment_.scheduler.schedule_task(100ms, [this] { check_read_staleness(); });
+  environment_.scheduler.schedule(100ms, [this] { check_read_staleness(); });
 }
 
 }  // namespace quorate::simulation

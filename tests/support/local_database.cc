@@ -52,7 +52,7 @@ class LocalSequencer final : public OrderingService {
   void reject_request(SubmissionId id, const Verdict& verdict) override {
     take_callback(id)({to_outcome_kind(verdict.kind), advance_clock({}), verdict});
   }
-  void decline_submission(SubmissionId id) override {
+  void decline(SubmissionId id) override {
     take_callback(id)({OutcomeKind::declined, advance_clock({})});
   }
 
@@ -62,7 +62,7 @@ class LocalSequencer final : public OrderingService {
     const std::string_view mutations = write_set.mutations;
     Verdict verdict = retained_read_set.empty()
                           ? Verdict{}
-                          : index_.certify_write_set(retained_read_set, {}, state_.timestamp);
+                          : index_.certify(retained_read_set, {}, state_.timestamp);
     if (verdict.kind == VerdictKind::commit) {
       verdict = locks_.decide_commit(
           index_, write_set.read_set, write_set.is_staged ? "" : mutations,
@@ -126,8 +126,8 @@ class LocalSequencer final : public OrderingService {
   SequenceNumber append_entry(std::string_view mutations) {
     state_.position = {get_epoch(), state_.position.sequence_number + 1};
     const CommittedMutations commit{state_.position.sequence_number, mutations, state_.timestamp};
-    index_.record_mutations(mutations, commit.sequence_number);
-    const absl::Status status = storage_.apply_commits({&commit, 1}, state_);
+    index_.record(mutations, commit.sequence_number);
+    const absl::Status status = storage_.apply({&commit, 1}, state_);
     QUORATE_ASSERT(status.ok(), "apply failed: {}", status.ToString());
     return commit.sequence_number;
   }

@@ -57,8 +57,8 @@ class MemorySnapshot final : public Snapshot {
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
     return catalog_version_;
   }
-  [[nodiscard]] absl::StatusOr<RowVersion> get_value(std::string_view key,
-                                                     std::string* value) const override {
+  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
+                                               std::string* value) const override {
     const std::scoped_lock lock(table_->mutex);
     const auto found = table_->versions_by_key.find(key);
     const Version* version =
@@ -71,8 +71,8 @@ class MemorySnapshot final : public Snapshot {
     }
     return resolve_version(key, *version);
   }
-  [[nodiscard]] std::unique_ptr<RowIterator> scan_range(KeyRange range,
-                                                        ScanDirection direction) const override {
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
+                                                  ScanDirection direction) const override {
     return std::make_unique<Iterator>(*this, range, direction);
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
@@ -218,10 +218,10 @@ void apply_mutation(VersionTable& table, const Mutation& mutation, SequenceNumbe
 
 class MemoryStorageImplementation final : public MemoryStorage {
  public:
-  explicit MemoryStorageImplementation(MemoryImage image) { reset_to_image(std::move(image)); }
+  explicit MemoryStorageImplementation(MemoryImage image) { reset(std::move(image)); }
 
-  absl::Status apply_commits(std::span<const CommittedMutations> commits,
-                             const StorageState& state) override {
+  absl::Status apply(std::span<const CommittedMutations> commits,
+                     const StorageState& state) override {
     const std::scoped_lock lock(mutex_);
     const std::shared_ptr<VersionTable> table = applied_->get_table();
     std::unique_lock table_lock(table->mutex);
@@ -256,7 +256,7 @@ class MemoryStorageImplementation final : public MemoryStorage {
     const SequenceNumber sequence_number = state.position.sequence_number;
     const absl::StatusOr<std::string> mutations =
         StagedRows(std::move(staged), get_snapshot(), sequence_number).read_all_mutations();
-    return mutations.ok() ? apply_commits({{{sequence_number, *mutations, state.timestamp}}}, state)
+    return mutations.ok() ? apply({{{sequence_number, *mutations, state.timestamp}}}, state)
                           : mutations.status();
   }
 
@@ -276,7 +276,7 @@ class MemoryStorageImplementation final : public MemoryStorage {
     const std::scoped_lock lock(mutex_);
     requested_flush_ = applied_;
   }
-  absl::Status flush_commits() override {
+  absl::Status flush() override {
     request_flush();
     complete_requested_flush();
     return absl::OkStatus();
@@ -284,38 +284,37 @@ class MemoryStorageImplementation final : public MemoryStorage {
   [[nodiscard]] StorageStatistics get_statistics() const override { return {}; }
 
   absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override {
-    flush_commits().IgnoreError();
+    flush().IgnoreError();
     const std::scoped_lock lock(mutex_);
     return std::make_shared<MemoryCheckpoint>(*flushed_);
   }
-  absl::StatusOr<std::uint64_t> begin_incoming_checkpoint(
-      const CheckpointManifest& manifest) override {
-    if (manifest != incoming_manifest_) {
-      incoming_manifest_ = manifest;
-      incoming_bytes_.clear();
+  absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
+    if (manifest != staged_manifest_) {
+      staged_manifest_ = manifest;
+      staged_bytes_.clear();
     }
-    return incoming_bytes_.size();
+    return staged_bytes_.size();
   }
-  absl::Status store_checkpoint_chunk(std::uint64_t offset, std::string_view chunk) override {
-    if (offset != incoming_bytes_.size() ||
-        offset + chunk.size() > incoming_manifest_.get_total_size()) {
+  absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override {
+    if (offset != staged_bytes_.size() ||
+        offset + chunk.size() > staged_manifest_.get_total_size()) {
       return absl::InvalidArgumentError(
           fmt::format("chunk with offset={} size={} does not continue staged_size={} of {}", offset,
-                      chunk.size(), incoming_bytes_.size(), incoming_manifest_.get_total_size()));
+                      chunk.size(), staged_bytes_.size(), staged_manifest_.get_total_size()));
     }
-    incoming_bytes_.append(chunk);
+    staged_bytes_.append(chunk);
     return absl::OkStatus();
   }
-  absl::Status install_incoming_checkpoint() override {
-    const std::string bytes = std::exchange(incoming_bytes_, {});
-    if (compute_checkpoint_id(bytes) != std::exchange(incoming_manifest_, {}).checkpoint_id) {
+  absl::Status install_staged_checkpoint() override {
+    const std::string bytes = std::exchange(staged_bytes_, {});
+    if (compute_checkpoint_id(bytes) != std::exchange(staged_manifest_, {}).checkpoint_id) {
       return absl::DataLossError("staged checkpoint does not match its manifest");
     }
-    reset_to_image(decode<MemoryImage>(bytes));
+    reset(decode<MemoryImage>(bytes));
     return absl::OkStatus();
   }
   absl::Status discard_all() override {
-    reset_to_image({});
+    reset({});
     return absl::OkStatus();
   }
 
@@ -327,7 +326,7 @@ class MemoryStorageImplementation final : public MemoryStorage {
     flushed_ = std::exchange(requested_flush_, nullptr);
     return true;
   }
-  void drop_unflushed_state() override { reset_to_image(make_flushed_image()); }
+  void drop_unflushed_state() override { reset(make_flushed_image()); }
   [[nodiscard]] std::unique_ptr<MemoryStorage> copy_flushed_state() const override {
     return std::make_unique<MemoryStorageImplementation>(make_flushed_image());
   }
@@ -337,7 +336,7 @@ class MemoryStorageImplementation final : public MemoryStorage {
     const std::scoped_lock lock(mutex_);
     return flushed_->make_image();
   }
-  void reset_to_image(MemoryImage image) {
+  void reset(MemoryImage image) {
     const std::scoped_lock lock(mutex_);
     applied_ = flushed_ = load_image(std::move(image));
     requested_flush_.reset();
@@ -347,8 +346,8 @@ class MemoryStorageImplementation final : public MemoryStorage {
   std::shared_ptr<const MemorySnapshot> applied_;
   std::shared_ptr<const MemorySnapshot> flushed_;
   std::shared_ptr<const MemorySnapshot> requested_flush_;
-  CheckpointManifest incoming_manifest_;
-  std::string incoming_bytes_;
+  CheckpointManifest staged_manifest_;
+  std::string staged_bytes_;
 };
 
 }  // namespace

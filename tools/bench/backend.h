@@ -87,8 +87,6 @@ class AsyncConnection {
  public:
   virtual ~AsyncConnection() = default;
   [[nodiscard]] virtual int get_socket() const = 0;
-  // Starts to load the memory that the next call will use.
-  virtual void prefetch_state() const {}
   // Returns false if the connection is lost.
   [[nodiscard]] virtual bool send_request(const Request& request) = 0;
   // Call when the socket is readable. Returns the reply once it is complete. Without an

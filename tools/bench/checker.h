@@ -10,7 +10,7 @@ namespace quorate::bench {
 
 struct NodeCheck {
   std::uint64_t row_count = 0;
-  // Covers every column of every row, in any order, except the rows that expire.
+  // Of every column of every row, in any order. Rows that expire by themselves are left out.
   std::uint64_t checksum = 0;
   // Events of this run that retention should have removed.
   std::uint64_t overdue_event_count = 0;

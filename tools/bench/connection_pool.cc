@@ -39,9 +39,7 @@ ConnectionPool::ConnectionPool(const Options& options, std::deque<Connector>& co
     nodes_[index].configured_count =
         compute_share(compute_share(options.connection_count, nodes_.size(), index),
                       options.thread_count, worker_index);
-    if (options.endpoints[index].is_home) {
-      nodes_[index].client_count = nodes_[index].configured_count;
-    } else {
+    if (!options.endpoints[index].is_home) {
       nodes_[index].configured_count =
           options.has_failover ? 1 + nodes_[index].configured_count * options.spare_percent / 100
                                : 0;
@@ -112,13 +110,10 @@ std::size_t ConnectionPool::compute_target_count(const Node& node,
     if (!other.unreachable_since) {
       ++reachable_node_count;
     } else if (current_time - *other.unreachable_since > migration_delay) {
-      migrated_count += other.client_count - std::min(other.client_count, other.open_count);
+      migrated_count += other.configured_count - std::min(other.configured_count, other.open_count);
     }
   }
-  // The migrated clients take over the spare connections.
-  return std::max(
-      node.configured_count,
-      node.client_count + migrated_count / std::max<std::size_t>(reachable_node_count, 1));
+  return node.configured_count + migrated_count / std::max<std::size_t>(reachable_node_count, 1);
 }
 
 void ConnectionPool::maintain_connections(MonotonicTime current_time) {
@@ -165,8 +160,6 @@ PooledConnection* ConnectionPool::take_idle_connection(Node& node, MonotonicTime
   }
   PooledConnection* connection = node.idle_connections.front();
   node.idle_connections.pop_front();
-  prefetch_connections(node.idle_connections.size(),
-                       [&](std::size_t index) { return node.idle_connections[index]; });
   connection->is_idle = false;
   return connection;
 }
@@ -175,14 +168,14 @@ PooledConnection* ConnectionPool::acquire_connection(std::size_t home_node_index
                                                      MonotonicTime current_time) {
   Node& home = nodes_[home_node_index];
   if (options_.has_failover && is_degraded(home, current_time)) {
+    ++failover_count_;
     for (const bool requires_same_site : {true, false}) {
       for (std::size_t offset = 0; offset < nodes_.size(); ++offset) {
-        const std::size_t index = (next_failover_index_ + offset) % nodes_.size();
+        const std::size_t index = (failover_count_ + offset) % nodes_.size();
         const bool is_same_site =
             options_.endpoints[index].site == options_.endpoints[home_node_index].site;
         if ((is_same_site || !requires_same_site) && !nodes_[index].idle_connections.empty() &&
             !is_degraded(nodes_[index], current_time)) {
-          next_failover_index_ = index + 1;
           return take_idle_connection(nodes_[index], current_time);
         }
       }

@@ -12,7 +12,6 @@
 
 #include "bench/connector.h"
 #include "bench/transaction.h"
-#include "common/prefetch.h"
 
 namespace quorate::bench {
 
@@ -25,20 +24,6 @@ struct PooledConnection {
   std::optional<Transaction> transaction;
   std::list<PooledConnection>::iterator position;
 };
-
-// Call it before each use of a connection, with the `count` connections that follow. They are out
-// of the cache, and each is three dependent loads from its library's state.
-void prefetch_connections(std::size_t count, const auto& get_connection) {
-  if (count > 2) {
-    prefetch_bytes(get_connection(2), sizeof(PooledConnection));
-  }
-  if (count > 1) {
-    prefetch_bytes(get_connection(1)->connection.get(), 3 * cache_line_size);
-  }
-  if (count > 0) {
-    get_connection(0)->connection->prefetch_state();
-  }
-}
 
 // One worker's connections to all nodes. It replaces lost connections; with failover, those of an
 // unreachable node move to the other nodes until it returns. Not thread-safe.
@@ -72,8 +57,6 @@ class ConnectionPool {
 
  private:
   struct Node {
-    // The clients at home on this node. Zero for a node that has only spare connections.
-    std::size_t client_count = 0;
     std::size_t configured_count = 0;
     std::size_t open_count = 0;
     std::size_t requested_count = 0;
@@ -105,7 +88,7 @@ class ConnectionPool {
   std::vector<epoll_event> events_;
   std::vector<Node> nodes_;
   std::list<PooledConnection> connections_;
-  std::size_t next_failover_index_ = 0;
+  std::size_t failover_count_ = 0;
   std::mutex results_mutex_;
   std::vector<ConnectResult> results_;
 };

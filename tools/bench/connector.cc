@@ -1,7 +1,5 @@
 #include "bench/connector.h"
 
-#include "common/thread_priority.h"
-
 namespace quorate::bench {
 
 Connector::Connector(const Backend& backend, const Endpoint& endpoint, std::size_t thread_count)
@@ -19,8 +17,6 @@ void Connector::request_connection(Callback callback) {
 }
 
 void Connector::serve_requests(const std::stop_token& stop_token) {
-  // During a failover, thousands of handshakes would otherwise delay the measured transactions.
-  lower_thread_priority(19);
   while (true) {
     std::unique_lock lock(mutex_);
     request_added_.wait(lock, stop_token, [this] { return !requests_.empty(); });

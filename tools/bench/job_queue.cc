@@ -23,7 +23,7 @@ struct WorkerResult {
   std::vector<std::int64_t> undecided_ids;
   // Jobs that were claimed and then rolled back, so that another worker runs them again.
   std::uint64_t abort_count = 0;
-  // The latencies of the jobs acknowledged during the measurement.
+  // Of the jobs acknowledged during the measurement.
   LatencyHistogram latencies;
 };
 

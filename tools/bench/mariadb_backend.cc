@@ -1,5 +1,5 @@
 // MariaDB Galera. The protocol has no pipelining, so each request is one call of a stored
-// procedure, which keeps it at one round trip and saves the server the parsing.
+// procedure, which keeps it at one round trip and spares the server the parsing.
 
 #include <absl/strings/str_replace.h>
 #include <errmsg.h>
@@ -234,7 +234,7 @@ class MariadbBackend final : public Backend {
   }
 
   [[nodiscard]] std::vector<std::string> get_schema_statements() const override {
-    // Timestamps stay integers, which saves the server a conversion.
+    // Timestamps stay integers, which spares the server a conversion.
     std::vector<std::string> statements = get_table_statements("bigint", "");
     const auto add_procedure = [&](std::string_view signature, std::string_view body) {
       statements.push_back(

@@ -5,18 +5,14 @@
 #include <endian.h>
 #include <fmt/format.h>
 #include <libpq-fe.h>
-#include <openssl/ssl.h>
 
 #include "bench/backend.h"
 #include "bench/network_namespace.h"
 #include "bench/trailer_sort.h"
-#include "common/prefetch.h"
 
 namespace quorate::bench {
 namespace {
 
-// Of each opaque object of libpq and OpenSSL.
-constexpr std::size_t prefetched_library_state_size = 1024;
 constexpr Oid int8_oid = 20;
 constexpr Oid int4_oid = 23;
 constexpr Oid timestamptz_oid = 1184;
@@ -119,8 +115,7 @@ std::int64_t read_binary_int4(const PGresult* result, int column_index) {
 class PostgresAsyncConnection final : public AsyncConnection {
  public:
   PostgresAsyncConnection(ConnectionHandle connection, Workload workload)
-      : connection_(std::move(connection)),
-        tls_(static_cast<SSL*>(PQsslStruct(connection_.get(), "OpenSSL"))) {
+      : connection_(std::move(connection)) {
     PGconn* handle = connection_.get();
     PQenterPipelineMode(handle);
     const std::span definitions = get_statement_definitions();
@@ -134,10 +129,6 @@ class PostgresAsyncConnection final : public AsyncConnection {
     while (PQstatus(handle) == CONNECTION_OK) {
       const ResultHandle result(PQgetResult(handle));
       if (result && PQresultStatus(result.get()) == PGRES_PIPELINE_SYNC) {
-        if (tls_ != nullptr) {
-          // Otherwise a record's header and body take one system call each.
-          SSL_set_read_ahead(tls_, 1);
-        }
         return;
       }
       if (result && PQresultStatus(result.get()) != PGRES_COMMAND_OK) {
@@ -148,11 +139,6 @@ class PostgresAsyncConnection final : public AsyncConnection {
   }
 
   [[nodiscard]] int get_socket() const override { return PQsocket(connection_.get()); }
-
-  void prefetch_state() const override {
-    prefetch_bytes(connection_.get(), prefetched_library_state_size);
-    prefetch_bytes(tls_, prefetched_library_state_size);
-  }
 
   // A request is far smaller than the socket's buffer, so libpq's flush never waits.
   bool send_request(const Request& request) override {
@@ -169,7 +155,7 @@ class PostgresAsyncConnection final : public AsyncConnection {
 
   std::optional<Reply> poll_reply() override {
     PGconn* handle = connection_.get();
-    const bool is_readable = consume_input();
+    const bool is_readable = PQconsumeInput(handle) == 1;
     while (is_readable && PQstatus(handle) == CONNECTION_OK) {
       if (PQisBusy(handle) != 0 || statements_.empty()) {
         return std::nullopt;
@@ -189,17 +175,6 @@ class PostgresAsyncConnection final : public AsyncConnection {
   }
 
  private:
-  // libpq reads one record, and epoll does not report those that OpenSSL has read ahead.
-  bool consume_input() {
-    do {
-      if (PQconsumeInput(connection_.get()) != 1) {
-        return false;
-      }
-      tls_ = static_cast<SSL*>(PQsslStruct(connection_.get(), "OpenSSL"));
-    } while (tls_ != nullptr && SSL_has_pending(tls_) == 1 && !SSL_want_read(tls_));
-    return true;
-  }
-
   bool send_call(const Call& call) {
     const StatementDefinition& definition =
         get_statement_definitions()[static_cast<std::size_t>(call.statement)];
@@ -241,8 +216,6 @@ class PostgresAsyncConnection final : public AsyncConnection {
   }
 
   ConnectionHandle connection_;
-  // Null without TLS. Any call of libpq may free it, if the connection fails.
-  SSL* tls_;
   // Those of the outstanding request; empty if there is none.
   absl::InlinedVector<Statement, 8> statements_;
   std::size_t result_index_ = 0;

@@ -45,13 +45,8 @@ void Worker::run_schedule(const Schedule& schedule) {
     const std::span<epoll_event> events = pool_.wait_for_input(wait_timeout);
     const MonotonicTime iteration_start = read_clock();
     std::unique_lock lock(mutex_);
-    for (std::span remaining = events; !remaining.empty();) {
-      const auto get_connection = [&remaining](std::size_t index) {
-        return static_cast<PooledConnection*>(remaining[index].data.ptr);
-      };
-      PooledConnection& connection = *get_connection(0);
-      remaining = remaining.subspan(1);
-      prefetch_connections(remaining.size(), get_connection);
+    for (const epoll_event& event : events) {
+      auto& connection = *static_cast<PooledConnection*>(event.data.ptr);
       if (const std::optional<Reply> reply = connection.connection->poll_reply()) {
         current_time_ = read_clock();
         handle_reply(connection, *reply);

@@ -1,12 +1,7 @@
 #include "sql/catalog/catalog.h"
 
-#include <algorithm>
-#include <tuple>
-#include <variant>
-
 #include "common/assert.h"
 #include "common/codec.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -34,30 +29,13 @@ void visit_names(const Role& role, const auto& visit) {
   visit({NameKind::role, 0, role.name}, role.oid);
 }
 
-// The inverse of Catalog::list_dependents(). May have duplicates.
-std::vector<Oid> list_dependencies(const Relation& relation) {
-  std::vector<Oid> oids;
-  std::ranges::transform(relation.view_dependencies, std::back_inserter(oids),
-                         &ViewDependency::relation_oid);
-  if (relation.sequence && relation.sequence->owning_table_oid != 0) {
-    oids.push_back(relation.sequence->owning_table_oid);
-  }
-  for (const Column& column : relation.columns) {
-    if (!column.default_expression.empty()) {
-      std::ranges::copy(list_mentioned_relations(column.default_expression),
-                        std::back_inserter(oids));
-    }
-  }
-  return oids;
-}
-
 template <typename Descriptor>
 std::size_t estimate_memory_size(const Descriptor& descriptor) {
   constexpr std::size_t map_node_size = 256;
   std::size_t size = sizeof(descriptor) + map_node_size + encode(descriptor).size();
   if constexpr (std::is_same_v<Descriptor, Relation>) {
     size += std::span(descriptor.columns).size_bytes() +
-            descriptor.constraints.size() * (sizeof(Constraint) + map_node_size) +
+            std::span(descriptor.constraints).size_bytes() +
             descriptor.indexes.size() * (sizeof(Index) + map_node_size);
   }
   return size;
@@ -90,11 +68,6 @@ struct Catalog::Contents {
   // The names point into the descriptors.
   PersistentMap<CatalogName, Oid> oids_by_name;
   PersistentMap<Oid, Oid> table_oids_by_index;
-  PersistentMap<Oid, Oid> table_oids_by_constraint;
-  // The set of (relation, dependent).
-  PersistentMap<std::pair<Oid, Oid>, std::monostate> dependents;
-  // The set of (schema, name, table). The names point into the descriptors.
-  PersistentMap<std::tuple<Oid, std::string_view, Oid>, std::monostate> constraint_names;
 };
 
 std::string QualifiedName::to_string() const {
@@ -185,26 +158,6 @@ const DescriptorMap<Role>& Catalog::get_roles() const {
 
 std::size_t Catalog::get_descriptor_count() const {
   return get_schemas().size() + get_relations().size() + get_enums().size() + get_roles().size();
-}
-
-std::vector<const Relation*> Catalog::list_dependents(Oid relation_oid) const {
-  std::vector<const Relation*> relations;
-  for (auto entry = read_all_contents().dependents.lower_bound({relation_oid, 0});
-       entry != std::default_sentinel && (*entry).first.first == relation_oid; ++entry) {
-    relations.push_back(&get_relation((*entry).first.second));
-  }
-  return relations;
-}
-
-bool Catalog::has_constraint_named(Oid schema_oid, std::string_view name) const {
-  const auto entry = read_all_contents().constraint_names.lower_bound({schema_oid, name, 0});
-  return entry != std::default_sentinel && std::get<0>((*entry).first) == schema_oid &&
-         std::get<1>((*entry).first) == name;
-}
-
-const Relation* Catalog::find_table_of_constraint(Oid constraint_oid) const {
-  const Oid* table_oid = read_all_contents().table_oids_by_constraint.find_value(constraint_oid);
-  return table_oid != nullptr ? find_relation(*table_oid) : nullptr;
 }
 
 const Schema* Catalog::find_schema(Oid oid) const {
@@ -346,16 +299,7 @@ void Catalog::put_descriptor(std::shared_ptr<const Schema> schema) {
 }
 
 void Catalog::put_descriptor(std::shared_ptr<const Relation> relation) {
-  Contents& contents = get_mutable_contents();
-  const Relation& added = *relation;
-  put_into_map(contents.relations, std::move(relation));
-  for (const Oid dependency_oid : list_dependencies(added)) {
-    contents.dependents.put_value({dependency_oid, added.oid}, {});
-  }
-  for (const Constraint& constraint : added.constraints) {
-    contents.constraint_names.put_value({added.schema_oid, constraint.name, added.oid}, {});
-    contents.table_oids_by_constraint.put_value(constraint.oid, added.oid);
-  }
+  put_into_map(get_mutable_contents().relations, std::move(relation));
 }
 
 void Catalog::put_descriptor(std::shared_ptr<const EnumDescriptor> enumeration) {
@@ -379,15 +323,6 @@ void Catalog::remove_descriptor(Oid oid) {
   contents.visit_descriptor(oid, [&](const auto& descriptor) {
     contents.memory_size -= estimate_memory_size(descriptor);
   });
-  if (const auto* relation = contents.relations.find_value(oid)) {
-    for (const Oid dependency_oid : list_dependencies(**relation)) {
-      contents.dependents.remove_key({dependency_oid, oid});
-    }
-    for (const Constraint& constraint : (*relation)->constraints) {
-      contents.constraint_names.remove_key({(*relation)->schema_oid, constraint.name, oid});
-      contents.table_oids_by_constraint.remove_key(constraint.oid);
-    }
-  }
   contents.schemas.remove_key(oid);
   contents.relations.remove_key(oid);
   contents.enums.remove_key(oid);

@@ -78,11 +78,6 @@ class Catalog {
   [[nodiscard]] const DescriptorMap<EnumDescriptor>& get_enums() const;
   [[nodiscard]] const DescriptorMap<Role>& get_roles() const;
   [[nodiscard]] std::size_t get_descriptor_count() const;
-  // The views that read the relation, the sequences that it owns, and the tables whose defaults
-  // mention it, in the order of their OIDs.
-  [[nodiscard]] std::vector<const Relation*> list_dependents(Oid relation_oid) const;
-  [[nodiscard]] bool has_constraint_named(Oid schema_oid, std::string_view name) const;
-  [[nodiscard]] const Relation* find_table_of_constraint(Oid constraint_oid) const;
 
   [[nodiscard]] const Schema* find_schema(Oid oid) const;
   [[nodiscard]] const Schema* find_schema(std::string_view name) const;

@@ -142,7 +142,7 @@ void CatalogEditor::change_ttl(const Relation& table, const TtlChange& change) {
   }
 }
 
-void CatalogEditor::finish_edits() {
+void CatalogEditor::finish() {
   if (changed_oids_.empty()) {
     return;
   }
@@ -155,14 +155,14 @@ void CatalogEditor::finish_edits() {
       {old_catalog_.get_version(), header_.version, {changed_oids_.begin(), changed_oids_.end()}});
   for (const Oid oid : changed_oids_) {
     if (const std::optional<std::string> value = encode_descriptor(*catalog_, oid)) {
-      transaction.put_value(make_descriptor_key(oid), *value);
+      transaction.put(make_descriptor_key(oid), *value);
     } else {
-      transaction.remove_key(make_descriptor_key(oid));
+      transaction.remove(make_descriptor_key(oid));
     }
     const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
     for (const CatalogName& name : catalog_->list_names(oid)) {
       if (std::ranges::find(old_names, name) == old_names.end()) {
-        transaction.put_value(make_name_key(name), encode(header_.version));
+        transaction.put(make_name_key(name), encode(header_.version));
       }
     }
   }

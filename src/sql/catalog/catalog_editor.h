@@ -34,7 +34,7 @@ class CatalogEditor {
 
   // Writes each changed descriptor once, and publishes the catalog to later statements. Call it
   // last.
-  void finish_edits();
+  void finish();
 
  private:
   void check_memory_size() const;

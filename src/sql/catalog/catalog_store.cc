@@ -32,7 +32,7 @@ std::string make_progress_key(Oid pending_oid) {
 
 std::optional<CatalogHeader> read_catalog_header(Transaction& transaction) {
   std::string value;
-  if (!transaction.get_value(make_descriptor_key(catalog_header_oid), value, catalog_read_mode)) {
+  if (!transaction.get(make_descriptor_key(catalog_header_oid), value, catalog_read_mode)) {
     return std::nullopt;
   }
   const std::uint64_t format_version = Decoder(value).read_varint();
@@ -45,12 +45,12 @@ std::optional<CatalogHeader> read_catalog_header(Transaction& transaction) {
 }
 
 void write_catalog_header(Transaction& transaction, const CatalogHeader& header) {
-  transaction.put_value(make_descriptor_key(catalog_header_oid), encode(header));
+  transaction.put(make_descriptor_key(catalog_header_oid), encode(header));
 }
 
 void write_descriptor(Transaction& transaction, const StoredDescriptor& descriptor) {
   const Oid oid = std::visit([](const auto& alternative) { return alternative.oid; }, descriptor);
-  transaction.put_value(make_descriptor_key(oid), encode(descriptor));
+  transaction.put(make_descriptor_key(oid), encode(descriptor));
 }
 
 void add_descriptor(Catalog& catalog, StoredDescriptor descriptor) {
@@ -66,7 +66,7 @@ void add_descriptor(Catalog& catalog, StoredDescriptor descriptor) {
 
 std::vector<CatalogChange> read_catalog_changes(Transaction& transaction, std::uint64_t version) {
   std::string value;
-  if (!transaction.get_value(recent_changes_key, value, catalog_read_mode)) {
+  if (!transaction.get(recent_changes_key, value, catalog_read_mode)) {
     return {};
   }
   auto changes = decode<std::vector<CatalogChange>>(value);
@@ -82,7 +82,7 @@ void write_catalog_change(Transaction& transaction, CatalogChange change) {
   while (encode(changes).size() > max_recent_changes_size) {
     changes.pop_back();
   }
-  transaction.put_value(recent_changes_key, encode(changes));
+  transaction.put(recent_changes_key, encode(changes));
 }
 
 std::optional<std::string> encode_descriptor(const Catalog& catalog, Oid oid) {
@@ -100,8 +100,7 @@ std::optional<std::string> encode_descriptor(const Catalog& catalog, Oid oid) {
 }
 
 void load_descriptor(Transaction& transaction, Catalog& catalog, Oid oid) {
-  if (std::string value;
-      transaction.get_value(make_descriptor_key(oid), value, catalog_read_mode)) {
+  if (std::string value; transaction.get(make_descriptor_key(oid), value, catalog_read_mode)) {
     add_descriptor(catalog, decode<StoredDescriptor>(value));
   } else {
     catalog.remove_descriptor(oid);

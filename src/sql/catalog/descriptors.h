@@ -341,7 +341,7 @@ struct EnumDescriptor {
   Oid schema_oid = 0;
   std::string name;
   AccessControl access;
-  // The labels are in ascending sort order.
+  // In ascending order.
   std::vector<EnumLabel> labels;
   std::string comment;
 
@@ -376,7 +376,7 @@ struct Role {
   std::vector<Oid> parent_role_oids;
   // Canonical values by name, as SHOW spells it. They apply when the role logs in.
   std::map<std::string, std::string> settings;
-  // The limit applies to each node separately.
+  // On each node.
   std::optional<std::uint32_t> connection_limit;
   std::vector<DefaultPrivileges> default_privileges;
 

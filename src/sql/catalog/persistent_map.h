@@ -32,16 +32,6 @@ class PersistentMap {
     using difference_type = std::ptrdiff_t;
 
     explicit Iterator(NodePointer root) : root_(std::move(root)) { push_left_path(root_.get()); }
-    // Starts at the first key that is not less than `bound`.
-    Iterator(NodePointer root, const Key& bound) : root_(std::move(root)) {
-      for (const Node* node = root_.get(); node != nullptr;) {
-        if (node->entry.first < bound) {
-          node = node->right.get();
-        } else {
-          path_.push_back(std::exchange(node, node->left.get()));
-        }
-      }
-    }
 
     const Entry& operator*() const { return path_.back()->entry; }
     Iterator& operator++() {
@@ -65,7 +55,6 @@ class PersistentMap {
   };
 
   [[nodiscard]] Iterator begin() const { return Iterator(root_); }
-  [[nodiscard]] Iterator lower_bound(const Key& key) const { return Iterator(root_, key); }
   [[nodiscard]] static std::default_sentinel_t end() { return {}; }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }

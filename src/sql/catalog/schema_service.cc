@@ -13,6 +13,8 @@
 namespace quorate::sql {
 namespace {
 
+constexpr Oid first_virtual_table_oid = 12000;
+
 AccessControl grant_to_public(Privilege privilege) {
   return {.grants = {{public_role_oid, combine_privileges(privilege)}}};
 }
@@ -26,7 +28,11 @@ std::shared_ptr<const Catalog> make_system_catalog(std::vector<Relation> tables)
         std::make_shared<const Schema>(Schema{oid, name, grant_to_public(Privilege::usage)}));
   }
   add_system_tables(tables);
+  Oid next_oid = first_virtual_table_oid;
   for (Relation& table : tables) {
+    if (table.oid == 0) {
+      table.oid = next_oid++;
+    }
     catalog->put_descriptor(std::make_shared<const Relation>(std::move(table)));
   }
   return catalog;
@@ -49,13 +55,12 @@ Relation make_virtual_table(Oid schema_oid, std::string name,
 }
 
 SchemaService::SchemaService(TransactionManager& transaction_manager,
-                             QueryMemoryPool& statistics_memory,
                              std::vector<Relation> virtual_tables)
     : transaction_manager_(transaction_manager),
       catalog_cache_(
           std::make_unique<CatalogCache>(make_system_catalog(std::move(virtual_tables)))),
       sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)),
-      statistics_service_(std::make_unique<StatisticsService>(*this, statistics_memory)),
+      statistics_service_(std::make_unique<StatisticsService>(*this)),
       change_workers_(std::make_unique<ChangeWorkers>()),
       change_supervisor_(std::make_unique<ChangeSupervisor>(*this)) {}
 

@@ -18,7 +18,6 @@ class ChangeWorkers;
 class FunctionRegistry;
 class SequenceAllocator;
 class StatisticsService;
-struct QueryMemoryPool;
 
 // Describes a virtual table for SchemaService. Everyone may read it.
 [[nodiscard]] Relation make_virtual_table(Oid schema_oid, std::string name,
@@ -32,10 +31,10 @@ void register_catalog_functions(FunctionRegistry& registry);
 // The schema state that a node's sessions share. Thread-safe.
 class SchemaService {
  public:
-  // `transaction_manager` and `statistics_memory` must outlive the service. `virtual_tables`, such
-  // as quorate.nodes, are added to those of pg_catalog and information_schema.
-  SchemaService(TransactionManager& transaction_manager, QueryMemoryPool& statistics_memory,
-                std::vector<Relation> virtual_tables = {});
+  // `transaction_manager` must outlive the service. `virtual_tables`, such as quorate.nodes, are
+  // added to those of pg_catalog and information_schema.
+  explicit SchemaService(TransactionManager& transaction_manager,
+                         std::vector<Relation> virtual_tables = {});
   ~SchemaService();
 
   // Returns the catalog that `transaction` sees, its own changes included. Takes no lock and reads

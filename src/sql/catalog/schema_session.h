@@ -18,7 +18,7 @@ namespace quorate::sql {
 // What SET CONSTRAINTS has changed in a transaction.
 struct ConstraintTiming {
   std::optional<bool> defers_all;
-  // Keyed by constraint OID. An entry overrides the setting for all constraints.
+  // By constraint OID. Takes precedence.
   std::map<Oid, bool> defers_named;
 
   [[nodiscard]] bool is_deferred(const Constraint& constraint) const {
@@ -43,7 +43,7 @@ struct DeferredCheck {
 //   finish_rollback();
 class SchemaSession final : public TypeCatalog, private CatalogObserver {
  public:
-  // The arguments must outlive it. Registers itself in *context.evaluation, as its TypeCatalog and
+  // Both must outlive this object. Registers itself in *context.evaluation, as its TypeCatalog and
   // as a service.
   SchemaSession(SchemaService& service, StatementContext& context);
   SchemaSession(const SchemaSession&) = delete;

@@ -8,7 +8,7 @@
 
 namespace quorate::sql {
 
-// Uses a cryptographically secure generator.
+// From a cryptographically secure generator.
 [[nodiscard]] std::string generate_random_bytes(std::size_t byte_count);
 [[nodiscard]] std::string compute_sha256(std::string_view data);
 [[nodiscard]] std::string compute_hmac_sha256(std::string_view key, std::string_view data);

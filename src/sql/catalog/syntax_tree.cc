@@ -11,6 +11,17 @@
 namespace quorate::sql {
 namespace {
 
+template <typename T>
+T& get_member(ProtobufCMessage& message, unsigned offset) {
+  return *reinterpret_cast<T*>(reinterpret_cast<char*>(&message) + offset);
+}
+
+std::string pack_node(const Node& node) {
+  std::string bytes(protobuf_c_message_get_packed_size(&node.base), '\0');
+  protobuf_c_message_pack(&node.base, reinterpret_cast<std::uint8_t*>(bytes.data()));
+  return bytes;
+}
+
 std::string pack_without_locations(const Node& node) {
   SyntaxTree tree(node);
   visit_all_messages(tree.get_root().base, [](ProtobufCMessage& message) {
@@ -24,10 +35,7 @@ std::string pack_without_locations(const Node& node) {
       call->funcformat = PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
     }
   });
-  const ProtobufCMessage& root = tree.get_root().base;
-  std::string bytes(protobuf_c_message_get_packed_size(&root), '\0');
-  protobuf_c_message_pack(&root, reinterpret_cast<std::uint8_t*>(bytes.data()));
-  return bytes;
+  return pack_node(tree.get_root());
 }
 
 std::string deparse_root(const Node& root) {
@@ -107,10 +115,32 @@ class ParenthesizingPrinter {
 
 }  // namespace
 
+void visit_child_messages(ProtobufCMessage& message,
+                          absl::FunctionRef<void(ProtobufCMessage&)> visitor) {
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(message.descriptor->fields, message.descriptor->n_fields)) {
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE) {
+      continue;
+    }
+    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+      for (ProtobufCMessage* child :
+           std::span(get_member<ProtobufCMessage**>(message, field.offset),
+                     get_member<std::size_t>(message, field.quantifier_offset))) {
+        visitor(*child);
+      }
+    } else if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) == 0 ||
+               get_member<std::uint32_t>(message, field.quantifier_offset) == field.id) {
+      if (auto* child = get_member<ProtobufCMessage*>(message, field.offset)) {
+        visitor(*child);
+      }
+    }
+  }
+}
+
 void visit_all_messages(ProtobufCMessage& message,
                         absl::FunctionRef<void(ProtobufCMessage&)> visitor) {
   visit_child_messages(message,
-                       [&](ProtobufCMessage* child) { visit_all_messages(*child, visitor); });
+                       [&](ProtobufCMessage& child) { visit_all_messages(child, visitor); });
   visitor(message);
 }
 
@@ -121,7 +151,8 @@ char* SyntaxTree::copy_string(std::string_view text) {
 }
 
 Node* SyntaxTree::copy_node(const Node& node) {
-  return reinterpret_cast<Node*>(arena_.copy_message(node.base));
+  return const_cast<Node*>(
+      &arena_.unpack_message<Node>(pg_query__node__descriptor, pack_node(node)));
 }
 
 Node* SyntaxTree::make_expression(std::string_view text) {

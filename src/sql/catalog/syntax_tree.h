@@ -20,6 +20,8 @@ template <typename Message>
   return message.descriptor == &descriptor ? reinterpret_cast<Message*>(&message) : nullptr;
 }
 
+void visit_child_messages(ProtobufCMessage& message,
+                          absl::FunctionRef<void(ProtobufCMessage&)> visitor);
 // Visits descendants before their parents.
 void visit_all_messages(ProtobufCMessage& message,
                         absl::FunctionRef<void(ProtobufCMessage&)> visitor);

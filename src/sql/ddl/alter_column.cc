@@ -40,7 +40,7 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
       });
       return;
     }
-    value = expression.evaluate_on_row({}, *ddl.context.evaluation);
+    value = expression.evaluate({}, *ddl.context.evaluation);
   }
   if (!value.is_null()) {
     ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
@@ -217,7 +217,7 @@ void alter_column_type(DdlContext& ddl, const Relation& table,
   }
   if (needs_rewrite) {
     rewrite_table(ddl.editor, ddl.context, table, std::move(new_table), [&](std::span<Value> row) {
-      row[index] = conversion.evaluate_on_row(row, *ddl.context.evaluation);
+      row[index] = conversion.evaluate(row, *ddl.context.evaluation);
     });
   } else {
     ddl.editor.put_descriptor(std::move(new_table));

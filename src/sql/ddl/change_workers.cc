@@ -33,7 +33,7 @@ bool ChangeWorkers::try_run_tasks(std::span<const std::size_t> indexes, Task tas
     pool_ = std::make_unique<boost::asio::thread_pool>(thread_count);
   }
   busy_count_ += indexes.size();
-  // The following two variables are guarded by mutex_.
+  // Both are guarded by mutex_.
   std::size_t running_count = indexes.size();
   std::exception_ptr first_error;
   std::atomic<bool> has_failed = false;

@@ -94,7 +94,7 @@ class CopyLoader {
       while (options_.is_binary ? read_binary_row(row) : read_text_row(row)) {
         context_.check_interrupts();
         defaults.complete_row(row, *context_.evaluation);
-        if (!filter || filter->evaluate_on_row(row, *context_.evaluation).is_true()) {
+        if (!filter || filter->evaluate(row, *context_.evaluation).is_true()) {
           writer.insert_row(row);
           ++row_count;
         }

@@ -25,7 +25,7 @@ struct CopyFormat {
 };
 
 struct CopyField {
-  // The field's text without quotes and escapes.
+  // Without quotes and escapes.
   std::string_view text;
   // Whether the input, before unescaping, was the null marker.
   bool is_null = false;

@@ -259,8 +259,12 @@ std::string DdlContext::choose_name(const Relation& table,
     std::string name =
         join_name(table.name, joined_columns,
                   number == 0 ? std::string(suffix) : fmt::format("{}{}", suffix, number));
-    if (catalog.find_class_oid(table.schema_oid, name) == 0 &&
-        !catalog.has_constraint_named(table.schema_oid, name)) {
+    const bool is_used = catalog.find_class_oid(table.schema_oid, name) != 0 ||
+                         std::ranges::any_of(catalog.get_relations(), [&](const auto& entry) {
+                           return entry.second->schema_oid == table.schema_oid &&
+                                  entry.second->find_constraint(name) != nullptr;
+                         });
+    if (!is_used) {
       return name;
     }
   }
@@ -277,7 +281,7 @@ std::vector<const Relation*> DdlContext::list_user_relations() const {
 }
 
 std::vector<const Relation*> DdlContext::list_dependent_views(Oid relation_oid) const {
-  std::vector<const Relation*> views = catalog.list_dependents(relation_oid);
+  std::vector<const Relation*> views = list_user_relations();
   std::erase_if(views, [&](const Relation* view) {
     return std::ranges::count(view->view_dependencies, relation_oid,
                               &ViewDependency::relation_oid) == 0;
@@ -287,7 +291,7 @@ std::vector<const Relation*> DdlContext::list_dependent_views(Oid relation_oid) 
 
 std::vector<const Relation*> DdlContext::list_owned_sequences(
     Oid table_oid, std::optional<ColumnIndex> column) const {
-  std::vector<const Relation*> sequences = catalog.list_dependents(table_oid);
+  std::vector<const Relation*> sequences = list_user_relations();
   std::erase_if(sequences, [&](const Relation* relation) {
     return !relation->sequence || relation->sequence->owning_table_oid != table_oid ||
            (column && relation->sequence->owning_column != *column);

@@ -80,7 +80,7 @@ class DdlContext {
 
   [[nodiscard]] std::vector<const Relation*> list_user_relations() const;
   [[nodiscard]] std::vector<const Relation*> list_dependent_views(Oid relation_oid) const;
-  // Lists the sequences that one column owns, or that the whole table owns.
+  // Of one column, or of the whole table.
   [[nodiscard]] std::vector<const Relation*> list_owned_sequences(
       Oid table_oid, std::optional<ColumnIndex> column = std::nullopt) const;
 

@@ -150,7 +150,7 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
 }
 
 void ObjectDropper::drop_sequence_uses(const Relation& sequence, std::string_view description) {
-  for (const Relation* table : ddl_.catalog.list_dependents(sequence.oid)) {
+  for (const Relation* table : ddl_.list_user_relations()) {
     for (const ColumnIndex column : list_all_columns(*table)) {
       if (target_oids_.contains(table->oid) ||
           std::ranges::count(list_mentioned_relations(table->columns[column].default_expression),

@@ -30,7 +30,7 @@ class ObjectDropper {
  private:
   void drop_relation(Oid relation_oid);
   void drop_sequence_uses(const Relation& sequence, std::string_view description);
-  // Drops the foreign keys that reference `index_oid`, or any index of the table if it is 0.
+  // Of one index, or of the whole table if `index_oid` is 0.
   void drop_incoming_foreign_keys(Oid table_oid, Oid index_oid, std::string_view description);
   void require_cascade(std::string_view dropped, std::string_view dependent);
 

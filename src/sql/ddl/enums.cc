@@ -7,7 +7,7 @@
 namespace quorate::sql {
 namespace {
 
-// Leaves space for 24 successive insertions between the same two labels.
+// Leaves room for 24 successive insertions between the same two labels.
 constexpr std::int64_t label_spacing = std::int64_t{1} << 24U;
 
 void require_valid_label(std::string_view label) {

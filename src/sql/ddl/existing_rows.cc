@@ -33,8 +33,8 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
   const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
   const std::string prefix_end = get_prefix_end(prefix);
   Cursor cursor =
-      context.transaction->scan_range(step.online_range.value_or(KeyRange{prefix, prefix_end}),
-                                      ScanDirection::forward, get_read_mode(step));
+      context.transaction->scan(step.online_range.value_or(KeyRange{prefix, prefix_end}),
+                                ScanDirection::forward, get_read_mode(step));
   const RowDecoder decoder(table, needed_columns);
   Row row(table.columns.size());
   std::size_t byte_count = 0;
@@ -70,28 +70,27 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
   const bool is_primary = primary_key != nullptr && primary_key->index_oid == index.oid;
   std::string entry_key;
   std::string entry_value;
-  return scan_rows(context, table, encoder.get_columns(), step,
-                   [&](Row& row, const Cursor& cursor) {
-                     if (is_primary) {
-                       require_existing_values(context, table, primary_key->columns, row);
-                     }
-                     const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
-                     const EntryKind kind =
-                         encoder.encode_key(entry_key, row, clustered_key, *context.evaluation);
-                     if (kind == EntryKind::absent) {
-                       return;
-                     }
-                     const bool exists =
-                         (kind == EntryKind::unique || step.skips_existing_entries) &&
-                         context.transaction->get_value(
-                             entry_key, entry_value, {ReadIntent::uncertified, Visibility::latest});
-                     if (!exists) {
-                       context.transaction->put_value(
-                           entry_key, get_entry_value(kind, clustered_key), cursor.get_expiry());
-                     } else if (entry_value != get_entry_value(kind, clustered_key)) {
-                       throw_duplicated_key(context, table, index, row);
-                     }
-                   });
+  return scan_rows(
+      context, table, encoder.get_columns(), step, [&](Row& row, const Cursor& cursor) {
+        if (is_primary) {
+          require_existing_values(context, table, primary_key->columns, row);
+        }
+        const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
+        const EntryKind kind =
+            encoder.encode_key(entry_key, row, clustered_key, *context.evaluation);
+        if (kind == EntryKind::absent) {
+          return;
+        }
+        const bool exists = (kind == EntryKind::unique || step.skips_existing_entries) &&
+                            context.transaction->get(entry_key, entry_value,
+                                                     {ReadIntent::uncertified, Visibility::latest});
+        if (!exists) {
+          context.transaction->put(entry_key, get_entry_value(kind, clustered_key),
+                                   cursor.get_expiry());
+        } else if (entry_value != get_entry_value(kind, clustered_key)) {
+          throw_duplicated_key(context, table, index, row);
+        }
+      });
 }
 
 std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table,
@@ -139,8 +138,7 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
   const StandaloneExpression check =
       bind_table_expression(constraint.check_expression, context, table, types::boolean);
   return scan_rows(context, table, check.column_positions, step, [&](Row& row, const Cursor&) {
-    require_existing_check(context, table, constraint,
-                           check.evaluate_on_row(row, *context.evaluation));
+    require_existing_check(context, table, constraint, check.evaluate(row, *context.evaluation));
   });
 }
 

@@ -216,7 +216,7 @@ class OnlineChange {
     } else if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
       CatalogEditor editor(context_);
       store_completed_change(editor, table_oid_, pending_oid_);
-      editor.finish_edits();
+      editor.finish();
     }
     return {};
   }
@@ -284,7 +284,7 @@ class OnlineChange {
               ->pending_validation = PendingValidation::none;
         });
       }
-      editor.finish_edits();
+      editor.finish();
     };
     while (!try_transaction(remove_from)) {
     }

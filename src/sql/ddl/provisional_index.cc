@@ -59,7 +59,7 @@ SequenceNumber commit_provisional_index(DdlContext& ddl, const Relation& table, 
   index.name = Index::make_provisional_name(index.oid);
   index.is_ready = false;
   editor.edit_relation(table.oid, [&](Relation& edited) { edited.indexes.push_back(index); });
-  editor.finish_edits();
+  editor.finish();
   return separate.transaction.commit();
 }
 
@@ -77,9 +77,8 @@ bool can_build_online(DdlContext& ddl, const Relation& table, const Index& index
   return ddl.context.is_in_block && !ddl.context.has_savepoints &&
          transaction.get_cluster_version() >= ClusterVersion::v2 &&
          (!has_expression || transaction.get_catalog_version()) &&
-         table.list_pending_oids().empty() &&
-         measure_table(ddl.context, table, min_table_size) > min_table_size &&
-         std::ranges::none_of(table.indexes, has_used_index);
+         table.list_pending_oids().empty() && std::ranges::none_of(table.indexes, has_used_index) &&
+         measure_table(ddl.context, table, min_table_size) > min_table_size;
 }
 
 }  // namespace
@@ -126,7 +125,7 @@ void drop_abandoned_index(SchemaService& service, Oid table_oid, Oid index_oid) 
     }
     CatalogEditor editor(separate.context);
     editor.edit_relation(table_oid, [&](Relation& edited) { erase_index(edited, index_oid); });
-    editor.finish_edits();
+    editor.finish();
     try {
       separate.transaction.commit();
       return;

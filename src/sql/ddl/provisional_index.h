@@ -3,7 +3,7 @@
 // CREATE INDEX inside a block, without stopping the table's writers. Transactions of their own add
 // a *provisional* index to the committed table and build it online. It stays pending until the
 // block's commit replaces it by the real one, on the same storage. The block holds an advisory lock
-// meanwhile, so the next holder of that lock knows that the index is abandoned.
+// meanwhile, so whoever gets that lock knows that the index is abandoned.
 
 #include "sql/catalog/schema_service.h"
 #include "sql/ddl/ddl_context.h"

@@ -17,7 +17,7 @@ std::string make_partition_key(Oid pending_oid, std::size_t index) {
 
 // Empty if the range has no row.
 std::string find_edge_key(Transaction& transaction, KeyRange range, ScanDirection direction) {
-  Cursor cursor = transaction.scan_range(range, direction, {ReadIntent::uncertified});
+  Cursor cursor = transaction.scan(range, direction, {ReadIntent::uncertified});
   return cursor.next() ? std::string(cursor.get_key()) : std::string();
 }
 
@@ -48,8 +48,8 @@ std::string find_split_key(const Transaction& transaction, std::string_view firs
 std::optional<ScanPartition> read_scan_partition(Transaction& transaction, const Relation& table,
                                                  Oid pending_oid, std::size_t index) {
   std::string value;
-  if (!transaction.get_value(make_partition_key(pending_oid, index), value,
-                             {ReadIntent::certified, Visibility::latest})) {
+  if (!transaction.get(make_partition_key(pending_oid, index), value,
+                       {ReadIntent::certified, Visibility::latest})) {
     return std::nullopt;
   }
   auto partition = decode<ScanPartition>(value);
@@ -62,7 +62,7 @@ std::optional<ScanPartition> read_scan_partition(Transaction& transaction, const
 
 void write_scan_partition(Transaction& transaction, Oid pending_oid, std::size_t index,
                           const ScanPartition& partition) {
-  transaction.put_value(make_partition_key(pending_oid, index), encode(partition));
+  transaction.put(make_partition_key(pending_oid, index), encode(partition));
 }
 
 std::vector<ScanPartition> load_scan_partitions(Transaction& transaction, const Relation& table,

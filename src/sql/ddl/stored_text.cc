@@ -29,9 +29,9 @@ class NameQualifier {
       return;
     }
     if (message.descriptor == &pg_query__locking_clause__descriptor) {
-      return;  // This node names aliases, not relations.
+      return;  // It names aliases, not relations.
     }
-    visit_child_messages(message, [&](ProtobufCMessage* child) { qualify_names(*child); });
+    visit_child_messages(message, [&](ProtobufCMessage& child) { qualify_names(child); });
     if (auto* range = cast_message<PgQuery__RangeVar>(message, pg_query__range_var__descriptor)) {
       qualify_relation(*range);
     } else if (auto* type =

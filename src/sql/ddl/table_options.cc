@@ -5,7 +5,6 @@
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/row_expiry.h"
-#include "sql/table/table_lock.h"
 #include "sql/types/value_io.h"
 #include "storage/expiry_history.h"
 
@@ -126,10 +125,6 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
   if (expiry && had_ttl && expiry->column == table.expiry->column) {
     ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration, .new_ttl = expiry->duration});
   } else if (!expiry || !expiry->column) {
-    // A row that was written between this statement and its commit would expire early.
-    if (expiry && expiry->is_enabled()) {
-      lock_table(*ddl.context.transaction, table, LockMode::share_row_exclusive);
-    }
     ddl.editor.change_ttl(table,
                           {.common_deadline = compute_row_deadline(expiry, {}, ddl.context)});
   } else {

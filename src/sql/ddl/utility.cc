@@ -271,7 +271,7 @@ class StatementRunner {
     context_.transaction->begin_statement();
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
-    ddl.editor.finish_edits();
+    ddl.editor.finish();
     return tag;
   }
 

@@ -80,7 +80,7 @@ class AggregateOperator final : public Operator {
         return false;
       }
       groups_.clear();
-      overflow_.sort_rows();
+      overflow_.sort();
       phase_ = Phase::streaming;
     }
     return stream_group();
@@ -143,7 +143,7 @@ class AggregateOperator final : public Operator {
     charge_.add_bytes(aggregate_.calls.size() * AggregateState::estimated_size + sizeof(Value));
   }
 
-  void accumulate_row(std::size_t group_index) {
+  void accumulate(std::size_t group_index) {
     AggregateState* states = states_.data() + group_index * aggregate_.calls.size();
     for (std::size_t index = 0; index < aggregate_.calls.size(); ++index) {
       const AggregateCall& call = aggregate_.calls[index];
@@ -170,7 +170,7 @@ class AggregateOperator final : public Operator {
     if (is_new) {
       add_states();
     }
-    accumulate_row(index);
+    accumulate(index);
     return is_new;
   }
 
@@ -232,7 +232,7 @@ class AggregateOperator final : public Operator {
     std::ranges::copy(get_group(), current_group_.begin());
     const auto current_key = std::span(current_group_).first(layout_.key_width);
     while (has_pending_row_) {
-      accumulate_row(0);
+      accumulate(0);
       has_pending_row_ = read_grouped_row();
       if (!current_key.empty() && !are_rows_equal(current_key, row_)) {
         break;
@@ -257,7 +257,7 @@ class AggregateOperator final : public Operator {
     }
     AggregateState* state = states_.data() + group_index * aggregate_.calls.size();
     for (const AggregateCall& call : aggregate_.calls) {
-      frame.slots[call.slot] = (state++)->compute_result(call, instance, charge_);
+      frame.slots[call.slot] = (state++)->finish(call, instance, charge_);
     }
   }
 

@@ -66,14 +66,14 @@ void AggregateState::add_row(const AggregateCall& call, std::span<const Value> i
   input.sorter.add_row(input.key, arguments);
 }
 
-Value AggregateState::compute_result(const AggregateCall& call, PlanInstance& instance,
-                                     MemoryCharge& charge) {
+Value AggregateState::finish(const AggregateCall& call, PlanInstance& instance,
+                             MemoryCharge& charge) {
   if (ordered_input_ != nullptr) {
     Sorter& sorter = ordered_input_->sorter;
     std::string& previous_key = ordered_input_->key;
     previous_key.clear();
     std::vector<Value> arguments(call.arguments.size());
-    for (sorter.sort_rows(); sorter.next();) {
+    for (sorter.sort(); sorter.next();) {
       if (!call.is_distinct || sorter.get_key() != previous_key) {
         previous_key = sorter.get_key();
         sorter.read_row(arguments);

@@ -25,8 +25,8 @@ class AggregateState {
   void add_row(const AggregateCall& call, std::span<const Value> inputs, PlanInstance& instance,
                MemoryCharge& charge);
   // Call it once, after the last row.
-  [[nodiscard]] Value compute_result(const AggregateCall& call, PlanInstance& instance,
-                                     MemoryCharge& charge);
+  [[nodiscard]] Value finish(const AggregateCall& call, PlanInstance& instance,
+                             MemoryCharge& charge);
 
  private:
   struct OrderedInput {

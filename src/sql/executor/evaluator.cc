@@ -25,17 +25,17 @@ Value call_function(const Expression& call, Frame& frame) {
   const ExpressionList& arguments = call.arguments;
   if (arguments.size() == 1) {
     Value storage;
-    return call.function.evaluate_call({&evaluate_in_place(*arguments[0], frame, storage), 1},
-                                       *frame.evaluation);
+    return call.function.evaluate({&evaluate_in_place(*arguments[0], frame, storage), 1},
+                                  *frame.evaluation);
   }
   if (arguments.size() == 2) {
     const std::array values = {evaluate_expression(*arguments[0], frame),
                                evaluate_expression(*arguments[1], frame)};
-    return call.function.evaluate_call(values, *frame.evaluation);
+    return call.function.evaluate(values, *frame.evaluation);
   }
   absl::InlinedVector<Value, 4> values(arguments.size());
   evaluate_expressions(arguments, frame, values.data());
-  return call.function.evaluate_call(values, *frame.evaluation);
+  return call.function.evaluate(values, *frame.evaluation);
 }
 
 std::optional<bool> evaluate_comparison(const Expression& comparison, Frame& frame) {
@@ -222,8 +222,8 @@ Value compute_operation(const Expression& expression, Frame& frame) {
     }
     case ExpressionKind::cast: {
       Value storage;
-      return expression.cast.convert_value(
-          evaluate_in_place(*expression.arguments[0], frame, storage), *frame.evaluation);
+      return expression.cast.apply(evaluate_in_place(*expression.arguments[0], frame, storage),
+                                   *frame.evaluation);
     }
     case ExpressionKind::logical_and:
     case ExpressionKind::logical_or:
@@ -262,7 +262,7 @@ Value compute_operation(const Expression& expression, Frame& frame) {
       return evaluate_array_comparison(expression, frame);
     case ExpressionKind::subquery:
       return frame.instance->get_subquery_runner(*expression.subquery)
-          .evaluate_subquery(expression.arguments);
+          .evaluate(expression.arguments);
     case ExpressionKind::let:
       return evaluate_let(expression, frame);
     case ExpressionKind::with_default_settings: {
@@ -315,7 +315,7 @@ Value apply_predicate(const ResolvedFunction& function, const Value& left, const
                ? Value()
                : Value::from_bool(test_comparison(*comparison, compare_values(left, right)));
   }
-  return function.evaluate_call(std::array{left, right}, context);
+  return function.evaluate(std::array{left, right}, context);
 }
 
 }  // namespace quorate::sql

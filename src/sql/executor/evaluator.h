@@ -16,7 +16,7 @@ struct Frame {
   const Value* let_value = nullptr;
 };
 
-// The following functions throw SqlError.
+// These throw SqlError.
 
 // Precondition: !expression.is_leaf().
 [[nodiscard]] Value evaluate_operation(const Expression& expression, Frame& frame);
@@ -55,7 +55,7 @@ struct Frame {
   return true;
 }
 
-// `output` has space for one value per expression.
+// `output` has room for one value per expression.
 inline void evaluate_expressions(const ExpressionList& expressions, Frame& frame, Value* output) {
   for (const ExpressionPtr& expression : expressions) {
     *output++ = evaluate_expression(*expression, frame);

@@ -54,9 +54,6 @@ class NodeDescriber {
     }
     set_relation(table.name, scan.table->alias);
     add_conditions("Index Cond", scan.index_conditions);
-    if (scan.skips_first_key) {
-      add_property("Skipped Key", printer_.print_list(std::span(scan.index->keys).first(1)));
-    }
     add_conditions("Index Filter", scan.entry_conditions);
     for (const PlanNodePtr& child : description_.node->children) {
       add_property("Intersected With", std::get<ScanNode>(child->details).index->index->name);
@@ -96,7 +93,6 @@ class NodeDescriber {
     description_.type = sort.presorted_key_count > 0 ? "Incremental Sort" : "Sort";
     add_property("Sort Key", printer_.print_keys(sort.keys));
   }
-  void operator()(const FallbackNode&) { description_.type = "Early Stop With Fallback"; }
   void operator()(const UniqueNode&) { description_.type = "Unique"; }
   void operator()(const LimitNode&) { description_.type = "Limit"; }
   void operator()(const SetOperationNode& operation) {

@@ -18,7 +18,7 @@ void ExpressionPrinter::name_slot(Slot slot, std::string name) {
 void ExpressionPrinter::name_computed_slots(const PlanNode& node) {
   const auto name_assignments = [&](const std::vector<Assignment>& assignments) {
     for (const Assignment& assignment : assignments) {
-      name_slot(assignment.slot, print_expression(*assignment.expression));
+      name_slot(assignment.slot, print(*assignment.expression));
     }
   };
   if (const auto* projection = node.find_details<ProjectNode>()) {
@@ -33,11 +33,9 @@ void ExpressionPrinter::name_computed_slots(const PlanNode& node) {
   }
 }
 
-std::string ExpressionPrinter::print_expression(const Expression& expression) const {
+std::string ExpressionPrinter::print(const Expression& expression) const {
   const ExpressionList& arguments = expression.arguments;
-  const auto print_argument = [&](std::size_t index) {
-    return print_expression(*arguments[index]);
-  };
+  const auto print_argument = [&](std::size_t index) { return print(*arguments[index]); };
   const auto enclose = [&](std::string_view opening, std::string_view separator,
                            std::string_view closing) {
     return fmt::format("{}{}{}", opening, print_list(arguments, separator), closing);
@@ -116,8 +114,7 @@ std::string ExpressionPrinter::print_list(std::span<const ExpressionPtr> express
                                           std::string_view separator) const {
   std::string text;
   for (const ExpressionPtr& expression : expressions) {
-    text.append(&expression == expressions.data() ? "" : separator)
-        .append(print_expression(*expression));
+    text.append(&expression == expressions.data() ? "" : separator).append(print(*expression));
     check_value_size(text.size());
   }
   return text;
@@ -126,7 +123,7 @@ std::string ExpressionPrinter::print_list(std::span<const ExpressionPtr> express
 std::string ExpressionPrinter::print_keys(const std::vector<SortKey>& keys) const {
   std::string text;
   for (const SortKey& key : keys) {
-    text.append(text.empty() ? "" : ", ").append(print_expression(*key.expression));
+    text.append(text.empty() ? "" : ", ").append(print(*key.expression));
     text.append(key.order.is_descending ? " DESC" : "");
     if (key.order.nulls_first != key.order.is_descending) {
       text.append(key.order.nulls_first ? " NULLS FIRST" : " NULLS LAST");
@@ -161,10 +158,9 @@ std::string ExpressionPrinter::print_case(const Expression& expression) const {
   const ExpressionList& arguments = expression.arguments;
   std::string text = "CASE";
   for (std::size_t index = 0; index + 1 < arguments.size(); index += 2) {
-    text += fmt::format(" WHEN {} THEN {}", print_expression(*arguments[index]),
-                        print_expression(*arguments[index + 1]));
+    text += fmt::format(" WHEN {} THEN {}", print(*arguments[index]), print(*arguments[index + 1]));
   }
-  return fmt::format("{} ELSE {} END", text, print_expression(*arguments.back()));
+  return fmt::format("{} ELSE {} END", text, print(*arguments.back()));
 }
 
 }  // namespace quorate::sql

@@ -16,7 +16,7 @@ class ExpressionPrinter {
   // Names the unnamed slots that `node` computes after their expressions. Children come first.
   void name_computed_slots(const PlanNode& node);
 
-  [[nodiscard]] std::string print_expression(const Expression& expression) const;
+  [[nodiscard]] std::string print(const Expression& expression) const;
   [[nodiscard]] std::string print_list(std::span<const ExpressionPtr> expressions,
                                        std::string_view separator = ", ") const;
   [[nodiscard]] std::string print_keys(const std::vector<SortKey>& keys) const;

@@ -13,10 +13,7 @@ class NestedLoopOperator final : public Operator {
       : Operator(plan_instance),
         join_(std::get<JoinNode>(node.details)),
         left_(plan_instance.create_operator(*node.children[0])),
-        right_(plan_instance.create_operator(*node.children[1])),
-        probe_slots_(node.children[1]->free_slots) {
-    left_.defer_slots(probe_slots_);
-  }
+        right_(plan_instance.create_operator(*node.children[1])) {}
 
   void open() override {
     left_.open();
@@ -24,32 +21,10 @@ class NestedLoopOperator final : public Operator {
   }
 
   bool next() override {
-    const bool has_row = find_next_pair();
-    if (has_row && !is_deferring_) {
-      complete_row();
-    }
-    return has_row;
-  }
-
-  void defer_slots(const SlotSet& early_slots) override {
-    SlotSet slots = probe_slots_;
-    slots.insert_all(early_slots);
-    left_.defer_slots(slots);
-    is_deferring_ = true;
-  }
-  void complete_row() override {
-    if (!std::exchange(is_left_row_complete_, true)) {
-      left_.complete_row();
-    }
-  }
-
- private:
-  bool find_next_pair() {
     if (has_right_rows_ && right_.next()) {
       return true;
     }
     while (left_.next()) {
-      is_left_row_complete_ = false;
       right_.open();
       has_right_rows_ = right_.next();
       if (has_right_rows_) {
@@ -63,12 +38,10 @@ class NestedLoopOperator final : public Operator {
     return false;
   }
 
+ private:
   const JoinNode& join_;
   Operator& left_;
   Operator& right_;
-  const SlotSet& probe_slots_;
-  bool is_deferring_ = false;
-  bool is_left_row_complete_ = false;
   bool has_right_rows_ = false;
 };
 
@@ -251,12 +224,10 @@ class LookupOperator final : public HashingOperator {
         merge_cursor_(lookup, input_, frame),
         estimated_build_work_(static_cast<std::uint64_t>(
             std::clamp<double>(node.children[0]->estimate.get_total_cost(),
-                               min_expected_selective_work, min_selective_work))),
-        estimated_table_cost_(node.children[0]->estimate.get_total_cost() +
-                              estimate_hash_cost(node.children[0]->estimate.row_count)) {}
+                               min_expected_selective_work, min_selective_work))) {}
 
   void open() override {
-    if (!correlation_key_.refresh_values(frame)) {
+    if (!correlation_key_.refresh(frame)) {
       table.clear();
       state_ = BuildState::not_started;
       direct_work_ = build_work_ = 0;
@@ -308,29 +279,20 @@ class LookupOperator final : public HashingOperator {
   [[nodiscard]] bool expects_build() const {
     return lookup_.expects_build && instance.allows_extra_reads();
   }
-  [[nodiscard]] bool builds_first() const { return lookup_.builds_first && expects_build(); }
   [[nodiscard]] std::uint64_t get_min_direct_work() const {
     return !instance.allows_extra_reads() ? min_selective_work
            : lookup_.expects_build        ? min_expected_selective_work
                                           : estimated_build_work_;
   }
-  // The work that the build may have done by now. One that is unlikely to finish before the probes
-  // do gets little, in case it is smaller than estimated.
-  [[nodiscard]] std::uint64_t get_build_work_limit() const {
-    if (builds_first()) {
-      return UINT64_MAX;
-    }
-    const bool is_premature = lookup_.is_direct_selective &&
-                              2 * static_cast<double>(direct_work_) < estimated_table_cost_;
-    return expects_build() ? 16 * direct_work_ : is_premature ? direct_work_ / 4 : direct_work_;
-  }
+  // The work that the build may do for each unit that direct probes have done.
+  [[nodiscard]] std::uint64_t get_build_ratio() const { return expects_build() ? 16 : 1; }
 
   [[nodiscard]] bool should_build() const {
     if (direct_ == nullptr) {
       return true;
     }
-    return state_ != BuildState::abandoned && get_build_work_limit() > 2 * build_work_ &&
-           (!lookup_.is_direct_selective || builds_first() ||
+    return state_ != BuildState::abandoned && direct_work_ * get_build_ratio() > 2 * build_work_ &&
+           (!lookup_.is_direct_selective ||
             (direct_work_ >= get_min_direct_work() && !instance.is_writing()));
   }
 
@@ -345,12 +307,12 @@ class LookupOperator final : public HashingOperator {
         insert_current_row(/*keeps_null_keys=*/false);
       }
       build_work_ = instance.storage_work - initial_work;
-      if (lookup_.is_direct_selective && instance.memory.is_nearly_exhausted()) {
+      if (lookup_.is_direct_selective && instance.memory.is_scarce()) {
         table.clear();
         state_ = BuildState::abandoned;
         return;
       }
-      if (direct_ != nullptr && build_work_ > get_build_work_limit()) {
+      if (direct_ != nullptr && build_work_ > direct_work_ * get_build_ratio()) {
         return;
       }
     }
@@ -363,7 +325,6 @@ class LookupOperator final : public HashingOperator {
   CorrelationKey correlation_key_;
   MergeCursor merge_cursor_;
   std::uint64_t estimated_build_work_;
-  double estimated_table_cost_;
   bool uses_table_ = false;
   BuildState state_ = BuildState::not_started;
   std::uint64_t direct_work_ = 0;

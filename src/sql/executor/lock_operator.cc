@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "sql/executor/plan_instance.h"
-#include "sql/table/index_cursor.h"
 #include "sql/table/row_codec.h"
 #include "transaction/locks/transaction_locks.h"
 
@@ -60,9 +59,10 @@ class LockOperator final : public Operator {
       }
     }
     const std::size_t row_index = locked_indexes_[next_index_++];
-    for (std::size_t index = 0; index < keys_.size(); ++index) {
-      certify_row_key(get_transaction(), *lock_.tables[index].table->relation,
-                      keys_[index][row_index]);
+    for (const std::vector<std::string>& keys : keys_) {
+      // A read, unlike certify_key(), also records the row's expiry.
+      std::ignore =
+          get_transaction().contains(keys[row_index], {ReadIntent::certified, Visibility::latest});
     }
     restore_slots(slots_, rows_.get_row(row_index).data());
     ++returned_row_count_;

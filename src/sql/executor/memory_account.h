@@ -28,7 +28,7 @@ class MemoryAccount {
   }
   void remove_bytes(std::size_t byte_count) { used_byte_count_ -= byte_count; }
 
-  [[nodiscard]] bool is_nearly_exhausted() const {
+  [[nodiscard]] bool is_scarce() const {
     return used_byte_count_ > std::min(spill_threshold_, limit_ / 2);
   }
   // Whether a structure that holds `byte_count` bytes should stop growing in memory.

@@ -14,28 +14,11 @@ constexpr Duration measurement_lifetime = std::chrono::milliseconds(5);
 
 }  // namespace
 
-SharedCharge::~SharedCharge() {
-  if (QueryMemoryPool* pool = pool_) {
-    pool->used_byte_count -= byte_count_;
-  }
-}
-
-bool SharedCharge::try_charge(QueryMemoryPool& pool, std::size_t byte_count) {
-  if (pool_ == nullptr && pool.used_byte_count + byte_count <= pool.capacity &&
-      pool_.exchange(&pool) == nullptr) {
-    byte_count_ = byte_count;
-    pool.used_byte_count += byte_count;
-  }
-  return pool_ != nullptr;
-}
-
 NodeMemory::NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_free_memory)
     : rows{.capacity = query_memory_size},
       plans{.capacity = query_memory_size / 4},
       prepared_statements{.capacity = query_memory_size / 4},
       settings{.capacity = query_memory_size / 4},
-      plan_variants{.capacity = query_memory_size / 4},
-      statistics{.capacity = query_memory_size / 4},
       // Buffered writes are part of a request's usage, and have as much memory as queries.
       request_share_(static_cast<std::int64_t>(2 * query_memory_size)),
       measure_free_memory_(std::move(measure_free_memory)) {}

@@ -14,23 +14,6 @@ namespace quorate::sql {
 // Returns the bytes by which the process may still grow; negative past its budget.
 using FreeMemoryMeter = std::function<std::int64_t()>;
 
-// The bytes of a pool that one object holds, however many sessions keep it. Thread-safe.
-class SharedCharge {
- public:
-  SharedCharge() = default;
-  // The copy of an object is not charged.
-  SharedCharge(const SharedCharge& /*other*/) {}
-  SharedCharge& operator=(const SharedCharge&) = delete;
-  ~SharedCharge();
-
-  // Returns false if the object is not yet charged and `pool` has no space for it.
-  [[nodiscard]] bool try_charge(QueryMemoryPool& pool, std::size_t byte_count);
-
- private:
-  std::atomic<QueryMemoryPool*> pool_ = nullptr;
-  std::size_t byte_count_ = 0;
-};
-
 // The memory account of a node's clients. Thread-safe. See journal/memory-account.md.
 class NodeMemory {
  public:
@@ -38,23 +21,19 @@ class NodeMemory {
   NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_free_memory);
 
   // Adds to the bytes that requests hold. Returns false if they now exceed their share, and the
-  // process has no space either once `upcoming_size` of them, which are not yet allocated, are.
+  // process has no room either once `upcoming_size` of them, which are not yet allocated, are.
   [[nodiscard]] bool add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size);
   void remove_request_bytes(std::int64_t byte_count) { request_byte_count_ -= byte_count; }
   [[nodiscard]] std::int64_t get_request_byte_count() const { return request_byte_count_; }
 
   // Sorts, hash tables and stored rows. They spill as it fills.
   QueryMemoryPool rows;
-  // Plans that prepared statements keep. Without space, they take theirs from the plan cache.
+  // Plans that prepared statements keep. Without room, they take theirs from the plan cache.
   QueryMemoryPool plans;
   // Names, texts and result types of prepared statements.
   QueryMemoryPool prepared_statements;
   // Every large copy of a session's settings.
   QueryMemoryPool settings;
-  // See PlanVariants. Without space, a variant is used once and not kept.
-  QueryMemoryPool plan_variants;
-  // See StatisticsService. Without space, it drops those of the least recently used tables.
-  QueryMemoryPool statistics;
 
  private:
   const std::int64_t request_share_;
@@ -75,7 +54,7 @@ class RequestMemory {
   RequestMemory& operator=(const RequestMemory&) = delete;
   ~RequestMemory() { reset_usage(); }
 
-  // Throws 53200 if the usage, with `upcoming_size` more, has grown and the node has no space.
+  // Throws 53200 if the usage, with `upcoming_size` more, has grown and the node has no room.
   void check_usage(std::size_t upcoming_size);
   // Call when the connection's fiber ends, because the next one counts from zero.
   void finish_fiber() { usage_offset_ = get_usage(); }

@@ -10,7 +10,7 @@ namespace quorate::sql {
 Operator::Operator(PlanInstance& plan_instance)
     : instance(plan_instance), frame(plan_instance.frame) {}
 
-bool CorrelationKey::refresh_values(const Frame& frame) {
+bool CorrelationKey::refresh(const Frame& frame) {
   bool is_unchanged = std::exchange(is_set_, true);
   Value* value = values_.data();
   for (const Slot slot : slots_) {

@@ -66,7 +66,7 @@ class CorrelationKey {
   explicit CorrelationKey(const SlotSet& slots) : slots_(slots), values_(slots.size()) {}
 
   // Records the current values. Returns true if they are those of the previous call.
-  bool refresh_values(const Frame& frame);
+  bool refresh(const Frame& frame);
   void reset();
 
  private:
@@ -82,7 +82,6 @@ OperatorPtr make_join_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_lookup_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_aggregate_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_sort_operator(const PlanNode& node, PlanInstance& instance);
-OperatorPtr make_fallback_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_window_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_lock_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_modify_operator(const PlanNode& node, PlanInstance& instance);

@@ -34,8 +34,6 @@ class MeasuringOperator final : public Operator {
     return has_row;
   }
   void reset() override { statistics_ = {}; }
-  void defer_slots(const SlotSet& early_slots) override { measured_.defer_slots(early_slots); }
-  void complete_row() override { measured_.complete_row(); }
 
  private:
   [[nodiscard]] std::chrono::steady_clock::time_point read_clock() const {
@@ -56,7 +54,6 @@ OperatorPtr make_operator(const PlanNode& node, PlanInstance& instance) {
                      [](const LookupNode&) { return make_lookup_operator; },
                      [](const AggregateNode&) { return make_aggregate_operator; },
                      [](const SortNode&) { return make_sort_operator; },
-                     [](const FallbackNode&) { return make_fallback_operator; },
                      [](const WindowNode&) { return make_window_operator; },
                      [](const ModifyNode&) { return make_modify_operator; },
                      [](const SetOperationNode&) { return make_set_operator; },

@@ -25,7 +25,7 @@ class SubqueryRunner;
 
 using ValueSet = absl::flat_hash_set<Value, ValueHash, ValueEqual>;
 
-// What EXPLAIN ANALYZE reports about one plan node.
+// For EXPLAIN ANALYZE.
 struct NodeStatistics {
   std::uint64_t start_count = 0;
   std::uint64_t row_count = 0;
@@ -46,7 +46,7 @@ class PlanInstance {
   PlanInstance& operator=(const PlanInstance&) = delete;
   ~PlanInstance();
 
-  // The following methods implement Execution.
+  // These implement Execution.
   void start(std::span<const Value> parameters, StatementContext& context);
   [[nodiscard]] bool next();
   [[nodiscard]] std::span<const Value> get_row() const { return row_; }
@@ -91,7 +91,7 @@ class PlanInstance {
   std::uint64_t storage_work = 0;
   // Rows that the top-level statement has changed.
   std::uint64_t modified_row_count = 0;
-  // Indexed by SetOperationNode::work_table_index.
+  // By SetOperationNode::work_table_index.
   std::vector<RowStore*> work_tables;
 
  private:

@@ -43,7 +43,7 @@ class RowHashTable {
   };
 
   [[nodiscard]] std::uint32_t hash_key(std::span<const Value> key) const;
-  // Finds the entry of `key`, or the free entry where it belongs. Precondition: there are entries.
+  // Of the key's entry, or the free entry where it belongs. Precondition: there are entries.
   std::size_t find_entry_index(std::span<const Value> key, std::uint32_t hash);
   void grow_entries();
   // Appends `row` if its key is new. Returns the index of its entry, and whether it is new.

@@ -27,10 +27,10 @@ class ValuesOperator final : public Operator {
   void open() override { next_row_index_ = 0; }
   bool next() override {
     instance.get_context().check_interrupts();
-    if (next_row_index_ == values_.rows->size()) {
+    if (next_row_index_ == values_.rows.size()) {
       return false;
     }
-    assign_slots(values_.slots, (*values_.rows)[next_row_index_++]);
+    assign_slots(values_.slots, values_.rows[next_row_index_++]);
     return true;
   }
 
@@ -105,42 +105,15 @@ class ProjectOperator final : public UnaryOperator<ProjectNode> {
  public:
   using UnaryOperator::UnaryOperator;
 
-  void defer_slots(const SlotSet& early_slots) override {
-    SlotSet input_slots = early_slots;
-    early_assignments_.clear();
-    late_assignments_.clear();
-    for (const Assignment& assignment : details.assignments) {
-      const bool is_early =
-          early_slots.contains(assignment.slot) || assignment.expression->is_volatile();
-      (is_early ? early_assignments_ : late_assignments_).push_back(assignment);
-      if (is_early) {
-        input_slots.insert_all(assignment.expression->slots);
-      }
-    }
-    input.defer_slots(input_slots);
-  }
-  void complete_row() override {
-    input.complete_row();
-    run_assignments(late_assignments_);
-  }
-
   bool next() override {
     if (!input.next()) {
       return false;
     }
-    run_assignments(early_assignments_);
-    return true;
-  }
-
- private:
-  void run_assignments(const std::vector<Assignment>& assignments) {
-    for (const Assignment& assignment : assignments) {
+    for (const Assignment& assignment : details.assignments) {
       frame.slots[assignment.slot] = evaluate_expression(*assignment.expression, frame);
     }
+    return true;
   }
-
-  std::vector<Assignment> early_assignments_ = details.assignments;
-  std::vector<Assignment> late_assignments_;
 };
 
 // Detects where a run of rows with equal keys ends.

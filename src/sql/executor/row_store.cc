@@ -72,7 +72,7 @@ void RowStore::spill_row(std::span<const Value> row) {
   for (const Value& value : row) {
     append_stored_value(overflow.encoded_row, value);
   }
-  overflow.file.append_bytes(overflow.encoded_row);
+  overflow.file.append(overflow.encoded_row);
   for (Overflow::CachedBlock& block : overflow.cached_blocks) {
     if (block.index == overflow.block_offsets.get_size() - 1) {
       block.bytes.append(overflow.encoded_row);
@@ -95,7 +95,7 @@ std::span<const Value> RowStore::read_spilled_row(std::size_t spilled_index) {
     block->index = block_index;
     block->bytes.clear();
     block->row_offsets.assign(1, 0);
-    overflow.file.read_bytes(begin, end - begin, block->bytes);
+    overflow.file.read(begin, end - begin, block->bytes);
   }
   block->last_use = ++overflow.use_count;
 

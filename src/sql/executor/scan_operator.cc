@@ -10,8 +10,6 @@ namespace quorate::sql {
 namespace {
 
 constexpr auto seek_work = static_cast<std::uint64_t>(seek_cost);
-// Scanning this many bytes takes as long as one more narrow row.
-constexpr std::size_t bytes_per_work_unit = 512;
 // For check_interrupts(), so that a query of point reads yields about as often as a scan.
 constexpr std::uint32_t seek_step_count = 4;
 
@@ -53,7 +51,7 @@ class RangeMerger {
     if (heap_.empty()) {
       return current_ = nullptr;
     }
-    std::ranges::pop_heap(heap_, std::bind_front(&RangeMerger::is_ordered_after, this));
+    std::ranges::pop_heap(heap_, std::bind_front(&RangeMerger::comes_later, this));
     current_ = heap_.back();
     heap_.pop_back();
     current_->decode_current_entry(row);
@@ -66,13 +64,13 @@ class RangeMerger {
   }
 
  private:
-  [[nodiscard]] bool is_ordered_after(const IndexCursor* left, const IndexCursor* right) const {
+  [[nodiscard]] bool comes_later(const IndexCursor* left, const IndexCursor* right) const {
     const int order = left->get_key_suffix().compare(right->get_key_suffix());
     return is_backward_ ? order < 0 : order > 0;
   }
   void push_cursor(IndexCursor* cursor) {
     heap_.push_back(cursor);
-    std::ranges::push_heap(heap_, std::bind_front(&RangeMerger::is_ordered_after, this));
+    std::ranges::push_heap(heap_, std::bind_front(&RangeMerger::comes_later, this));
   }
 
   bool is_backward_;
@@ -99,7 +97,7 @@ class IndexScanOperator final : public Operator {
 
   void open() override {
     has_range_ = is_key_unmatched_ = false;
-    has_more_keys_ = has_more_first_keys_ = false;
+    has_more_keys_ = false;
     if (!evaluate_range()) {
       return;
     }
@@ -109,12 +107,12 @@ class IndexScanOperator final : public Operator {
         bitmap_.get_bit(*scan_.table, frame) = true;
       }
     }
-    has_more_first_keys_ = scan_.skips_first_key;
-    if (scan_.skips_first_key) {
-      cursor_.forget_first_key();
+    if (scan_.key_set == nullptr) {
+      seek();
       return;
     }
-    start_ranges();
+    sort_key_set();
+    has_more_keys_ = true;
     if (scan_.merges_ranges) {
       merger_.clear();
       while (read_next_entry()) {
@@ -127,16 +125,13 @@ class IndexScanOperator final : public Operator {
   bool next() override {
     do {
       instance.get_context().check_interrupts();
-      if (scan_.work_limit_slot && has_exceeded_work_limit()) {
-        return false;
-      }
       if (scan_.merges_ranges) {
         current_cursor_ = merger_.read_next_entry(row_);
       }
       if (scan_.merges_ranges ? current_cursor_ == nullptr : !read_next_entry()) {
         return false;
       }
-      instance.storage_work += 1 + current_cursor_->get_scanned_size() / bytes_per_work_unit;
+      ++instance.storage_work;
     } while ((filtering_scan_ != nullptr && !bitmap_.get_bit(*scan_.table, frame)) ||
              !test_conditions(scan_.entry_conditions, frame));
     if (!scan_.layout->is_covering() && !is_fetch_deferred_) {
@@ -148,8 +143,7 @@ class IndexScanOperator final : public Operator {
   void reset() override {
     cursor_.close();
     std::ranges::fill(key_values_, Value());
-    lower_bound_.clear();
-    upper_bound_.clear();
+    lower_bound_ = upper_bound_ = Value();
     if (scan_.key_set != nullptr) {
       key_sorter_.clear();
       merger_.clear();
@@ -191,8 +185,6 @@ class IndexScanOperator final : public Operator {
   }
 
  private:
-  using BoundValues = absl::InlinedVector<Value, 1>;
-
   [[nodiscard]] bool is_target() const {
     return std::ranges::count(instance.target_slots, scan_.table->first_slot) != 0;
   }
@@ -205,22 +197,13 @@ class IndexScanOperator final : public Operator {
                                                                      : ReadIntent::plain;
   }
 
-  bool has_exceeded_work_limit() {
-    Value& work_limit = frame.slots[scan_.work_limit_slot.value()];
-    if (!work_limit.is_null() &&
-        std::cmp_greater(instance.storage_work, work_limit.get_integer())) {
-      work_limit = Value();
-    }
-    return work_limit.is_null();
-  }
-
   // Reads the ranges one after the other.
   bool read_next_entry() {
     while (!has_range_ || !cursor_.read_next_entry(row_)) {
       if (std::exchange(is_key_unmatched_, false) && is_target()) {
         instance.get_context().has_unconfirmed_answer = true;
       }
-      if (!seek_next_key() && !seek_next_first_key()) {
+      if (!seek_next_key()) {
         return false;
       }
     }
@@ -230,9 +213,8 @@ class IndexScanOperator final : public Operator {
 
   void fetch_row() {
     instance.get_context().check_interrupts(seek_step_count);
+    instance.storage_work += seek_work;
     current_cursor_->fetch_row(row_);
-    instance.storage_work += static_cast<std::uint64_t>(
-        current_cursor_->is_stepping_through_rows() ? sequential_fetch_cost : row_fetch_cost);
   }
 
   // Returns false if a NULL makes the range empty.
@@ -246,54 +228,34 @@ class IndexScanOperator final : public Operator {
         }
       }
     }
-    const auto evaluate_bound = [&](const KeyBound& bound, BoundValues& values) {
-      values.clear();
-      const auto append_value = [&](const ExpressionPtr& expression) {
-        Value value = evaluate_expression(*expression, frame);
-        if (value.is_null()) {
-          return false;
-        }
-        values.push_back(std::move(value));
+    const auto evaluate_bound = [&](const KeyBound& bound, Value& value) {
+      if (bound.expression == nullptr) {
         return true;
-      };
-      const bool is_valid = bound.expression == nullptr || append_value(bound.expression);
-      std::ignore = is_valid && std::ranges::all_of(bound.tie_breakers, append_value);
-      return is_valid;
+      }
+      value = evaluate_expression(*bound.expression, frame);
+      return !value.is_null();
     };
     return evaluate_bound(scan_.lower_bound, lower_bound_) &&
            evaluate_bound(scan_.upper_bound, upper_bound_);
   }
 
-  // Adds the keys that `set_row` and the arrays in key_prefix give from `position` on.
-  void add_keys(std::span<const Value> set_row, std::size_t position) {
-    if (position == key_values_.size()) {
-      key_sorter_.add_row(encoded_key_, key_values_);
-      return;
-    }
-    const KeyValue& key = scan_.key_prefix[position];
-    if (key.expression != nullptr && !key.is_array) {
-      add_keys(set_row, position + 1);
-      return;
-    }
-    const Value array = key.is_array ? std::move(key_values_[position]) : Value();
-    const bool is_descending = scan_.index->index->keys[position].order.is_descending;
-    const std::size_t prefix_size = encoded_key_.size();
-    for (const Value& value :
-         key.is_array ? array.get_elements() : set_row.subspan(key.set_column, 1)) {
-      if (!value.is_null()) {
-        append_key(encoded_key_, value, {.is_descending = is_descending != scan_.is_backward});
-        key_values_[position] = value;
-        add_keys(set_row, position + 1);
-        encoded_key_.resize(prefix_size);
-      }
-    }
-    key_values_[position] = array;
-  }
-
   void sort_key_set() {
     key_sorter_.clear();
-    encoded_key_.clear();
-    const auto add_key = [&](std::span<const Value> set_row) { add_keys(set_row, 0); };
+    const auto add_key = [&](std::span<const Value> set_row) {
+      encoded_key_.clear();
+      for (std::size_t position = 0; position < key_values_.size(); ++position) {
+        if (scan_.key_prefix[position].expression == nullptr) {
+          const Value& value = set_row[scan_.key_prefix[position].set_column];
+          if (value.is_null()) {
+            return;
+          }
+          const bool is_descending = scan_.index->index->keys[position].order.is_descending;
+          append_key(encoded_key_, value, {.is_descending = is_descending != scan_.is_backward});
+          key_values_[position] = value;
+        }
+      }
+      key_sorter_.add_row(encoded_key_, key_values_);
+    };
     if (scan_.key_set->subquery != nullptr && scan_.key_set->subquery->kind == SubqueryKind::any) {
       instance.get_subquery_runner(*scan_.key_set->subquery).visit_rows(add_key);
     } else if (const Value array = evaluate_expression(*scan_.key_set, frame); !array.is_null()) {
@@ -302,36 +264,8 @@ class IndexScanOperator final : public Operator {
         add_key({&element, 1});
       }
     }
-    key_sorter_.sort_rows();
+    key_sorter_.sort();
     encoded_key_.clear();
-  }
-
-  void start_ranges() {
-    if (scan_.key_set == nullptr) {
-      seek();
-    } else {
-      sort_key_set();
-      has_more_keys_ = true;
-    }
-  }
-
-  bool seek_next_first_key() {
-    if (has_more_first_keys_) {
-      instance.get_context().check_interrupts(seek_step_count);
-      instance.storage_work += static_cast<std::uint64_t>(range_seek_cost);
-      has_more_first_keys_ = cursor_.find_next_first_key(
-          *instance.get_context().transaction, get_direction(), {.intent = get_read_intent()});
-    }
-    // Reading the key set has replaced the arrays in key_values_ with their elements.
-    has_more_first_keys_ = has_more_first_keys_ && evaluate_range();
-    if (has_more_first_keys_) {
-      start_ranges();
-    }
-    return has_more_first_keys_;
-  }
-
-  [[nodiscard]] ScanDirection get_direction() const {
-    return scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward;
   }
 
   bool seek_next_key() {
@@ -343,22 +277,22 @@ class IndexScanOperator final : public Operator {
         return true;
       }
     }
-    has_more_keys_ = false;
     return false;
   }
 
   void seek() {
     instance.get_context().check_interrupts(seek_step_count);
-    const bool allows_extra_reads = instance.allows_extra_reads();
-    cursor_.allow_neighbouring_rows(allows_extra_reads);
-    cursor_.allow_read_ahead(allows_extra_reads && !scan_.merges_ranges);
+    const auto make_bound = [](const KeyBound& bound, const Value& value) {
+      return RangeBound{bound.expression != nullptr ? &value : nullptr, bound.is_inclusive};
+    };
+    cursor_.allow_neighbouring_rows(instance.allows_extra_reads());
     cursor_.seek(*instance.get_context().transaction,
                  {.equal_prefix = key_values_,
-                  .lower = {lower_bound_, scan_.lower_bound.is_inclusive},
-                  .upper = {upper_bound_, scan_.upper_bound.is_inclusive},
-                  .excludes_nulls = scan_.excludes_nulls,
-                  .uses_found_first_key = scan_.skips_first_key},
-                 get_direction(), {.intent = get_read_intent()});
+                  .lower = make_bound(scan_.lower_bound, lower_bound_),
+                  .upper = make_bound(scan_.upper_bound, upper_bound_),
+                  .excludes_nulls = scan_.excludes_nulls},
+                 scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward,
+                 {.intent = get_read_intent()});
     is_key_unmatched_ = !key_values_.empty();
     instance.storage_work +=
         scan_.has_unique_key() ? seek_work : static_cast<std::uint64_t>(range_seek_cost);
@@ -372,16 +306,15 @@ class IndexScanOperator final : public Operator {
   std::unique_ptr<RowDecoder> late_decoder_;
   bool is_fetch_deferred_ = false;
   IndexCursor cursor_;
-  // The cursor that is at the current index entry.
+  // That of the current entry.
   IndexCursor* current_cursor_ = &cursor_;
   std::vector<Value> key_values_;
-  BoundValues lower_bound_;
-  BoundValues upper_bound_;
+  Value lower_bound_;
+  Value upper_bound_;
   bool has_range_ = false;
   // The last seek was by key, and has yielded no row yet.
   bool is_key_unmatched_ = false;
   bool has_more_keys_ = false;
-  bool has_more_first_keys_ = false;
   Sorter key_sorter_;
   // While the set is read, the last key that was sought.
   std::string encoded_key_;

@@ -73,7 +73,7 @@ class SortOperator final : public Operator {
       }
       sorter_.add_row(key_, input_row_);
     }
-    sorter_.sort_rows();
+    sorter_.sort();
   }
 
   // Returns true if the presorted keys differ from those of the previous row.

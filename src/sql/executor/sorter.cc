@@ -27,7 +27,7 @@ class RunReader {
  public:
   RunReader(std::uint64_t begin, std::uint64_t end) : file_offset_(begin), file_end_(end) {}
 
-  bool advance_row(SpillFile& file) {
+  bool advance(SpillFile& file) {
     if (position_ == buffer_.size() && file_offset_ == file_end_) {
       return false;
     }
@@ -49,7 +49,7 @@ class RunReader {
       buffer_.erase(0, std::exchange(position_, 0));
       const std::size_t read_size =
           std::min(std::max(size, run_read_size), file_end_ - file_offset_);
-      file.read_bytes(file_offset_, read_size, buffer_);
+      file.read(file_offset_, read_size, buffer_);
       file_offset_ += read_size;
     }
     position_ += size;
@@ -68,14 +68,14 @@ struct Sorter::Merger {
   explicit Merger(const StatementContext& context) : file(context) {}
 
   // A min-heap order; earlier runs win ties.
-  static bool is_ordered_after(const RunReader* left, const RunReader* right) {
+  static bool comes_later(const RunReader* left, const RunReader* right) {
     const int order = left->key.compare(right->key);
     return order != 0 ? order > 0 : left > right;
   }
   void advance_run(RunReader* run) {
-    if (run->advance_row(file)) {
+    if (run->advance(file)) {
       heap.push_back(run);
-      std::ranges::push_heap(heap, is_ordered_after);
+      std::ranges::push_heap(heap, comes_later);
     }
   }
 
@@ -156,8 +156,8 @@ void Sorter::write_run() {
     Encoder encoder(header);
     encoder.write_fixed(entry.key_size);
     encoder.write_fixed(entry.row_size);
-    file.append_bytes(header);
-    file.append_bytes({bytes_.data() + entry.offset, std::size_t{entry.key_size} + entry.row_size});
+    file.append(header);
+    file.append({bytes_.data() + entry.offset, std::size_t{entry.key_size} + entry.row_size});
   }
   merger_->runs.emplace_back(begin, file.get_size());
   bytes_.clear();
@@ -165,7 +165,7 @@ void Sorter::write_run() {
   charge_.clear();
 }
 
-void Sorter::sort_rows() {
+void Sorter::sort() {
   if (merger_ == nullptr) {
     sort_entries();
     return;
@@ -200,7 +200,7 @@ bool Sorter::next() {
   if (merger_->heap.empty()) {
     return false;
   }
-  std::ranges::pop_heap(merger_->heap, Merger::is_ordered_after);
+  std::ranges::pop_heap(merger_->heap, Merger::comes_later);
   merger_->current_run = merger_->heap.back();
   merger_->heap.pop_back();
   key_ = merger_->current_run->key;

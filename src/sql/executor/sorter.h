@@ -29,7 +29,7 @@ class Sorter {
   }
   void add_row(std::string_view key, std::span<const Value> row);
   // Ends the input.
-  void sort_rows();
+  void sort();
 
   // Moves to the first row, then to each following one. Returns false at the end.
   [[nodiscard]] bool next();

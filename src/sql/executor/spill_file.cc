@@ -38,10 +38,10 @@ SpillFile::~SpillFile() {
   close(descriptor_);
 }
 
-void SpillFile::append_bytes(std::string_view bytes) {
+void SpillFile::append(std::string_view bytes) {
   write_buffer_.append(bytes);
   if (write_buffer_.size() >= write_buffer_size) {
-    flush_buffer();
+    flush();
   }
 }
 
@@ -50,7 +50,7 @@ void SpillFile::require_space(std::uint64_t size) const {
     throw_sql_error(SqlState::configuration_limit_exceeded,
                     "temporary file size exceeds the limit of {} bytes", max_spill_file_size);
   }
-  if (!has_space_for_temporary_data(descriptor_, size - flushed_size_)) {
+  if (!has_room_for_temporary_data(descriptor_, size - flushed_size_)) {
     throw_sql_error(
         SqlState::disk_full,
         "this node's disk has no room beyond its reserve for a temporary file of {} bytes", size);
@@ -68,7 +68,7 @@ void SpillFile::write_bytes(std::uint64_t offset, std::string_view bytes) const 
   }
 }
 
-void SpillFile::flush_buffer() {
+void SpillFile::flush() {
   require_space(get_size());
   write_bytes(flushed_size_, write_buffer_);
   flushed_size_ += write_buffer_.size();
@@ -96,13 +96,13 @@ void* SpillFile::map_bytes(std::size_t size) const {
   return address;
 }
 
-void SpillFile::read_bytes(std::uint64_t offset, std::size_t size, std::string& output) {
+void SpillFile::read(std::uint64_t offset, std::size_t size, std::string& output) {
   if (offset >= flushed_size_) {
     output.append(write_buffer_, offset - flushed_size_, size);
     return;
   }
   if (offset + size > flushed_size_) {
-    flush_buffer();
+    flush();
   }
   output.resize(output.size() + size);
   while (size > 0) {

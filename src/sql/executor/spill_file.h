@@ -20,9 +20,9 @@ class SpillFile {
   SpillFile& operator=(const SpillFile&) = delete;
   ~SpillFile();
 
-  void append_bytes(std::string_view bytes);
+  void append(std::string_view bytes);
   // Appends the file's bytes at [offset, offset + size) to `output`.
-  void read_bytes(std::uint64_t offset, std::size_t size, std::string& output);
+  void read(std::uint64_t offset, std::size_t size, std::string& output);
   [[nodiscard]] std::uint64_t get_size() const { return flushed_size_ + write_buffer_.size(); }
   // False on a file system that may need new blocks to overwrite allocated ones, such as btrfs. A
   // store to a mapping would then report a full disk as SIGBUS.
@@ -36,7 +36,7 @@ class SpillFile {
  private:
   // For growing the file to `size` bytes.
   void require_space(std::uint64_t size) const;
-  void flush_buffer();
+  void flush();
 
   int descriptor_;
   std::uint64_t flushed_size_ = 0;

@@ -59,8 +59,6 @@ struct StatementContext {
   std::size_t memory_limit = std::size_t{256} << 20U;
   // Optional.
   QueryMemoryPool* memory_pool = nullptr;
-  // Optional. See PlanVariants.
-  QueryMemoryPool* plan_variant_pool = nullptr;
   // Where sorts spill above memory_limit. If empty, they fail with 53200 instead.
   std::string_view temporary_directory;
   // Set during a schema change. The binder then evaluates such literals once and records them.

@@ -13,7 +13,7 @@ SubqueryRunner::SubqueryRunner(const Subquery& subquery, PlanInstance& instance)
       rows_(instance, subquery.is_hashable ? row_.size() : 0, row_.size()),
       rows_with_nulls_(instance, row_.size()) {}
 
-Value SubqueryRunner::evaluate_subquery(const ExpressionList& operands) {
+Value SubqueryRunner::evaluate(const ExpressionList& operands) {
   const bool is_repeated = refresh_correlation();
   if (subquery_.kind != SubqueryKind::any && subquery_.kind != SubqueryKind::all) {
     if (!value_) {
@@ -80,7 +80,7 @@ void SubqueryRunner::drop_results() {
 }
 
 bool SubqueryRunner::refresh_correlation() {
-  if (correlation_key_.refresh_values(instance_.frame) &&
+  if (correlation_key_.refresh(instance_.frame) &&
       (!subquery_.is_volatile || subquery_.free_slots.empty())) {
     return true;
   }
@@ -174,7 +174,7 @@ CommonTableStore::CommonTableStore(const CommonTable& table, PlanInstance& insta
       rows_(instance, row_.size()) {}
 
 void CommonTableStore::open() {
-  if (!correlation_key_.refresh_values(frame_)) {
+  if (!correlation_key_.refresh(frame_)) {
     rows_.clear();
     is_exhausted_ = false;
     root_.open();

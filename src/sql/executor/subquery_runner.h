@@ -12,7 +12,7 @@ class SubqueryRunner {
   SubqueryRunner(const Subquery& subquery, PlanInstance& instance);
 
   // `operands` are the left side of ANY or ALL.
-  [[nodiscard]] Value evaluate_subquery(const ExpressionList& operands);
+  [[nodiscard]] Value evaluate(const ExpressionList& operands);
   // Calls `visitor` on each row for the current outer row, in any order, possibly repeating rows.
   void visit_rows(absl::FunctionRef<void(std::span<const Value>)> visitor);
   void reset();

@@ -284,7 +284,7 @@ class WindowOperator final : public Operator {
 
   bool next() override {
     instance.get_context().check_interrupts();
-    if (!partition_->advance_row()) {
+    if (!partition_->advance()) {
       return false;
     }
     for (std::size_t index = 0; index < calls_.size(); ++index) {

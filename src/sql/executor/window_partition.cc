@@ -27,7 +27,7 @@ void WindowPartition::open() {
   input_.open();
 }
 
-bool WindowPartition::advance_row() {
+bool WindowPartition::advance() {
   if (!has_row(++position)) {
     clear_rows();
     return buffer_next_row();

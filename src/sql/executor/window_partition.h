@@ -28,7 +28,7 @@ class WindowPartition {
 
   void open();
   // Moves to the next row, which may start a partition. Returns false at the end of the input.
-  [[nodiscard]] bool advance_row();
+  [[nodiscard]] bool advance();
   void reset();
 
   // These may read input, which overwrites the saved slots.

@@ -79,7 +79,7 @@ std::string format_argument(const FunctionCall& call, std::size_t index) {
 
 Value cast_argument_to_text(const FunctionCall& call, std::size_t index) {
   return resolve_cast(call.function.argument_types[index], types::text, CastContext::explicit_cast)
-      .convert_value(call[index], call.context);
+      .apply(call[index], call.context);
 }
 
 const TimeZone& get_zone_for_type(const FunctionCall& call, Type type) {

@@ -231,7 +231,7 @@ class FormattedInputParser {
 
   const FunctionCall& call_;
   std::string_view input_;
-  // The characters skipped since the last field, minus the format's literal characters.
+  // Since the last field: the characters skipped, minus the format's literal characters.
   std::ptrdiff_t surplus_count_ = 0;
   std::int64_t year_ = 0;
   std::int64_t month_ = 0;

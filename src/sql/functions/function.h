@@ -129,8 +129,7 @@ struct ResolvedFunction {
   std::vector<RecordField> output_columns;
 
   // Calls a scalar function or operator, applying strictness.
-  [[nodiscard]] Value evaluate_call(std::span<const Value> arguments,
-                                    EvaluationContext& context) const {
+  [[nodiscard]] Value evaluate(std::span<const Value> arguments, EvaluationContext& context) const {
     if (definition->options.is_strict) {
       for (const Value& argument : arguments) {
         if (argument.is_null()) {

@@ -108,7 +108,7 @@ Value count_null_arguments(const FunctionCall& call) {
 Value cast_argument(const FunctionCall& call) {
   return resolve_cast(call.function.argument_types[0], call.function.result_type,
                       CastContext::explicit_cast)
-      .convert_value(call[0], call.context);
+      .apply(call[0], call.context);
 }
 
 Value find_object(const FunctionCall& call) {

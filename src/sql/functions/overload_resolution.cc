@@ -20,10 +20,10 @@ Type get_parameter_type(const FunctionDefinition& definition, std::size_t index)
 
 // What the polymorphic parameters of one call stand for.
 struct PolymorphicBinding {
-  // The type bound to anyelement and related pseudo-types. Unset if all such arguments are unknown.
+  // For anyelement and its relatives. Unset if every such argument is unknown.
   std::optional<Type> element_type;
   std::optional<Type> array_type;
-  // The type bound to anycompatible and anycompatiblearray.
+  // For anycompatible and anycompatiblearray.
   Type compatible_type = types::text;
 };
 

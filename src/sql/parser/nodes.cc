@@ -1,17 +1,49 @@
 #include "sql/parser/nodes.h"
 
+#include <cstring>
+
 namespace quorate::sql {
 namespace {
 
+template <typename T>
+T read_member(const ProtobufCMessage& message, unsigned offset) {
+  T member;
+  std::memcpy(static_cast<void*>(&member), reinterpret_cast<const char*>(&message) + offset,
+              sizeof(member));  // NOLINT(bugprone-sizeof-expression): T may be a pointer.
+  return member;
+}
+
 // Every alternative of a Node is a message pointer at the same offset.
-ProtobufCMessage* get_payload(const Node& node) {
+const ProtobufCMessage* get_payload(const Node& node) {
   return is_present(&node) ? &node.alias->base : nullptr;
 }
 
-void visit_message(ProtobufCMessage& message, absl::FunctionRef<bool(const Node&)> visitor) {
-  const auto* node = reinterpret_cast<const Node*>(&message);
-  if (message.descriptor != &pg_query__node__descriptor || (is_present(node) && visitor(*node))) {
-    visit_child_messages(message, [&](ProtobufCMessage* child) { visit_message(*child, visitor); });
+void visit_message(const ProtobufCMessage* message, absl::FunctionRef<bool(const Node&)> visitor) {
+  if (message == nullptr) {
+    return;
+  }
+  if (message->descriptor == &pg_query__node__descriptor) {
+    const Node& node = *reinterpret_cast<const Node*>(message);
+    if (is_present(&node) && visitor(node)) {
+      visit_message(get_payload(node), visitor);
+    }
+    return;
+  }
+  for (const ProtobufCFieldDescriptor& field :
+       std::span(message->descriptor->fields, message->descriptor->n_fields)) {
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE) {
+      continue;
+    }
+    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+      for (const ProtobufCMessage* element :
+           std::span(read_member<const ProtobufCMessage* const*>(*message, field.offset),
+                     read_member<std::size_t>(*message, field.quantifier_offset))) {
+        visit_message(element, visitor);
+      }
+    } else if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) == 0 ||
+               read_member<std::uint32_t>(*message, field.quantifier_offset) == field.id) {
+      visit_message(read_member<const ProtobufCMessage*>(*message, field.offset), visitor);
+    }
   }
 }
 
@@ -41,49 +73,19 @@ std::string_view get_node_name(const Node& node) {
 }
 
 int get_node_location(const Node& node) {
-  ProtobufCMessage* payload = get_payload(node);
+  const ProtobufCMessage* payload = get_payload(node);
   if (payload == nullptr) {
     return -1;
   }
   const ProtobufCFieldDescriptor* field =
       protobuf_c_message_descriptor_get_field_by_name(payload->descriptor, "location");
   return field != nullptr && field->type == PROTOBUF_C_TYPE_INT32
-             ? get_member<std::int32_t>(*payload, field->offset)
+             ? read_member<std::int32_t>(*payload, field->offset)
              : -1;
 }
 
-std::span<const ProtobufCFieldDescriptor> get_candidate_fields(const ProtobufCMessage& message) {
-  if (message.descriptor != &pg_query__node__descriptor) {
-    return {message.descriptor->fields, message.descriptor->n_fields};
-  }
-  const ProtobufCFieldDescriptor* field = protobuf_c_message_descriptor_get_field(
-      message.descriptor, reinterpret_cast<const Node&>(message).node_case);
-  return {field, field != nullptr ? 1U : 0U};
-}
-
-void visit_child_messages(ProtobufCMessage& message,
-                          absl::FunctionRef<void(ProtobufCMessage*&)> visitor) {
-  for (const ProtobufCFieldDescriptor& field : get_candidate_fields(message)) {
-    if (field.type != PROTOBUF_C_TYPE_MESSAGE) {
-      continue;
-    }
-    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
-      for (ProtobufCMessage*& child :
-           std::span(get_member<ProtobufCMessage**>(message, field.offset),
-                     get_member<std::size_t>(message, field.quantifier_offset))) {
-        visitor(child);
-      }
-    } else if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) == 0 ||
-               get_member<std::uint32_t>(message, field.quantifier_offset) == field.id) {
-      if (auto*& child = get_member<ProtobufCMessage*>(message, field.offset)) {
-        visitor(child);
-      }
-    }
-  }
-}
-
 void visit_nodes(const Node& root, absl::FunctionRef<bool(const Node&)> visitor) {
-  visit_message(const_cast<Node&>(root).base, visitor);
+  visit_message(&root.base, visitor);
 }
 
 }  // namespace quorate::sql

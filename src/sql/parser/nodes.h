@@ -37,17 +37,6 @@ std::string_view get_node_name(const Node& node);
 // The node's byte offset in the source text, or -1.
 int get_node_location(const Node& node);
 
-// The member of `message` at the `offset` or `quantifier_offset` of a field.
-template <typename T>
-T& get_member(ProtobufCMessage& message, unsigned offset) {
-  return *reinterpret_cast<T*>(reinterpret_cast<char*>(&message) + offset);
-}
-// All fields of `message`, but of a Node's more than 200 alternatives only the selected one.
-std::span<const ProtobufCFieldDescriptor> get_candidate_fields(const ProtobufCMessage& message);
-// Calls `visitor` on each pointer of `message` to another message.
-void visit_child_messages(ProtobufCMessage& message,
-                          absl::FunctionRef<void(ProtobufCMessage*&)> visitor);
-
 // Calls `visitor` on `root` and its descendants in preorder. Returning false skips a node's
 // descendants. Messages that are not wrapped in a Node are traversed but not visited.
 void visit_nodes(const Node& root, absl::FunctionRef<bool(const Node&)> visitor);

@@ -15,7 +15,6 @@
 #include "sql/parser/nodes.h"
 #include "sql/parser/tree_arena.h"
 #include "sql/types/evaluation_scope.h"
-#include "sql/types/scoped_assignment.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 
@@ -25,13 +24,9 @@ class ParseTree {
  public:
   std::string text;
   TreeArena arena;
-  const PgQuery__ParseResult* root = nullptr;
 };
 
 namespace {
-
-// Set during pg_query_parse_protobuf(), for the function at the end of this file.
-constinit thread_local ParseTree* destination_tree = nullptr;
 
 static_assert(fiber_stack_size >= required_stack_size);
 
@@ -78,16 +73,14 @@ std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
   tree->text = text;
   check_nesting_depth(tree->text);
 
-  const ScopedAssignment destination(destination_tree, tree.get());
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(tree->text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
     throw SqlError(classify_parse_error(result.error->message), result.error->message)
         .with_position(result.error->cursorpos);
   }
-  QUORATE_ASSERT(tree->root != nullptr,
-                 "libpg_query did not call the wrapper that copies its tree");
-  const PgQuery__ParseResult& root = *tree->root;
+  const auto& root = tree->arena.unpack_message<PgQuery__ParseResult>(
+      pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len});
 
   const std::string_view source_text = tree->text;
   std::vector<ParsedStatement> statements;
@@ -189,20 +182,5 @@ int get_error_position(std::string_view source_text, int location) {
   }
   return static_cast<int>(count_characters(source_text.substr(0, location))) + 1;
 }
-
-// libpg_query builds the tree that we need, but returns it only serialized. protobuf-c tests every
-// alternative of each Node to do that, which takes 20 times longer than parsing. So the linker's
-// --wrap sends the library's call here, where the tree is copied and then emptied. See
-// journal/unprepared-statements.md.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" std::size_t __real_pg_query__parse_result__get_packed_size(PgQuery__ParseResult* root);
-extern "C" std::size_t __wrap_pg_query__parse_result__get_packed_size(PgQuery__ParseResult* root) {
-  if (ParseTree* tree = destination_tree) {
-    tree->root = reinterpret_cast<PgQuery__ParseResult*>(tree->arena.copy_message(root->base));
-    root->n_stmts = 0;
-  }
-  return __real_pg_query__parse_result__get_packed_size(root);
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 }  // namespace quorate::sql

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <memory_resource>
 #include <string_view>
@@ -18,28 +17,19 @@ class TreeArena {
   template <typename Message>
   const Message& unpack_message(const ProtobufCMessageDescriptor& descriptor,
                                 std::string_view bytes) {
-    ProtobufCAllocator allocator{.alloc =
-                                     [](void* memory, std::size_t size) {
-                                       return static_cast<Memory*>(memory)->allocate(size,
-                                                                                     alignment);
-                                     },
-                                 .free = [](void*, void*) {},
-                                 .allocator_data = &memory_};
+    ProtobufCAllocator allocator{
+        .alloc = [](void* memory,
+                    std::size_t size) { return static_cast<Memory*>(memory)->allocate(size, 8); },
+        .free = [](void*, void*) {},
+        .allocator_data = &memory_};
     const ProtobufCMessage* message = protobuf_c_message_unpack(
         &descriptor, &allocator, bytes.size(), reinterpret_cast<const std::uint8_t*>(bytes.data()));
     QUORATE_ASSERT(message != nullptr, "libpg_query produced a malformed {}", descriptor.name);
     return *reinterpret_cast<const Message*>(message);
   }
 
-  // Returns a deep copy of a message of libpg_query's parse tree.
-  [[nodiscard]] ProtobufCMessage* copy_message(const ProtobufCMessage& original);
-
  private:
   using Memory = std::pmr::monotonic_buffer_resource;
-  static constexpr std::size_t alignment = 8;
-
-  template <typename T>
-  T* copy_bytes(const T* bytes, std::size_t size);
 
   Memory memory_{2048};
 };

@@ -11,6 +11,8 @@ namespace {
 
 constexpr double assumed_virtual_table_row_count = 300;
 constexpr double secondary_entry_cost = 0.7;
+constexpr double row_fetch_cost = 10;
+constexpr double sequential_fetch_cost = 2;
 // A scan without a key conflicts with every writer of its table, so it has to save this much.
 constexpr double unkeyed_scan_penalty = 3000;
 // In a statement that writes, each row that is read and then rejected is a needless conflict.
@@ -43,13 +45,13 @@ class AccessPathPlanner {
         request_(request),
         row_slots_(scan.table->get_slots()) {}
 
-  PlannedNode plan_access_path(bool allows_index_union) {
+  PlannedNode plan(bool allows_index_union) {
     std::vector<IndexMatch> matches = list_matches();
     const bool has_obvious_path = std::ranges::any_of(
         matches, [&](const IndexMatch& match) { return is_direct_key_match(match); });
     if (has_obvious_path) {
       std::erase_if(matches, [](const IndexMatch& match) {
-        return (!is_keyed(match.scan) && !match.is_ordered) || match.scan.skips_first_key;
+        return !is_keyed(match.scan) && !match.is_ordered;
       });
     }
     const auto is_disjunction = [](const ExpressionPtr& condition) {
@@ -98,7 +100,7 @@ class AccessPathPlanner {
   // Such a path is better than a scan of the whole table, whatever the statistics say.
   [[nodiscard]] bool is_direct_key_match(const IndexMatch& match) const {
     return is_keyed(match.scan) && find_set_subquery(match.scan) == nullptr &&
-           !match.scan.skips_first_key && (is_clustered(match.scan) || match.scan.has_unique_key());
+           (is_clustered(match.scan) || match.scan.has_unique_key());
   }
   [[nodiscard]] double estimate_selectivity(const ExpressionList& conditions) const {
     return estimator_.estimate_selectivity(conditions, row_slots_, table_row_count_);
@@ -122,13 +124,13 @@ class AccessPathPlanner {
   std::vector<IndexMatch> list_matches() {
     bool allows_subquery = true;
     const auto find_key_subquery = [&](const ExpressionPtr& condition) {
-      return allows_subquery ? match_key_subquery(condition) : KeySubquery();
+      return allows_subquery ? match_key_subquery(condition) : nullptr;
     };
     const auto is_known_true = [&](const ExpressionPtr& condition) {
       return estimator_.decide_condition(condition) == true;
     };
-    const ScanRequirements requirements{scan_,      conditions_,       request_.ordering,
-                                        row_slots_, find_key_subquery, estimator_};
+    const ScanRequirements requirements{scan_, conditions_, request_.ordering, row_slots_,
+                                        find_key_subquery};
     std::vector<IndexMatch> matches;
     for (const BoundIndex& index : scan_.table->indexes) {
       if (!index.index->is_ready || depends_on_settings(index) ||
@@ -143,11 +145,6 @@ class AccessPathPlanner {
           (!request_.row_limit || estimate_seek_count(match.scan) > max_merged_range_count)) {
         match.scan.merges_ranges = match.scan.is_backward = match.is_ordered = false;
       }
-      if (match.scan.index_conditions.empty() && request_.start_count <= 1) {
-        if (std::optional<IndexMatch> skip_scan = match_skip_scan(index, requirements)) {
-          matches.push_back(std::move(*skip_scan));
-        }
-      }
     }
     // With very many keys, reading the table once is cheaper than a seek for each.
     if (find_set_subquery(matches[0].scan) != nullptr) {
@@ -157,35 +154,25 @@ class AccessPathPlanner {
     return matches;
   }
 
-  KeySubquery match_key_subquery(const ExpressionPtr& condition) {
-    const KeySubquery candidate = optimizer_.convert_exists_to_any(condition);
-    const Subquery* subquery = candidate.key_set->subquery.get();
+  ExpressionPtr match_key_subquery(const ExpressionPtr& condition) {
+    const ExpressionPtr converted = optimizer_.convert_exists_to_any(condition);
+    const ExpressionPtr& key_set = converted != nullptr ? converted : condition;
+    const Subquery* subquery = key_set->subquery.get();
     if (subquery == nullptr || !subquery->is_hashable ||
         subquery->free_slots.intersects(row_slots_)) {
-      return {};
+      return nullptr;
     }
     // Every restart of the scan would go through all of the subquery's rows again.
     const bool is_repeated = request_.start_count > 1 && subquery->free_slots.empty();
-    return is_repeated && !optimizer_.plan_subquery(*subquery)->is_single_row ? KeySubquery()
-                                                                              : candidate;
+    return is_repeated && !optimizer_.plan_subquery(*subquery)->is_single_row ? nullptr : key_set;
   }
 
   double estimate_seek_count(const ScanNode& scan) {
     if (const Subquery* subquery = find_set_subquery(scan)) {
       return optimizer_.estimate_distinct_rows(*subquery);
     }
-    double seek_count = 1;
-    for (const ExpressionPtr& array :
-         scan.key_set != nullptr ? scan.list_key_arrays() : ExpressionList()) {
-      seek_count *= estimator_.estimate_magnitude(array, assumed_array_size);
-    }
-    if (scan.skips_first_key) {
-      // One more seek finds each value. Samples often miss half of the values of a skewed column.
-      seek_count =
-          (seek_count + 1) * 2 *
-          estimator_.estimate_distinct_count(*scan.index->keys[0]).value_or(table_row_count_);
-    }
-    return seek_count;
+    return scan.key_set != nullptr ? estimator_.estimate_magnitude(scan.key_set, assumed_array_size)
+                                   : 1;
   }
 
   // The entries in the scan's ranges, and the cost of reading them.
@@ -221,7 +208,7 @@ class AccessPathPlanner {
     return estimate;
   }
 
-  // Whether the entries of `other` can save `match` fetches. Reading them widens the read-set.
+  // Whether the entries of `other` can spare `match` fetches. Reading them widens the read-set.
   [[nodiscard]] bool can_filter_by(const IndexMatch& match, const IndexMatch& other) const {
     return !match.is_covering && !optimizer_.is_writing() && request_.start_count <= 1 &&
            is_keyed(match.scan) && !is_clustered(other.scan) &&
@@ -328,7 +315,7 @@ class AccessPathPlanner {
       append_conjuncts(conditions, alternative);
       conditions.insert(conditions.end(), common_conditions.begin(), common_conditions.end());
       AccessPathPlanner planner(optimizer_, scan_, std::move(conditions), branch_request);
-      estimate.cost += branches.emplace_back(planner.plan_access_path(false).node)->estimate.cost;
+      estimate.cost += branches.emplace_back(planner.plan(false).node)->estimate.cost;
       weighted_estimate.cost += planner.best_cost_ / request_.start_count;
       if (request_.get_cost(weighted_estimate, false) >= best_cost_) {
         return;
@@ -364,7 +351,7 @@ PlannedNode Optimizer::optimize_scan(const ScanNode& scan, ExpressionList condit
         make_node(scan, {}, {assumed_virtual_table_row_count, assumed_virtual_table_row_count}),
         std::move(conditions))};
   }
-  return AccessPathPlanner(*this, scan, std::move(conditions), request).plan_access_path(true);
+  return AccessPathPlanner(*this, scan, std::move(conditions), request).plan(true);
 }
 
 }  // namespace quorate::sql

@@ -12,28 +12,6 @@ std::vector<Slot> list_slots_of(const SlotSet& slots, const PlanNode& node) {
   return {common_slots.begin(), common_slots.end()};
 }
 
-// Whether `node` has at most one row for given values of the expressions that `is_fixed` accepts.
-bool is_unique_in(const PlanNode& node, absl::FunctionRef<bool(const ExpressionPtr&)> is_fixed) {
-  if (const auto* scan = node.find_details<ScanNode>()) {
-    return std::ranges::any_of(scan->table->indexes, [&](const BoundIndex& index) {
-      return index.index->is_unique && index.index->is_ready && index.index->predicate.empty() &&
-             std::ranges::all_of(index.keys, is_fixed);
-    });
-  }
-  if (const auto* aggregate = node.find_details<AggregateNode>()) {
-    return aggregate->grouping_sets.empty() &&
-           std::ranges::all_of(aggregate->keys, [&](const Assignment& key) {
-             return is_fixed(make_slot_reference(key.slot, key.expression->type));
-           });
-  }
-  if (const auto* unique = node.find_details<UniqueNode>()) {
-    return std::ranges::all_of(unique->keys, is_fixed);
-  }
-  return (node.find_details<ProjectNode>() != nullptr ||
-          node.find_details<FilterNode>() != nullptr) &&
-         is_unique_in(*node.children[0], is_fixed);
-}
-
 // A left join to a unique key neither adds nor removes rows.
 bool is_removable_join(const PlanNode& node, const SlotSet& needed_slots) {
   const auto* join = node.find_details<JoinNode>();
@@ -41,6 +19,7 @@ bool is_removable_join(const PlanNode& node, const SlotSet& needed_slots) {
     return false;
   }
   const PlanNode& right = *node.children[1];
+  const auto* scan = right.find_details<ScanNode>();
   const auto is_joined_key = [&](const ExpressionPtr& key) {
     return key->is_slot() &&
            std::ranges::any_of(join->conditions, [&](const ExpressionPtr& condition) {
@@ -48,7 +27,11 @@ bool is_removable_join(const PlanNode& node, const SlotSet& needed_slots) {
              return restriction && restriction->comparison == Comparison::equal;
            });
   };
-  return !needed_slots.intersects(right.produced_slots) && is_unique_in(right, is_joined_key);
+  return scan != nullptr && !needed_slots.intersects(right.produced_slots) &&
+         std::ranges::any_of(scan->table->indexes, [&](const BoundIndex& index) {
+           return index.index->is_unique && index.index->is_ready &&
+                  index.index->predicate.empty() && std::ranges::all_of(index.keys, is_joined_key);
+         });
 }
 
 void prune_scan(ScanNode& scan, SlotSet needed_slots, const SlotSet& row_slots) {

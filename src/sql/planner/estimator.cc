@@ -171,9 +171,6 @@ double Estimator::estimate_general_condition(const ExpressionPtr& condition,
     }
     case ExpressionKind::comparison:
       if (condition->comparison == Comparison::equal) {
-        if (const auto fraction = estimate_matching_fraction(*arguments[0], *arguments[1], 1)) {
-          return *fraction;
-        }
         const double distinct_count = std::max(estimate_distinct_count(*arguments[0]).value_or(0),
                                                estimate_distinct_count(*arguments[1]).value_or(0));
         const bool is_join = !arguments[0]->slots.empty() && !arguments[1]->slots.empty();
@@ -219,32 +216,10 @@ double Estimator::estimate_group_count(const ExpressionList& keys, double row_co
   return -combination_count * std::expm1(-row_count / combination_count);
 }
 
-const ColumnStatistics* Estimator::find_column_statistics(const Expression& expression) {
-  TableState* table = find_table(expression.slots);
-  return table != nullptr ? load_statistics(*table).find_statistics(expression) : nullptr;
-}
-
-std::optional<double> Estimator::estimate_matching_fraction(const Expression& column,
-                                                            const Expression& other,
-                                                            double draw_count) {
-  if (!column.is_slot() || !other.is_slot()) {
-    return std::nullopt;
-  }
-  const ColumnStatistics* statistics = find_column_statistics(column);
-  const ColumnStatistics* other_statistics = find_column_statistics(other);
-  if (statistics == nullptr || other_statistics == nullptr) {
-    return std::nullopt;
-  }
-  const auto [entry, is_new] =
-      known_matching_fractions_.try_emplace({column.index, other.index, draw_count});
-  if (is_new) {
-    entry->second = statistics->estimate_matching_fraction(*other_statistics, draw_count);
-  }
-  return entry->second;
-}
-
 bool Estimator::follows_row_order(const Expression& index_key) {
-  const ColumnStatistics* column = find_column_statistics(index_key);
+  TableState* table = find_table(index_key.slots);
+  const ColumnStatistics* column =
+      table != nullptr ? load_statistics(*table).find_statistics(index_key) : nullptr;
   return column != nullptr && column->follows_row_order;
 }
 
@@ -282,23 +257,6 @@ double Estimator::estimate_magnitude(const ExpressionPtr& expression, double def
     assumptions_.magnitudes.push_back({expression, value});
   }
   return value;
-}
-
-double Estimator::estimate_generated_rows(const SetFunctionCall& call) {
-  const std::string_view name =
-      call.function.definition != nullptr ? std::string_view(call.function.definition->name) : "";
-  // A write over unnest() keeps one plan for arrays of all lengths.
-  if (name == "unnest" && !assumptions_.is_writing) {
-    return std::max(estimate_magnitude(call.arguments[0], assumed_function_row_count), 1.0);
-  }
-  if (name != "generate_series" || !is_integer_type(call.arguments[0]->type) ||
-      assumptions_.is_writing) {
-    return assumed_function_row_count;
-  }
-  const double first = estimate_magnitude(call.arguments[0], 1);
-  const double last = estimate_magnitude(call.arguments[1], first + assumed_function_row_count);
-  const double step = call.arguments.size() > 2 ? estimate_magnitude(call.arguments[2], 1) : 1;
-  return std::abs(last - first) / std::max(step, 1.0) + 1;
 }
 
 std::optional<bool> Estimator::decide_condition(const ExpressionPtr& condition) {

@@ -11,8 +11,6 @@
 
 namespace quorate::sql {
 
-inline constexpr double assumed_function_row_count = 20;
-
 // The optimizer's only source of statistics and parameter values. It records in
 // PlanBody::assumptions whatever its answers depend on.
 class Estimator {
@@ -32,18 +30,12 @@ class Estimator {
                                             const SlotSet& row_slots, double row_count);
   // Nullopt if `expression` does not come from tables' columns.
   [[nodiscard]] std::optional<double> estimate_distinct_count(const Expression& expression);
-  // See ColumnStatistics. Nullopt unless both are columns with statistics.
-  [[nodiscard]] std::optional<double> estimate_matching_fraction(const Expression& column,
-                                                                 const Expression& other,
-                                                                 double draw_count);
   [[nodiscard]] double estimate_group_count(const ExpressionList& keys, double row_count);
   [[nodiscard]] bool follows_row_order(const Expression& index_key);
   // See TableSelectivity. Conditions that read other tables are ignored.
   [[nodiscard]] double estimate_leading_gap(OrderedSearch search);
   // An integer or the length of an array; `default_value` if that is unknown or NULL.
   [[nodiscard]] double estimate_magnitude(const ExpressionPtr& expression, double default_value);
-  // The rows of one call.
-  [[nodiscard]] double estimate_generated_rows(const SetFunctionCall& call);
   // Whether `condition` is true in every execution of the plan, or in none. Nullopt if unknown.
   [[nodiscard]] std::optional<bool> decide_condition(const ExpressionPtr& condition);
 
@@ -60,7 +52,6 @@ class Estimator {
   // Null unless all of `slots` are columns of one table.
   [[nodiscard]] TableState* find_table(const SlotSet& slots);
   [[nodiscard]] TableSelectivity load_statistics(TableState& table);
-  [[nodiscard]] const ColumnStatistics* find_column_statistics(const Expression& expression);
   [[nodiscard]] double estimate_table_conditions(TableState& table,
                                                  const ExpressionList& conditions);
   [[nodiscard]] double estimate_general_condition(const ExpressionPtr& condition,
@@ -71,12 +62,11 @@ class Estimator {
   KnownValues values_;
   SubqueryEstimator estimate_subquery_;
   bool uses_statistics_ = false;
-  // Keyed by the table's first slot.
+  // By first slot.
   std::map<Slot, TableState> tables_;
   // For a slot that copies a column: that column's slot.
   absl::flat_hash_map<Slot, Slot> source_slots_;
   absl::flat_hash_map<ExpressionList, double> known_selectivities_;
-  absl::flat_hash_map<std::tuple<Slot, Slot, double>, double> known_matching_fractions_;
 };
 
 }  // namespace quorate::sql

@@ -30,7 +30,7 @@ using PlanNodePtr = std::shared_ptr<PlanNode>;
 enum class SubqueryKind : std::uint8_t { exists, scalar, array, any, all };
 
 struct Subquery {
-  // The name of a scalar subquery's only column.
+  // Of a scalar subquery's only column.
   std::string column_name;
   SubqueryKind kind = SubqueryKind::scalar;
   PlanNodePtr root;
@@ -42,7 +42,7 @@ struct Subquery {
   // The outer columns that it reads. Its result is reused while their values stay the same.
   SlotSet free_slots;
   bool is_volatile = false;
-  // The subquery's index in PlanBody::subqueries.
+  // Its position in PlanBody::subqueries.
   std::uint32_t index = 0;
 };
 

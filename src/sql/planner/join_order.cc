@@ -5,7 +5,6 @@
 #include <cmath>
 #include <map>
 
-#include "sql/planner/disjunctions.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
 
@@ -62,7 +61,7 @@ class JoinPlanner {
     request_.bound_slot.reset();
   }
 
-  PlannedNode plan_joins(const PlanNodePtr& original_node, ExpressionList conditions) {
+  PlannedNode plan(const PlanNodePtr& original_node, ExpressionList conditions) {
     const PlanNodePtr node = simplify_outer_join(original_node, conditions);
     const JoinKind kind = std::get<JoinNode>(node->details).kind;
     if (kind != JoinKind::inner) {
@@ -73,11 +72,7 @@ class JoinPlanner {
     region_slots_ = node->produced_slots;
     collect_inputs(node);
     ExpressionList volatile_conditions = extract_conditions(conditions_, &Expression::is_volatile);
-    conditions_ = simplify_disjunctions(conditions_, optimizer_.estimator_);
-    for (const PlanNodePtr& input : inputs_) {
-      std::ranges::move(derive_input_conditions(conditions_, input->produced_slots),
-                        std::back_inserter(conditions_));
-    }
+    conditions_ = optimizer_.simplify_conditions(conditions_);
     propagate_constants();
     PlannedNode result = plan_inner_joins();
     result.node = optimizer_.add_filter(result.node, std::move(volatile_conditions));
@@ -129,15 +124,13 @@ class JoinPlanner {
         extract_conditions(conditions, [&](const Expression& condition) {
           return !condition.slots.intersects(right->produced_slots);
         });
-    std::ranges::move(derive_input_conditions(conditions, left->produced_slots),
-                      std::back_inserter(left_conditions));
-    const PlannedNode planned_left = optimizer_.optimize_subtree(
+    const PlannedNode planned_left = optimizer_.optimize(
         left, std::move(left_conditions), make_first_request(*left, node.produced_slots));
     read_fraction_ = conditions.empty()
                          ? request_.get_read_fraction(planned_left.node->estimate.row_count,
                                                       planned_left.is_ordered)
                          : 1;
-    const PlannedNode planned_right = optimizer_.optimize_subtree(
+    const PlannedNode planned_right = optimizer_.optimize(
         make_node(FilterNode{std::get<JoinNode>(node.details).conditions}, {right}), {},
         make_next_request(*planned_left.node, left->produced_slots));
     PlannedNode result = join_nodes(JoinKind::left, planned_left, planned_right.node);
@@ -175,9 +168,9 @@ class JoinPlanner {
       return key.has_value();
     });
     const PlanNodePtr left =
-        optimizer_.optimize_subtree(node.children[0], {}, request_.keep_starts_only()).node;
+        optimizer_.optimize(node.children[0], {}, request_.keep_starts_only()).node;
     const PlanNodePtr right =
-        optimizer_.optimize_subtree(node.children[1], {}, request_.keep_starts_only()).node;
+        optimizer_.optimize(node.children[1], {}, request_.keep_starts_only()).node;
     return {
         optimizer_.add_filter(make_hash_join(std::move(join), left, right), std::move(conditions))};
   }
@@ -253,7 +246,7 @@ class JoinPlanner {
         input_index, left != nullptr ? get_bit_count(request.start_count) : -1,
         get_bit_count(request.row_limit.value_or(0) + 1), request.ordering.empty(), conditions}];
     if (planned.node == nullptr) {
-      planned = optimizer_.optimize_subtree(input, std::move(conditions), request);
+      planned = optimizer_.optimize(input, std::move(conditions), request);
     }
     return planned;
   }
@@ -355,7 +348,7 @@ class JoinPlanner {
 
 PlannedNode Optimizer::optimize_join(const PlanNodePtr& node, ExpressionList conditions,
                                      const Request& request) {
-  return JoinPlanner(*this, request).plan_joins(node, std::move(conditions));
+  return JoinPlanner(*this, request).plan(node, std::move(conditions));
 }
 
 }  // namespace quorate::sql

@@ -25,11 +25,6 @@ bool is_ordering_prefix(const std::vector<SortKey>& prefix, const std::vector<So
 
 }  // namespace
 
-bool is_full_sort(const PlanNode& node) {
-  const auto* sort = node.find_details<SortNode>();
-  return sort != nullptr && sort->presorted_key_count == 0;
-}
-
 PlannedNode Optimizer::optimize_sort(const PlanNode& node, const ExpressionList& conditions,
                                      const Request& request) {
   const auto& sort = std::get<SortNode>(node.details);
@@ -37,13 +32,13 @@ PlannedNode Optimizer::optimize_sort(const PlanNode& node, const ExpressionList&
   Request child_request =
       is_ordered || request.ordering.empty() ? request : request.keep_starts_only();
   child_request.ordering = sort.keys;
-  return {plan_first_rows(node.children[0], conditions, child_request), is_ordered};
+  return {plan_sorted_input(node.children[0], conditions, child_request), is_ordered};
 }
 
 PlanNodePtr Optimizer::plan_sorted_input(const PlanNodePtr& input, const ExpressionList& conditions,
                                          const Request& request) {
-  const PlannedNode planned = optimize_subtree(input, conditions, request);
-  if (planned.is_ordered || planned.node->is_single_row || request.ordering.empty()) {
+  const PlannedNode planned = optimize(input, conditions, request);
+  if (planned.is_ordered || planned.node->is_single_row) {
     return planned.node;
   }
   SortNode sort{.keys = request.ordering, .bound_slot = request.bound_slot};
@@ -63,7 +58,7 @@ PlanNodePtr Optimizer::plan_sorted_input(const PlanNodePtr& input, const Express
         estimator_.estimate_group_count(get_key_expressions(prefix_request.ordering), row_count),
         1.0);
     prefix_request.row_limit = *request.row_limit + row_count / group_count;
-    const PlannedNode presorted = optimize_subtree(input, conditions, prefix_request);
+    const PlannedNode presorted = optimize(input, conditions, prefix_request);
     estimate = presorted.node->estimate;
     estimate.cost += estimate.row_count * sort_row_cost;
     estimate.startup_cost += (estimate.cost - estimate.startup_cost) / group_count;
@@ -88,7 +83,7 @@ PlannedNode Optimizer::optimize_limit(const PlanNode& node, ExpressionList condi
       child_request.bound_slot = limit.bound_slot;
     }
   }
-  const PlanNodePtr input = plan_first_rows(node.children[0], {}, child_request);
+  const PlanNodePtr input = optimize(node.children[0], {}, child_request).node;
   Estimate estimate = input->estimate;
   estimate.cost =
       estimate.get_partial_cost(child_request.get_read_fraction(estimate.row_count, true));
@@ -146,10 +141,10 @@ PlannedNode Optimizer::optimize_set_operation(const PlanNode& node, ExpressionLi
     }
     if (is_merged) {
       child_request.ordering = operation.merge_keys[child];
-      children.push_back(plan_first_rows(node.children[child], pushed[child], child_request));
+      children.push_back(plan_sorted_input(node.children[child], pushed[child], child_request));
     } else {
       children.push_back(
-          optimize_subtree(node.children[child], std::move(pushed[child]), child_request).node);
+          optimize(node.children[child], std::move(pushed[child]), child_request).node);
     }
     estimate.startup_cost += children.back()->estimate.startup_cost;
     estimate.row_count += std::max(children.back()->estimate.row_count, 1.0);

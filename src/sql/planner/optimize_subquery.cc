@@ -22,10 +22,9 @@ Request make_subquery_request(const SlotSet& free_slots) {
 }  // namespace
 
 void Optimizer::optimize_body() {
-  finish_query(
-      &body_,
-      *optimize_subtree(prune_columns(*body_.root, collect_slots(body_.outputs)), {}, {}).node,
-      body_.outputs);
+  finish_query(&body_,
+               *optimize(prune_columns(*body_.root, collect_slots(body_.outputs)), {}, {}).node,
+               body_.outputs);
   for (const auto& table : body_.common_tables) {
     if (table->is_writing && !finished_roots_.contains(table.get())) {
       finish_query(table.get(), *plan_common_table(*table), {});
@@ -49,8 +48,8 @@ PlanNodePtr Optimizer::plan_subquery(const Subquery& subquery) {
     if (subquery.kind == SubqueryKind::exists) {
       request.row_limit = 1;
     }
-    PlanNodePtr root = plan_first_rows(
-        prune_columns(*subquery.root, collect_slots(subquery.outputs)), {}, request);
+    PlanNodePtr root =
+        optimize(prune_columns(*subquery.root, collect_slots(subquery.outputs)), {}, request).node;
     planned_roots_[&subquery] = std::move(root);
   }
   return planned_roots_[&subquery];
@@ -58,8 +57,8 @@ PlanNodePtr Optimizer::plan_subquery(const Subquery& subquery) {
 
 PlanNodePtr Optimizer::plan_common_table(const CommonTable& table) {
   if (!planned_roots_.contains(&table)) {
-    PlanNodePtr root = optimize_subtree(prune_columns(*table.root, collect_slots(table.outputs)),
-                                        {}, make_subquery_request(table.free_slots))
+    PlanNodePtr root = optimize(prune_columns(*table.root, collect_slots(table.outputs)), {},
+                                make_subquery_request(table.free_slots))
                            .node;
     planned_roots_[&table] = std::move(root);
   }
@@ -77,37 +76,34 @@ double Optimizer::estimate_distinct_rows(const Subquery& subquery) {
 
 double Optimizer::estimate_subquery_selectivity(const ExpressionPtr& condition) {
   constexpr double assumed_selectivity = 0.3;
-  const Expression& test = *convert_exists_to_any(condition).key_set;
+  const ExpressionPtr converted = convert_exists_to_any(condition);
+  const Expression& test = converted != nullptr ? *converted : *condition;
   if (!test.subquery->is_hashable) {
     return assumed_selectivity;
   }
-  const double key_count = estimate_distinct_rows(*test.subquery);
-  if (const std::optional<double> fraction = estimator_.estimate_matching_fraction(
-          *test.arguments[0], *test.subquery->outputs[0], key_count)) {
-    return *fraction;
-  }
   const std::optional<double> distinct_count =
       estimator_.estimate_distinct_count(*test.arguments[0]);
-  return distinct_count ? std::min(key_count / *distinct_count, 1.0) : assumed_selectivity;
+  return distinct_count ? std::min(estimate_distinct_rows(*test.subquery) / *distinct_count, 1.0)
+                        : assumed_selectivity;
 }
 
-KeySubquery Optimizer::convert_exists_to_any(const ExpressionPtr& condition) {
+ExpressionPtr Optimizer::convert_exists_to_any(const ExpressionPtr& condition) {
   const Subquery* subquery = condition->subquery.get();
   if (subquery == nullptr || subquery->kind != SubqueryKind::exists || subquery->is_volatile) {
-    return {condition};
+    return nullptr;
   }
-  if (const auto known = any_forms_.find(condition); known != any_forms_.end()) {
+  if (const auto known = converted_conditions_.find(condition);
+      known != converted_conditions_.end()) {
     return known->second;
   }
   const auto* filter = subquery->root->find_details<FilterNode>();
   if (filter == nullptr || !subquery->root->children[0]->free_slots.empty()) {
-    return {condition};
+    return nullptr;
   }
   const PlanNodePtr& input = subquery->root->children[0];
   Subquery converted{.kind = SubqueryKind::any, .is_hashable = true};
   ExpressionList operands;
   FilterNode local_filter;
-  bool is_exact = true;
   for (const ExpressionPtr& term : filter->conditions) {
     if (term->slots.is_subset_of(input->produced_slots)) {
       local_filter.conditions.push_back(term);
@@ -116,15 +112,14 @@ KeySubquery Optimizer::convert_exists_to_any(const ExpressionPtr& condition) {
       converted.outputs.push_back(key->inner);
       converted.operators.push_back(term->function);
     } else {
-      is_exact = false;
+      return nullptr;
     }
   }
   if (operands.empty()) {
-    return {condition};
+    return nullptr;
   }
   converted.root = make_node(std::move(local_filter), {input});
-  return any_forms_[condition] = {add_subquery(std::move(converted), std::move(operands)),
-                                  is_exact};
+  return converted_conditions_[condition] = add_subquery(std::move(converted), std::move(operands));
 }
 
 ExpressionPtr Optimizer::convert_any_to_exists(const ExpressionPtr& condition) {
@@ -133,7 +128,8 @@ ExpressionPtr Optimizer::convert_any_to_exists(const ExpressionPtr& condition) {
       condition->is_volatile() || !has_search_budget()) {
     return nullptr;
   }
-  if (const auto known = exists_forms_.find(condition); known != exists_forms_.end()) {
+  if (const auto known = converted_conditions_.find(condition);
+      known != converted_conditions_.end()) {
     return known->second;
   }
   FilterNode filter;
@@ -146,8 +142,8 @@ ExpressionPtr Optimizer::convert_any_to_exists(const ExpressionPtr& condition) {
   }
   const ExpressionPtr converted = add_subquery(
       {.kind = SubqueryKind::exists, .root = make_node(std::move(filter), {subquery->root})}, {});
-  any_forms_[converted] = {condition};
-  return exists_forms_[condition] = converted;
+  converted_conditions_[converted] = condition;
+  return converted_conditions_[condition] = converted;
 }
 
 ExpressionPtr Optimizer::add_subquery(Subquery subquery, ExpressionList operands) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/planner/disjunctions.h"
 #include "sql/planner/predicates.h"
 #include "sql/planner/substitution.h"
 
@@ -11,6 +10,7 @@ namespace {
 
 // After this many nodes, the optimizer stops comparing alternatives, which bounds planning time.
 constexpr std::size_t max_search_step_count = 20'000;
+constexpr double assumed_function_row_count = 20;
 // A plan that costs this many times less than reading its whole input uses an index.
 constexpr double selective_cost_ratio = 10;
 
@@ -77,18 +77,18 @@ Optimizer::Optimizer(PlanBody& body, StatementContext& context, std::span<const 
         return estimate_subquery_selectivity(condition);
       }) {}
 
-PlannedNode Optimizer::optimize_subtree(const PlanNodePtr& node, ExpressionList conditions,
-                                        const Request& request) {
+PlannedNode Optimizer::optimize(const PlanNodePtr& node, ExpressionList conditions,
+                                const Request& request) {
   check_stack_space();
   context_.check_interrupts();
   ++step_count_;
   if (const auto* filter = node->find_details<FilterNode>()) {
-    const ExpressionList own_conditions = simplify_disjunctions(filter->conditions, estimator_);
+    const ExpressionList own_conditions = simplify_conditions(filter->conditions);
     conditions.insert(conditions.begin(), own_conditions.begin(), own_conditions.end());
     ExpressionList volatile_conditions = extract_conditions(conditions, &Expression::is_volatile);
     Request child_request = request;
     child_request.bound_slot.reset();
-    PlannedNode result = optimize_subtree(node->children[0], std::move(conditions), child_request);
+    PlannedNode result = optimize(node->children[0], std::move(conditions), child_request);
     result.node = add_filter(result.node, std::move(volatile_conditions));
     return result;
   }
@@ -116,7 +116,7 @@ PlannedNode Optimizer::optimize_node(const PlanNodePtr& node, ExpressionList con
       Overloaded{
           [&](const SingleRowNode&) { return optimize_source(1); },
           [&](const ValuesNode& values) {
-            return optimize_source(static_cast<double>(values.rows->size()));
+            return optimize_source(static_cast<double>(values.rows.size()));
           },
           [&](const WorkTableScanNode&) { return optimize_source(assumed_function_row_count); },
           [&](const ScanNode& scan) { return optimize_scan(scan, std::move(conditions), request); },
@@ -130,11 +130,6 @@ PlannedNode Optimizer::optimize_node(const PlanNodePtr& node, ExpressionList con
           },
           [&](const SortNode&) { return optimize_sort(*node, conditions, request); },
           [&](const LimitNode&) { return optimize_limit(*node, std::move(conditions), request); },
-          [&](const WindowNode&) {
-            const PlanNodePtr limit = limit_numbered_rows(node, conditions);
-            return limit != nullptr ? optimize_limit(*limit, std::move(conditions), request)
-                                    : optimize_row_stream(*node, std::move(conditions), request);
-          },
           [&](const SetOperationNode&) {
             return optimize_set_operation(*node, std::move(conditions), request);
           },
@@ -221,7 +216,6 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
       }
       if (!request.is_start_count_unknown) {
         lookup.expects_build = saving_ratio > 2;
-        lookup.builds_first = saving_ratio > 16;
         lookup.expected_direct_cost =
             saving_ratio < 1 ? estimate.get_total_cost(request.start_count) : 0;
       }
@@ -240,10 +234,106 @@ PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const 
       request = request.keep_starts_only();
     }
   }
-  PlannedNode result = optimize_subtree(child, std::move(pushed), request);
+  PlannedNode result = optimize(child, std::move(pushed), request);
   result.node = add_filter(make_node(projection, {result.node}, result.node->estimate),
                            std::move(conditions));
   return result;
+}
+
+PlannedNode Optimizer::optimize_aggregate(const PlanNode& node, ExpressionList conditions,
+                                          const Request& request) {
+  AggregateNode aggregate = std::get<AggregateNode>(node.details);
+  SlotSet result_slots;
+  for (const AggregateCall& call : aggregate.calls) {
+    result_slots.insert(call.slot);
+  }
+  for (const GroupingCall& call : aggregate.grouping_calls) {
+    result_slots.insert(call.slot);
+  }
+  Request child_request = request.keep_starts_only();
+  ExpressionList pushed;
+  ExpressionList keys;
+  std::ranges::transform(aggregate.keys, std::back_inserter(keys), &Assignment::expression);
+  bool follows_requested_order = false;
+  if (!aggregate.keys.empty() && aggregate.grouping_sets.empty()) {
+    pushed = push_conditions(conditions, aggregate.keys, result_slots);
+    // Any order of the keys groups the input, so the parent's order is tried first.
+    std::vector<SortKey> ordering = substitute_ordering(request.ordering, aggregate.keys);
+    follows_requested_order =
+        !ordering.empty() && std::ranges::all_of(ordering, [&](const SortKey& key) {
+          return find_expression(keys, *key.expression).has_value();
+        });
+    if (!follows_requested_order) {
+      ordering.clear();
+    }
+    const ExpressionList ordered_keys = get_key_expressions(ordering);
+    for (const ExpressionPtr& key : keys) {
+      if (!find_expression(ordered_keys, *key)) {
+        ordering.push_back({key});
+      }
+    }
+    child_request.ordering = std::move(ordering);
+    if (request.row_limit && (follows_requested_order || request.ordering.empty())) {
+      child_request.row_limit = *request.row_limit * selective_cost_ratio;
+    }
+  }
+
+  PlannedNode input{plan_extreme_values(aggregate, node.children[0], request)};
+  if (input.node == nullptr) {
+    input = optimize(node.children[0], std::move(pushed), child_request);
+  }
+  aggregate.is_input_grouped =
+      aggregate.grouping_sets.empty() && (aggregate.keys.empty() || input.is_ordered);
+  Estimate estimate = input.node->estimate;
+  estimate.cost += estimate.row_count * (aggregate.is_input_grouped ? 1 : hash_row_cost);
+  estimate.row_count =
+      !aggregate.grouping_sets.empty()
+          ? scale_row_count(estimate.row_count, static_cast<double>(aggregate.grouping_sets.size()))
+      : aggregate.keys.empty() ? 1
+                               : estimator_.estimate_group_count(keys, estimate.row_count);
+  if (aggregate.keys.empty() || (!aggregate.is_input_grouped && !aggregate.calls.empty())) {
+    estimate.startup_cost = estimate.cost;
+  }
+  return {
+      add_filter(make_node(std::move(aggregate), {input.node}, estimate), std::move(conditions)),
+      follows_requested_order && input.is_ordered};
+}
+
+// min() and max() of indexed values need only the first row of each index direction, and the
+// aggregate gives the same results over those rows as over all.
+PlanNodePtr Optimizer::plan_extreme_values(const AggregateNode& aggregate, const PlanNodePtr& child,
+                                           const Request& request) {
+  const PlanNode& source =
+      child->find_details<FilterNode>() != nullptr ? *child->children[0] : *child;
+  if (!aggregate.keys.empty() || !aggregate.grouping_sets.empty() || aggregate.calls.empty() ||
+      child->is_volatile || source.find_details<ScanNode>() == nullptr) {
+    return nullptr;
+  }
+  std::vector<PlanNodePtr> branches;
+  Estimate estimate{.row_count = 2};
+  for (const AggregateCall& call : aggregate.calls) {
+    const std::string& name = call.function.definition->name;
+    if ((name != "min" && name != "max") || call.filter != nullptr ||
+        call.arguments[0]->is_volatile()) {
+      return nullptr;
+    }
+    Request branch_request = request.keep_starts_only();
+    branch_request.ordering = {{call.arguments[0], {.is_descending = name == "max"}}};
+    branch_request.row_limit = 1;
+    const PlannedNode branch = optimize(
+        child, {make_expression(ExpressionKind::is_not_null, types::boolean, call.arguments)},
+        branch_request);
+    if (!branch.is_ordered) {
+      return nullptr;
+    }
+    branches.push_back(make_limit_of_one(branch.node));
+    estimate.cost += branch_request.get_cost(branch.node->estimate, true) / request.start_count;
+  }
+  if (branches.size() == 1) {
+    return make_node(branches[0]->details, branches[0]->children, estimate);
+  }
+  SetOperationNode append{.inputs = std::vector<ExpressionList>(branches.size())};
+  return make_node(std::move(append), std::move(branches), estimate);
 }
 
 PlannedNode Optimizer::optimize_common_table_scan(const PlanNodePtr& node,
@@ -284,18 +374,13 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
             if (window.order_keys.empty()) {
               child_request.row_limit.reset();
             }
-            if (conditions.empty() && std::ranges::all_of(window.calls, [](const WindowCall& call) {
-                  return call.function.definition->name == "row_number";
-                })) {
-              child_request.bound_slot = request.bound_slot;
-            }
           },
           [&](const SetFunctionNode& functions) {
             passing_slots = child->produced_slots;
             const bool has_set = std::ranges::any_of(functions.calls, [](const auto& call) {
               return call.function.definition != nullptr;
             });
-            row_count_factor = has_set ? estimator_.estimate_generated_rows(functions.calls[0]) : 1;
+            row_count_factor = has_set ? assumed_function_row_count : 1;
           },
           [&](const LockNode& lock) {
             passing_slots = child->produced_slots;
@@ -316,12 +401,41 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
   ExpressionList pushed = extract_conditions(conditions, [&](const Expression& condition) {
     return condition.slots.get_intersection(node.produced_slots).is_subset_of(passing_slots);
   });
-  const PlannedNode input = optimize_subtree(child, std::move(pushed), child_request);
+  const PlannedNode input = optimize(child, std::move(pushed), child_request);
   Estimate estimate = input.node->estimate;
   estimate.row_count = scale_row_count(estimate.row_count, row_count_factor);
   estimate.cost += estimate.row_count;
   return {add_filter(make_node(std::move(details), {input.node}, estimate), std::move(conditions)),
           input.is_ordered};
+}
+
+ExpressionList Optimizer::simplify_conditions(const ExpressionList& conditions) {
+  ExpressionList simplified;
+  for (const ExpressionPtr& condition : conditions) {
+    if (condition->kind != ExpressionKind::logical_or || condition->is_volatile()) {
+      simplified.push_back(condition);
+      continue;
+    }
+    ExpressionList alternatives = condition->arguments;
+    bool is_true = false;
+    std::erase_if(alternatives, [&](const ExpressionPtr& alternative) {
+      const std::optional<bool> outcome = estimator_.decide_condition(alternative);
+      is_true |= outcome == true;
+      return outcome.has_value();
+    });
+    if (is_true) {
+      continue;
+    }
+    if (alternatives.empty() || alternatives.size() == condition->arguments.size()) {
+      simplified.push_back(condition);
+    } else {
+      append_conjuncts(simplified, alternatives.size() == 1
+                                       ? alternatives[0]
+                                       : make_expression(ExpressionKind::logical_or, types::boolean,
+                                                         alternatives));
+    }
+  }
+  return simplified;
 }
 
 PlanNodePtr Optimizer::add_filter(PlanNodePtr input, ExpressionList conditions,
@@ -366,9 +480,11 @@ PlanNodePtr Optimizer::add_filter(PlanNodePtr input, ExpressionList conditions,
   return make_node(FilterNode{std::move(conditions)}, {std::move(input)}, estimate);
 }
 
-Slot Optimizer::allocate_slot() {
+PlanNodePtr Optimizer::make_limit_of_one(PlanNodePtr input) {
   body_.slot_names.emplace_back();
-  return static_cast<Slot>(body_.slot_names.size() - 1);
+  return make_node(LimitNode{.count = make_constant(Value::from_integer(1), types::int8),
+                             .bound_slot = static_cast<Slot>(body_.slot_names.size() - 1)},
+                   {std::move(input)}, {1, seek_cost});
 }
 
 bool Optimizer::has_search_budget() const {

@@ -6,7 +6,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/planner/estimator.h"
-#include "sql/planner/index_matching.h"
 #include "sql/planner/plan_body.h"
 
 namespace quorate::sql {
@@ -15,9 +14,6 @@ namespace quorate::sql {
 inline constexpr double seek_cost = 15;
 // Opening a range positions an iterator in every layer of storage.
 inline constexpr double range_seek_cost = 40;
-// Reading the row of an index entry: by its key, or by stepping from the previous row.
-inline constexpr double row_fetch_cost = 10;
-inline constexpr double sequential_fetch_cost = 2;
 inline constexpr double sort_row_cost = 3;
 inline constexpr double hash_row_cost = 3;
 
@@ -69,28 +65,33 @@ class Optimizer {
 
   // optimizer.cc
   // The result applies `conditions`, which are not volatile.
-  PlannedNode optimize_subtree(const PlanNodePtr& node, ExpressionList conditions,
-                               const Request& request);
+  PlannedNode optimize(const PlanNodePtr& node, ExpressionList conditions, const Request& request);
   PlannedNode optimize_node(const PlanNodePtr& node, ExpressionList conditions,
                             const Request& request);
   PlannedNode optimize_repeated_node(const PlanNodePtr& node, ExpressionList conditions,
                                      const Request& request);
   PlannedNode optimize_projection(const ProjectNode& projection, const PlanNodePtr& child,
                                   ExpressionList conditions, Request request);
+  PlannedNode optimize_aggregate(const PlanNode& node, ExpressionList conditions,
+                                 const Request& request);
+  PlanNodePtr plan_extreme_values(const AggregateNode& aggregate, const PlanNodePtr& child,
+                                  const Request& request);
   PlannedNode optimize_common_table_scan(const PlanNodePtr& node, ExpressionList conditions,
                                          const Request& request);
   PlannedNode optimize_row_stream(const PlanNode& node, ExpressionList conditions,
                                   const Request& request);
+  // Removes the alternatives of ORs that the parameters decide.
+  ExpressionList simplify_conditions(const ExpressionList& conditions);
   // The parent stops after `read_fraction` of the rows.
   PlanNodePtr add_filter(PlanNodePtr input, ExpressionList conditions, double read_fraction = 1);
-  Slot allocate_slot();
+  PlanNodePtr make_limit_of_one(PlanNodePtr input);
   [[nodiscard]] bool has_search_budget() const;
   [[nodiscard]] bool is_writing() const { return body_.assumptions.is_writing; }
 
   // optimize_ordering.cc
   PlannedNode optimize_sort(const PlanNode& node, const ExpressionList& conditions,
                             const Request& request);
-  // The result is in request.ordering, which may be empty.
+  // The result is in request.ordering.
   PlanNodePtr plan_sorted_input(const PlanNodePtr& input, const ExpressionList& conditions,
                                 const Request& request);
   PlannedNode optimize_limit(const PlanNode& node, ExpressionList conditions,
@@ -98,33 +99,13 @@ class Optimizer {
   PlannedNode optimize_set_operation(const PlanNode& node, ExpressionList conditions,
                                      const Request& request);
 
-  // optimize_aggregate.cc
-  PlannedNode optimize_aggregate(const PlanNode& node, ExpressionList conditions,
-                                 const Request& request);
-  // The result is ordered if equal grouping keys are adjacent.
-  PlannedNode plan_grouping_input(const PlanNodePtr& input, const ExpressionList& conditions,
-                                  const Request& request);
-  PlanNodePtr plan_extreme_values(const AggregateNode& aggregate, const PlanNodePtr& child,
-                                  const Request& request);
-
-  // optimize_fallback.cc
-  // The result is in request.ordering. If it relies on finding the first rows early, it falls back
-  // to a plan that does not.
-  PlanNodePtr plan_first_rows(const PlanNodePtr& input, const ExpressionList& conditions,
-                              const Request& request);
-
-  // optimize_window.cc
-  // Null unless `conditions` accept only the first rows of the window `node`.
-  PlanNodePtr limit_numbered_rows(const PlanNodePtr& node, const ExpressionList& conditions);
-
   // optimize_subquery.cc
   PlanNodePtr plan_subquery(const Subquery& subquery);
   PlanNodePtr plan_common_table(const CommonTable& table);
   double estimate_distinct_rows(const Subquery& subquery);
   double estimate_subquery_selectivity(const ExpressionPtr& condition);
-  // Both treat `condition` as a whole WHERE term. The first returns it unchanged, and the second
-  // null, if it does not have the other form.
-  KeySubquery convert_exists_to_any(const ExpressionPtr& condition);
+  // Both return null unless `condition`, as a whole WHERE term, has the other form.
+  ExpressionPtr convert_exists_to_any(const ExpressionPtr& condition);
   ExpressionPtr convert_any_to_exists(const ExpressionPtr& condition);
   ExpressionPtr add_subquery(Subquery subquery, ExpressionList operands);
   void finish_query(const void* owner, const PlanNode& root, const ExpressionList& outputs);
@@ -144,17 +125,11 @@ class Optimizer {
   std::size_t step_count_ = 0;
   Estimator estimator_;
   absl::flat_hash_map<const void*, PlanNodePtr> planned_roots_;
-  absl::flat_hash_map<ExpressionPtr, KeySubquery> any_forms_;
-  absl::flat_hash_map<ExpressionPtr, ExpressionPtr> exists_forms_;
+  absl::flat_hash_map<ExpressionPtr, ExpressionPtr> converted_conditions_;
   absl::flat_hash_map<const void*, PlanNodePtr> finished_roots_;
 };
 
 [[nodiscard]] double estimate_hash_cost(double row_count);
-// Whether `node` sorts all of its input before it yields a row.
-[[nodiscard]] bool is_full_sort(const PlanNode& node);
-// Whether the binder's tree `node` only filters, joins and appends rows, so that all of its plans
-// yield the same rows.
-[[nodiscard]] bool can_stop_early(const PlanNode& node);
 // Keeps the product finite and above zero.
 [[nodiscard]] double scale_row_count(double row_count, double factor);
 

@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/planner/binding/binder.h"
+#include "sql/planner/binder.h"
 #include "sql/planner/optimizer.h"
 
 namespace quorate::sql {
@@ -75,10 +75,6 @@ ExplainOptions parse_explain_options(const PgQuery__ExplainStmt& statement) {
   return options;
 }
 
-ResultColumn make_explanation_column(const ExplainOptions& options) {
-  return {"QUERY PLAN", options.is_json ? types::json : types::text};
-}
-
 }  // namespace
 
 bool is_plannable_statement(const Node& statement) {
@@ -112,7 +108,9 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
 
   Binder binder(context, options, *body);
   const BoundQuery query = binder.bind_statement(*query_node);
-  binder.describe_inputs(*plan);
+  plan->parameter_types = binder.take_parameter_types();
+  plan->has_session_literals = binder.has_session_literals();
+  plan->literal_input_types = binder.take_literal_input_types();
   body->root = query.root;
   body->outputs = query.get_expressions();
   body->assumptions.is_writing = binder.is_writing();
@@ -124,7 +122,7 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
 
   plan->is_writing = binder.is_writing() && (!body->explain || body->explain->is_analyzing);
   if (body->explain) {
-    plan->columns.push_back(make_explanation_column(*body->explain));
+    plan->columns.push_back({"QUERY PLAN", body->explain->is_json ? types::json : types::text});
   } else {
     for (const ScopeColumn& column : query.columns) {
       ResultColumn& result =
@@ -138,19 +136,6 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   plan->returns_rows = plan->command == CommandKind::select || !plan->columns.empty();
   plan->body = std::move(body);
   return plan;
-}
-
-std::shared_ptr<const Plan> describe_explanation(const Node& statement) {
-  return std::make_shared<Plan>(
-      Plan{.command = CommandKind::explain,
-           .returns_rows = true,
-           .columns = {make_explanation_column(parse_explain_options(*statement.explain_stmt))}});
-}
-
-std::size_t estimate_plan_memory(std::int64_t allocated_size, std::string_view text) {
-  // The first execution adds an operator tree, which is smaller than the plan.
-  return allocated_size > 0 ? static_cast<std::size_t>(2 * allocated_size)
-                            : 2048 + 64 * text.size();
 }
 
 std::shared_ptr<const Plan> select_plan_variant(std::shared_ptr<const Plan> plan,

@@ -72,13 +72,6 @@ struct PlanOptions {
                                                       StatementContext& context,
                                                       const PlanOptions& options = {});
 
-// A plan without a body that has the result column of the EXPLAIN `statement`.
-[[nodiscard]] std::shared_ptr<const Plan> describe_explanation(const PgQuery__Node& statement);
-
-// The bytes that a statement with `text` takes with its plan and an operator tree. `allocated_size`
-// is what create_plan() left allocated, or zero if that was not measured.
-[[nodiscard]] std::size_t estimate_plan_memory(std::int64_t allocated_size, std::string_view text);
-
 // Returns `plan`, or another plan of the same statement that suits `parameters` and the current
 // statistics better. `plan` keeps its recent variants, so similar executions do not plan again.
 [[nodiscard]] std::shared_ptr<const Plan> select_plan_variant(std::shared_ptr<const Plan> plan,

@@ -7,7 +7,6 @@
 
 #include "sql/catalog/catalog_reads.h"
 #include "sql/executor/instance_pool.h"
-#include "sql/executor/node_memory.h"
 #include "sql/planner/plan_assumptions.h"
 #include "sql/planner/plan_node.h"
 #include "sql/planner/plan_variants.h"
@@ -57,8 +56,6 @@ struct PlanBody {
   PlanAssumptions assumptions;
   // Null if the plan is used for every execution.
   std::unique_ptr<PlanVariants> variants;
-  // Used if the plan is itself a variant.
-  mutable SharedCharge variant_charge;
 
   // Last, so that the instances are destroyed before the nodes that they refer to.
   mutable InstancePool instance_pool;

@@ -10,33 +10,27 @@ class ExpressionWalker {
   explicit ExpressionWalker(absl::FunctionRef<void(ExpressionPtr&)> visitor) : visitor_(visitor) {}
 
   void operator()(ScanNode& node) {
-    walk_expressions(node.key_prefix, node.key_set, node.lower_bound, node.upper_bound,
-                     node.entry_conditions);
+    walk_all(node.key_prefix, node.key_set, node.lower_bound.expression,
+             node.upper_bound.expression, node.entry_conditions);
   }
-  void operator()(ValuesNode& node) { walk_expression(node.non_constant_expressions); }
-  void operator()(FilterNode& node) { walk_expression(node.conditions); }
-  void operator()(ProjectNode& node) { walk_expression(node.assignments); }
-  void operator()(JoinNode& node) {
-    walk_expressions(node.conditions, node.left_keys, node.right_keys);
-  }
+  void operator()(ValuesNode& node) { walk(node.rows); }
+  void operator()(FilterNode& node) { walk(node.conditions); }
+  void operator()(ProjectNode& node) { walk(node.assignments); }
+  void operator()(JoinNode& node) { walk_all(node.conditions, node.left_keys, node.right_keys); }
   void operator()(LookupNode& node) {
-    walk_expressions(node.build_keys, node.probe_keys, node.build_conditions,
-                     node.probe_conditions);
+    walk_all(node.build_keys, node.probe_keys, node.build_conditions, node.probe_conditions);
   }
-  void operator()(AggregateNode& node) { walk_expressions(node.keys, node.calls); }
-  void operator()(SortNode& node) { walk_expression(node.keys); }
-  void operator()(FallbackNode& node) { walk_expression(node.row_keys); }
-  void operator()(UniqueNode& node) { walk_expression(node.keys); }
-  void operator()(LimitNode& node) { walk_expressions(node.count, node.offset, node.tie_keys); }
-  void operator()(SetOperationNode& node) { walk_expressions(node.inputs, node.merge_keys); }
-  void operator()(WindowNode& node) {
-    walk_expressions(node.partition_keys, node.order_keys, node.calls);
-  }
-  void operator()(SetFunctionNode& node) { walk_expression(node.calls); }
+  void operator()(AggregateNode& node) { walk_all(node.keys, node.calls); }
+  void operator()(SortNode& node) { walk(node.keys); }
+  void operator()(UniqueNode& node) { walk(node.keys); }
+  void operator()(LimitNode& node) { walk_all(node.count, node.offset, node.tie_keys); }
+  void operator()(SetOperationNode& node) { walk_all(node.inputs, node.merge_keys); }
+  void operator()(WindowNode& node) { walk_all(node.partition_keys, node.order_keys, node.calls); }
+  void operator()(SetFunctionNode& node) { walk(node.calls); }
   void operator()(ModifyNode& node) {
-    walk_expressions(node.actions, node.generated_columns);
+    walk_all(node.actions, node.generated_columns);
     if (node.conflict_action) {
-      walk_expression(*node.conflict_action);
+      walk(*node.conflict_action);
     }
   }
   void operator()(SingleRowNode&) {}
@@ -45,33 +39,26 @@ class ExpressionWalker {
   void operator()(LockNode&) {}
 
  private:
-  void walk_expressions(auto&... parts) { (walk_expression(parts), ...); }
-  void walk_expression(ExpressionPtr& expression) {
+  void walk_all(auto&... parts) { (walk(parts), ...); }
+  void walk(ExpressionPtr& expression) {
     if (expression != nullptr) {
       visitor_(expression);
     }
   }
   template <typename Element>
-  void walk_expression(std::vector<Element>& elements) {
+  void walk(std::vector<Element>& elements) {
     for (Element& element : elements) {
-      walk_expression(element);
+      walk(element);
     }
   }
-  void walk_expression(Assignment& assignment) { walk_expression(assignment.expression); }
-  void walk_expression(SortKey& key) { walk_expression(key.expression); }
-  void walk_expression(KeyValue& key) { walk_expression(key.expression); }
-  void walk_expression(KeyBound& bound) { walk_expressions(bound.expression, bound.tie_breakers); }
-  void walk_expression(AggregateCall& call) {
-    walk_expressions(call.arguments, call.filter, call.order_keys);
-  }
-  void walk_expression(FrameBound& bound) {
-    walk_expressions(bound.offset, bound.range_limit, bound.range_key);
-  }
-  void walk_expression(WindowCall& call) {
-    walk_expressions(call.arguments, call.filter, call.start, call.end);
-  }
-  void walk_expression(SetFunctionCall& call) { walk_expression(call.arguments); }
-  void walk_expression(ModifyAction& action) { walk_expressions(action.condition, action.values); }
+  void walk(Assignment& assignment) { walk(assignment.expression); }
+  void walk(SortKey& key) { walk(key.expression); }
+  void walk(KeyValue& key) { walk(key.expression); }
+  void walk(AggregateCall& call) { walk_all(call.arguments, call.filter, call.order_keys); }
+  void walk(FrameBound& bound) { walk_all(bound.offset, bound.range_limit, bound.range_key); }
+  void walk(WindowCall& call) { walk_all(call.arguments, call.filter, call.start, call.end); }
+  void walk(SetFunctionCall& call) { walk(call.arguments); }
+  void walk(ModifyAction& action) { walk_all(action.condition, action.values); }
 
   absl::FunctionRef<void(ExpressionPtr&)> visitor_;
 };
@@ -137,7 +124,7 @@ bool yields_single_row(const PlanNode& node) {
       Overloaded{
           [](const SingleRowNode&) { return true; },
           [](const ScanNode& scan) { return scan.has_unique_key() && scan.key_set == nullptr; },
-          [](const ValuesNode& values) { return values.rows->size() == 1; },
+          [](const ValuesNode& values) { return values.rows.size() == 1; },
           [&](const JoinNode& join) { return has_single_inputs && join.kind != JoinKind::full; },
           [&](const LookupNode&) { return node.children.back()->is_single_row; },
           [&](const AggregateNode& aggregate) {
@@ -168,16 +155,6 @@ SlotSet TableReference::get_slots() const {
 bool ScanNode::has_unique_key() const {
   return index != nullptr && index->index->is_unique && key_prefix.size() == index->keys.size() &&
          std::ranges::none_of(key_prefix, &KeyValue::matches_null);
-}
-
-ExpressionList ScanNode::list_key_arrays() const {
-  ExpressionList arrays = {key_set};
-  for (const KeyValue& key : key_prefix) {
-    if (key.is_array) {
-      arrays.push_back(key.expression);
-    }
-  }
-  return arrays;
 }
 
 void visit_node_expressions(NodeDetails& details, absl::FunctionRef<void(ExpressionPtr&)> visitor) {

@@ -70,16 +70,12 @@ struct KeyValue {
   std::uint32_t set_column = 0;
   // Otherwise a NULL value matches no row.
   bool matches_null = false;
-  // `expression` is an array. The scan combines each element with each row of its key set.
-  bool is_array = false;
 };
 
 struct KeyBound {
   // Null if unbounded.
   ExpressionPtr expression;
   bool is_inclusive = true;
-  // Bounds on the following keys, for the entries that equal `expression`. A NULL ends the list.
-  ExpressionList tie_breakers;
 };
 
 // An optional child scans another index of the table. Rows that it does not yield are mostly
@@ -92,8 +88,6 @@ struct ScanNode {
   std::vector<KeyValue> key_prefix;
   // An array, or an ANY subquery. The scan seeks once per distinct element or row, in key order.
   ExpressionPtr key_set;
-  // The first key takes each value that the index has in turn. Its entry in key_prefix is NULL.
-  bool skips_first_key = false;
   // The ranges of the key set are merged in the order of the keys after key_prefix.
   bool merges_ranges = false;
   KeyBound lower_bound;
@@ -106,23 +100,14 @@ struct ScanNode {
   ExpressionList entry_conditions;
   std::vector<ColumnIndex> needed_columns;
   std::shared_ptr<const ScanLayout> layout;
-  // See FallbackNode. Once PlanInstance::storage_work exceeds the slot's value, the scan assigns
-  // NULL to the slot and ends.
-  std::optional<Slot> work_limit_slot;
 
   // Each seek finds at most one row.
   [[nodiscard]] bool has_unique_key() const;
-  // The key set, which must be an array, and the arrays in key_prefix.
-  [[nodiscard]] ExpressionList list_key_arrays() const;
 };
 
 struct ValuesNode {
   std::vector<Slot> slots;
-  // Shared by the node's copies, because the optimizer cannot yield while it copies a node.
-  std::shared_ptr<const std::vector<ExpressionList>> rows;
-  // The elements of `rows` that are not constants. visit_node_expressions() visits only these, and
-  // a replacement does not reach `rows`.
-  ExpressionList non_constant_expressions;
+  std::vector<ExpressionList> rows;
 };
 
 struct FilterNode {
@@ -166,8 +151,6 @@ struct LookupNode {
   bool is_direct_selective = false;
   // So many probes are expected that the table is built at once, after the first few.
   bool expects_build = false;
-  // So many more that not even the first few run: a probe for a common key can read much.
-  bool builds_first = false;
   // If the direct probes are expected to be cheaper: their cost. No table is built within twice
   // that.
   double expected_direct_cost = 0;
@@ -211,18 +194,6 @@ struct SortNode {
   // Physical: where the LimitNode above stores how many rows it reads.
   std::optional<Slot> bound_slot;
   std::vector<Slot> saved_slots;
-};
-
-// Physical. Both children yield the same rows in the same order. The first is cheap if matches come
-// early in its leading scan; the second has a fixed cost, and continues if they do not.
-struct FallbackNode {
-  // The clustered key of the leading scan's table, which identifies the rows already yielded.
-  ExpressionList row_keys;
-  Slot work_limit_slot = 0;
-  // The parent stops after about this many rows.
-  double row_limit = 1;
-  // The estimates favor the second child.
-  bool is_speculative = false;
 };
 
 // DISTINCT ON: the first of each run of rows with equal keys.
@@ -273,7 +244,7 @@ struct CommonTable {
   // If it is also referenced only once, it is planned as a subquery.
   bool is_inlinable = false;
   std::uint32_t reference_count = 0;
-  // The common table's index in PlanBody::common_tables.
+  // Its position in PlanBody::common_tables.
   std::uint32_t index = 0;
 };
 
@@ -362,13 +333,13 @@ struct ModifyNode {
 
 using NodeDetails =
     std::variant<SingleRowNode, ScanNode, ValuesNode, FilterNode, ProjectNode, JoinNode, LookupNode,
-                 AggregateNode, SortNode, FallbackNode, UniqueNode, LimitNode, SetOperationNode,
+                 AggregateNode, SortNode, UniqueNode, LimitNode, SetOperationNode,
                  WorkTableScanNode, CommonTableScanNode, WindowNode, SetFunctionNode, LockNode,
                  ModifyNode>;
 
 // Cost is measured in rows read sequentially.
 struct Estimate {
-  // The estimates are for one execution of the node.
+  // Per start of the node.
   double row_count = 1;
   double cost = 0;
   // Paid once, however often the node restarts.

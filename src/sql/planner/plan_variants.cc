@@ -1,6 +1,7 @@
 #include "sql/planner/plan_variants.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_body.h"
@@ -9,6 +10,10 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::size_t max_variant_count = 8;
+// The plan cache does not see variants. Above this size of all of them, in the whole process, a new
+// one is used once and not kept.
+constexpr std::size_t max_total_memory_size = std::size_t{32} << 20U;
+std::atomic<std::size_t> total_memory_size = 0;
 
 bool has_replaced_statistics(const Plan& plan) {
   return std::ranges::any_of(
@@ -27,6 +32,14 @@ PlanVariants::PlanVariants(const PlanOptions& options)
   }
 }
 
+PlanVariants::~PlanVariants() {
+  total_memory_size -= plans_->size() * estimate_plan_size();
+}
+
+std::size_t PlanVariants::estimate_plan_size() const {
+  return (std::size_t{16} << 10U) + 128 * text_.size();
+}
+
 std::shared_ptr<const Plan> PlanVariants::find_or_create_plan(std::span<const Value> parameters,
                                                               StatementContext& context) {
   std::unique_lock lock(mutex_);
@@ -37,27 +50,26 @@ std::shared_ptr<const Plan> PlanVariants::find_or_create_plan(std::span<const Va
       return plan;
     }
   }
-  const std::int64_t initial_size = get_fiber_allocated_size();
   PlanList plans = {create_plan(*parse_statements(text_).at(0).node, context,
                                 {.parameter_type_hints = parameter_type_hints_,
                                  .source_text = text_,
                                  .literal_context = literal_context_ ? &*literal_context_ : nullptr,
                                  .parameter_values = parameters})};
-  const std::size_t memory_size =
-      estimate_plan_memory(get_fiber_allocated_size() - initial_size, text_);
-  std::shared_ptr<const Plan> variant = plans.front();
-  if (context.plan_variant_pool != nullptr &&
-      !variant->body->variant_charge.try_charge(*context.plan_variant_pool, memory_size)) {
-    plans.clear();
-  }
   lock.lock();
+  // A statement that has variants may replace them.
+  const std::size_t capacity =
+      total_memory_size < max_total_memory_size ? max_variant_count : plans_->size();
+  if (capacity == 0) {
+    return plans.front();
+  }
   for (const std::shared_ptr<const Plan>& plan : *plans_) {
-    if (plans.size() < max_variant_count && !has_replaced_statistics(*plan)) {
+    if (plans.size() < capacity && !has_replaced_statistics(*plan)) {
       plans.push_back(plan);
     }
   }
+  total_memory_size += (plans.size() - plans_->size()) * estimate_plan_size();
   plans_ = std::make_shared<const PlanList>(std::move(plans));
-  return variant;
+  return plans_->front();
 }
 
 }  // namespace quorate::sql

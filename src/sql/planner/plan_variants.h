@@ -19,6 +19,7 @@ class PlanVariants {
 
   // Copies what `options` refers to.
   explicit PlanVariants(const PlanOptions& options);
+  ~PlanVariants();
 
   // Returns a plan whose assumptions hold. `context` has the catalog and search path of the
   // statement's first plan.
@@ -27,6 +28,8 @@ class PlanVariants {
 
  private:
   using PlanList = std::vector<std::shared_ptr<const Plan>>;
+
+  [[nodiscard]] std::size_t estimate_plan_size() const;
 
   std::string text_;
   std::vector<Type> parameter_type_hints_;

@@ -1,7 +1,6 @@
 #include "sql/planner/predicates.h"
 
 #include <algorithm>
-#include <array>
 
 #include "sql/types/comparison.h"
 
@@ -97,39 +96,12 @@ bool does_condition_imply(const Expression& condition, const ExpressionPtr& cons
   return comparison && holds_for(known->operand, *comparison);
 }
 
-const FunctionDefinition& get_comparison_definition(Comparison comparison) {
-  static const std::array<FunctionDefinition, 6> definitions = {{
-      {.name = "=", .comparison = Comparison::equal},
-      {.name = "<>", .comparison = Comparison::not_equal},
-      {.name = "<", .comparison = Comparison::less},
-      {.name = "<=", .comparison = Comparison::less_or_equal},
-      {.name = ">", .comparison = Comparison::greater},
-      {.name = ">=", .comparison = Comparison::greater_or_equal},
-  }};
-  return *std::ranges::find(definitions, comparison, &FunctionDefinition::comparison);
+template <bool is_upper>
+Value compute_like_bound(const FunctionCall& call) {
+  return get_like_bound(call[0], is_upper);
 }
 
 }  // namespace
-
-BooleanTest match_boolean_test(const Expression& condition) {
-  const bool is_negated = condition.kind == ExpressionKind::logical_not;
-  const Expression& operand = is_negated ? *condition.arguments[0] : condition;
-  const bool replaces_null = operand.kind == ExpressionKind::coalesce &&
-                             operand.arguments.size() == 2 && operand.arguments[1]->is_constant() &&
-                             operand.arguments[1]->value.is_true() == is_negated;
-  return {replaces_null ? operand.arguments[0].get() : &operand, !is_negated};
-}
-
-ExpressionPtr make_comparison(const ExpressionPtr& left, Comparison comparison,
-                              const ExpressionPtr& right) {
-  return make_expression({.kind = ExpressionKind::comparison,
-                          .type = types::boolean,
-                          .arguments = {left, right},
-                          .function = {&get_comparison_definition(comparison),
-                                       {left->type, right->type},
-                                       types::boolean},
-                          .comparison = comparison});
-}
 
 std::optional<Restriction> match_restriction(const Expression& condition, const Expression& subject,
                                              const SlotSet& row_slots) {
@@ -143,14 +115,11 @@ std::optional<Restriction> match_restriction(const Expression& condition, const 
       }
     }
   }
-  if (subject.type.is(types::boolean)) {
-    const BooleanTest test = are_expressions_equal(condition, subject)
-                                 ? BooleanTest{&subject, true}
-                                 : match_boolean_test(condition);
-    if (are_expressions_equal(*test.subject, subject)) {
-      return Restriction{Comparison::equal,
-                         make_constant(Value::from_bool(test.value), types::boolean)};
-    }
+  const bool is_negated = condition.kind == ExpressionKind::logical_not;
+  if (subject.type.is(types::boolean) &&
+      are_expressions_equal(is_negated ? *condition.arguments[0] : condition, subject)) {
+    return Restriction{Comparison::equal,
+                       make_constant(Value::from_bool(!is_negated), types::boolean)};
   }
   return std::nullopt;
 }
@@ -164,6 +133,33 @@ ExpressionPtr find_invariant_operand(const ExpressionList& conditions, const Exp
     }
   }
   return nullptr;
+}
+
+ExpressionPtr match_like_pattern(const Expression& condition, const Expression& subject) {
+  const bool is_match = condition.kind == ExpressionKind::function &&
+                        condition.function.definition->name == "~~" &&
+                        condition.function.argument_types[0].is(types::text) &&
+                        are_expressions_equal(*condition.arguments[0], subject);
+  return is_match ? condition.arguments[1] : nullptr;
+}
+
+Value get_like_bound(const Value& pattern, bool is_upper) {
+  const std::string_view text = pattern.get_string();
+  const std::string prefix(text.substr(0, text.find_first_of("%_\\")));
+  // UTF-8 has no byte 0xFF.
+  return Value::from_string(is_upper ? prefix + '\xFF' : prefix);
+}
+
+ExpressionPtr make_like_bound(const ExpressionPtr& pattern, bool is_upper) {
+  static const FunctionDefinition lower_definition{.name = "like_lower_bound",
+                                                   .scalar_function = compute_like_bound<false>};
+  static const FunctionDefinition upper_definition{.name = "like_upper_bound",
+                                                   .scalar_function = compute_like_bound<true>};
+  return make_expression(
+      {.kind = ExpressionKind::function,
+       .type = types::text,
+       .arguments = {pattern},
+       .function = {is_upper ? &upper_definition : &lower_definition, {types::text}, types::text}});
 }
 
 bool is_implied(const ExpressionList& consequences, const ExpressionList& conditions,

@@ -8,18 +8,6 @@
 
 namespace quorate::sql {
 
-// A condition that is true exactly if `subject` has `value`.
-struct BooleanTest {
-  const Expression* subject = nullptr;
-  bool value = true;
-};
-// Unwraps NOT, IS TRUE and IS FALSE. Any other condition is its own subject.
-[[nodiscard]] BooleanTest match_boolean_test(const Expression& condition);
-
-// Precondition: compare_values() accepts the values of `left` and `right`.
-[[nodiscard]] ExpressionPtr make_comparison(const ExpressionPtr& left, Comparison comparison,
-                                            const ExpressionPtr& right);
-
 // `subject <comparison> operand`.
 struct Restriction {
   Comparison comparison = Comparison::equal;
@@ -35,6 +23,13 @@ struct Restriction {
 // The invariant expression that one of `conditions` equates `subject` with, or null.
 [[nodiscard]] ExpressionPtr find_invariant_operand(const ExpressionList& conditions,
                                                    const Expression& subject);
+
+// The pattern of `subject LIKE pattern` on text, or null.
+[[nodiscard]] ExpressionPtr match_like_pattern(const Expression& condition,
+                                               const Expression& subject);
+// The inclusive lower or the exclusive upper bound of the texts that `pattern` can match.
+[[nodiscard]] Value get_like_bound(const Value& pattern, bool is_upper);
+[[nodiscard]] ExpressionPtr make_like_bound(const ExpressionPtr& pattern, bool is_upper);
 
 // Says whether a condition without columns is known to be true.
 using ConditionTest = absl::FunctionRef<bool(const ExpressionPtr&)>;

@@ -2,12 +2,12 @@
 
 #include "sql/executor/evaluator.h"
 #include "sql/parser/parser.h"
-#include "sql/planner/binding/binder.h"
+#include "sql/planner/binder.h"
 
 namespace quorate::sql {
 namespace {
 
-// A name of low confidence, such as a cast's type, is replaced by that of an enclosing expression.
+// A name of low confidence, such as a cast's type, gives way to that of an enclosing expression.
 struct DerivedName {
   std::string_view name;
   bool is_confident = true;
@@ -119,8 +119,7 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
 
 }  // namespace
 
-Value StandaloneExpression::evaluate_on_row(std::span<const Value> row,
-                                            EvaluationContext& context) const {
+Value StandaloneExpression::evaluate(std::span<const Value> row, EvaluationContext& context) const {
   // Only operators assign slots, and a standalone expression has none.
   Frame frame{.slots = const_cast<Value*>(row.data()), .evaluation = &context};
   return evaluate_expression(*root, frame);

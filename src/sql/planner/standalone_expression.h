@@ -25,7 +25,7 @@ struct Expression;
 struct Relation;
 
 struct ExpressionOptions {
-  // The table whose columns are in scope. Null forbids column references.
+  // Its columns are in scope. Null forbids column references.
   const Relation* table = nullptr;
   // The result is converted by an assignment cast, or the error is 42804. Without a target type, an
   // untyped literal becomes text.
@@ -47,7 +47,7 @@ struct StandaloneExpression {
   std::shared_ptr<const Expression> root;
 
   // `row` holds the table's columns by position; only column_positions are read.
-  [[nodiscard]] Value evaluate_on_row(std::span<const Value> row, EvaluationContext& context) const;
+  [[nodiscard]] Value evaluate(std::span<const Value> row, EvaluationContext& context) const;
 };
 
 // Both use only the catalog, functions, evaluation and search path of `context`. Throw SqlError.

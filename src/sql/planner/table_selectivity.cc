@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "sql/executor/evaluator.h"
-#include "sql/planner/pattern_prefix.h"
 #include "sql/planner/predicates.h"
 #include "sql/types/comparison.h"
 
@@ -110,12 +109,12 @@ std::optional<double> TableSelectivity::estimate_condition(const Expression& con
   const auto negate_if = [](bool is_negated, std::optional<double> fraction) {
     return is_negated && fraction ? 1 - *fraction : fraction;
   };
-  if (const auto [subject, value] = match_boolean_test(condition); subject->is_slot()) {
-    return estimate_equality(*subject, Value::from_bool(value));
-  }
   switch (condition.kind) {
+    case ExpressionKind::slot:
+      return estimate_equality(condition, Value::from_bool(true));
     case ExpressionKind::logical_not:
-      return negate_if(true, estimate_condition(*arguments[0]));
+      return arguments[0]->is_slot() ? estimate_equality(*arguments[0], Value::from_bool(false))
+                                     : negate_if(true, estimate_condition(*arguments[0]));
     case ExpressionKind::is_null:
     case ExpressionKind::is_not_null: {
       const ColumnStatistics* column = find_statistics(*arguments[0]);
@@ -209,14 +208,13 @@ bool TableSelectivity::add_range_bound(const Expression& condition,
       range->end = std::min(range->end, column->estimate_fraction_below(value, is_inclusive));
     }
   };
-  if (const ExpressionPtr prefix = match_pattern_prefix(condition, subject)) {
-    const std::optional<Value> text = values_.try_evaluate(*prefix);
-    const std::optional<Value> end = values_.try_evaluate(*make_prefix_end(prefix));
-    if (!text || !end || text->is_null() || text->get_string().empty()) {
+  if (const ExpressionPtr pattern = match_like_pattern(condition, subject)) {
+    const std::optional<Value> text = values_.try_evaluate(*pattern);
+    if (!text || text->is_null() || get_like_bound(*text, false).get_string().empty()) {
       return false;
     }
-    add_bound(Comparison::greater_or_equal, *text);
-    add_bound(Comparison::less, *end);
+    add_bound(Comparison::greater_or_equal, get_like_bound(*text, false));
+    add_bound(Comparison::less, get_like_bound(*text, true));
     return true;
   }
   const std::optional<Restriction> restriction =
@@ -322,9 +320,9 @@ std::optional<double> TableSelectivity::test_sample(const ExpressionList& condit
       })) {
     return std::nullopt;
   }
-  // With one match or none, `estimate` counts as another observation of one match.
+  // One match or none only bounds the fraction.
   return match_count > 1 ? match_count / tested_count
-                         : (match_count + 1) / (tested_count + 1 / std::max(estimate, 1e-18));
+                         : std::min(estimate, (match_count + 0.3) / tested_count);
 }
 
 double guess_selectivity(const Expression& condition) {

@@ -21,7 +21,7 @@ inline constexpr double assumed_bound_selectivity = 0.03;
 
 // Evaluates expressions that are constant for one execution.
 struct KnownValues {
-  // Empty while the parameter values are unknown.
+  // Empty while they are unknown.
   std::span<const Value> parameters;
   EvaluationContext& evaluation;
 

@@ -47,32 +47,24 @@ std::string_view get_state_name(const SessionActivity& activity) {
                                                           : "idle in transaction (aborted)";
 }
 
-// A stored view finds these columns by position, so a new one belongs at the end.
-std::vector<RecordField> list_activity_columns(bool includes_counters) {
-  std::vector<RecordField> columns{{"datid", types::oid},
-                                   {"datname", types::name},
-                                   {"pid", types::int4},
-                                   {"usesysid", types::oid},
-                                   {"usename", types::name},
-                                   {"application_name", types::text},
-                                   {"client_addr", types::text},
-                                   {"client_port", types::int4},
-                                   {"backend_start", types::timestamptz},
-                                   {"xact_start", types::timestamptz},
-                                   {"query_start", types::timestamptz},
-                                   {"state", types::text},
-                                   {"query", types::text},
-                                   {"backend_type", types::text}};
-  if (includes_counters) {
-    columns.insert(columns.end(), {{"statement_count", types::int8},
-                                   {"error_count", types::int8},
-                                   {"conflict_count", types::int8},
-                                   {"busy_time", types::interval}});
-  }
-  columns.insert(columns.end(), {{"state_change", types::timestamptz},
-                                 {"wait_event_type", types::text},
-                                 {"wait_event", types::text}});
-  return columns;
+std::vector<RecordField> list_activity_columns() {
+  return {{"datid", types::oid},
+          {"datname", types::name},
+          {"pid", types::int4},
+          {"usesysid", types::oid},
+          {"usename", types::name},
+          {"application_name", types::text},
+          {"client_addr", types::text},
+          {"client_port", types::int4},
+          {"backend_start", types::timestamptz},
+          {"xact_start", types::timestamptz},
+          {"query_start", types::timestamptz},
+          {"state_change", types::timestamptz},
+          {"wait_event_type", types::text},
+          {"wait_event", types::text},
+          {"state", types::text},
+          {"query", types::text},
+          {"backend_type", types::text}};
 }
 
 // Lists the sessions of the roles whose privileges the reader has.
@@ -101,6 +93,9 @@ void list_sessions(StatementContext& context, RowSink emit_row) {
                            make_timestamp(record->start_time),
                            is_in_transaction ? make_timestamp(activity.transaction_time) : Value(),
                            make_timestamp(activity.statement_time),
+                           make_timestamp(activity.state_change_time),
+                           make_nullable_text(wait_type),
+                           make_nullable_text(wait_name),
                            make_text(get_state_name(activity)),
                            make_text(activity.statement_text),
                            make_text("client backend")};
@@ -109,8 +104,6 @@ void list_sessions(StatementContext& context, RowSink emit_row) {
                              make_count(activity.conflict_count),
                              Value::from_interval({activity.busy_duration.count()})});
     }
-    row.insert(row.end(), {make_timestamp(activity.state_change_time),
-                           make_nullable_text(wait_type), make_nullable_text(wait_name)});
     emit_row(row);
   }
 }
@@ -145,11 +138,14 @@ void list_statement_totals(StatementContext& context, RowSink emit_row) {
 
 void add_activity_views(std::vector<Relation>& tables) {
   tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_activity",
-                                      list_activity_columns(/*includes_counters=*/false),
-                                      list_sessions<false>));
-  tables.push_back(make_virtual_table(quorate_schema_oid, "sessions",
-                                      list_activity_columns(/*includes_counters=*/true),
-                                      list_sessions<true>));
+                                      list_activity_columns(), list_sessions<false>));
+  std::vector<RecordField> session_columns = list_activity_columns();
+  session_columns.insert(session_columns.end(), {{"statement_count", types::int8},
+                                                 {"error_count", types::int8},
+                                                 {"conflict_count", types::int8},
+                                                 {"busy_time", types::interval}});
+  tables.push_back(
+      make_virtual_table(quorate_schema_oid, "sessions", session_columns, list_sessions<true>));
   tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_statements",
                                       {{"userid", types::oid},
                                        {"dbid", types::oid},

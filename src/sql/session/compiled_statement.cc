@@ -25,10 +25,6 @@ StatementKind get_statement_kind(const Node& node) {
       return StatementKind::prepare;
     case PG_QUERY__NODE__NODE_EXECUTE_STMT:
       return StatementKind::execute;
-    case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
-      return node.explain_stmt->query->node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT
-                 ? StatementKind::execute
-                 : StatementKind::query;
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
       return StatementKind::deallocate;
     case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
@@ -77,6 +73,21 @@ bool is_writing_statement(const Node& node, StatementKind kind) {
 
 }  // namespace
 
+SharedCharge::~SharedCharge() {
+  if (QueryMemoryPool* pool = pool_) {
+    pool->used_byte_count -= byte_count_;
+  }
+}
+
+bool SharedCharge::try_charge(QueryMemoryPool& pool, std::size_t byte_count) {
+  if (pool_ == nullptr && pool.used_byte_count + byte_count <= pool.capacity &&
+      pool_.exchange(&pool) == nullptr) {
+    byte_count_ = byte_count;
+    pool.used_byte_count += byte_count;
+  }
+  return pool_ != nullptr;
+}
+
 bool CompiledStatement::can_run_after_failure() const {
   if (kind != StatementKind::transaction_control) {
     return kind == StatementKind::empty;
@@ -119,7 +130,7 @@ StatementPointer classify_statement(ParsedStatement parsed, std::string_view tex
                                     std::span<const Type> type_hints) {
   auto statement = std::make_shared<CompiledStatement>();
   statement->text = text;
-  statement->memory_size = estimate_plan_memory(0, parsed.source_text);
+  statement->memory_size = estimate_compiled_size(parsed.source_text);
   statement->type_hints.assign(type_hints.begin(), type_hints.end());
   if (parsed.node != nullptr) {
     statement->kind = get_statement_kind(*parsed.node);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -7,7 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/node_memory.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/plan.h"
 
@@ -23,7 +23,7 @@ enum class StatementKind : std::uint8_t {
   set,
   show,
   prepare,
-  execute,  // also EXPLAIN EXECUTE
+  execute,
   deallocate,
   declare_cursor,  // has the plan of its query
   fetch,
@@ -32,10 +32,27 @@ enum class StatementKind : std::uint8_t {
   unlisten,
 };
 
+// The bytes of a pool that one object holds, however many sessions keep it. Thread-safe.
+class SharedCharge {
+ public:
+  SharedCharge() = default;
+  // The copy of an object is not charged.
+  SharedCharge(const SharedCharge& /*other*/) {}
+  SharedCharge& operator=(const SharedCharge&) = delete;
+  ~SharedCharge();
+
+  // Returns false if the object is not yet charged and `pool` has no room for it.
+  [[nodiscard]] bool try_charge(QueryMemoryPool& pool, std::size_t byte_count);
+
+ private:
+  std::atomic<QueryMemoryPool*> pool_ = nullptr;
+  std::size_t byte_count_ = 0;
+};
+
 // One statement and, once planned, its plan. Immutable and thread-safe.
 struct CompiledStatement {
   std::string text;
-  // The parameter types as the client declared them.
+  // As the client declared them.
   std::vector<Type> type_hints;
   StatementKind kind = StatementKind::empty;
   bool is_writing = false;
@@ -64,7 +81,7 @@ struct CompiledStatement {
   }
   // True for the statements that a failed transaction block accepts.
   [[nodiscard]] bool can_run_after_failure() const;
-  // Returns the statement's text without passwords.
+  // Without passwords.
   [[nodiscard]] std::string_view get_redacted_text() const;
   // The same, shortened for logs and views.
   [[nodiscard]] std::string_view get_display_text() const;
@@ -74,6 +91,10 @@ using StatementPointer = std::shared_ptr<const CompiledStatement>;
 
 // Whether the catalog may be needed to parse or format a value of `type`.
 [[nodiscard]] bool depends_on_catalog(Type type);
+// For a memory_size that was not measured.
+[[nodiscard]] inline std::size_t estimate_compiled_size(std::string_view text) {
+  return 2048 + 64 * text.size();
+}
 
 // Returns an unplanned statement. `text` parses to `parsed`, whose node is null if there is none.
 [[nodiscard]] StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,

@@ -32,7 +32,7 @@ Portal& resolve_cursor(SessionState& session, std::string_view name) {
 void open_execution(SessionState& session, Portal& cursor) {
   cursor.has_failed = true;
   session.transaction.open_attempt({.is_for_write = cursor.statement->is_writing});
-  session.transaction.mark_snapshot_used();
+  session.transaction.has_used_snapshot = true;
   session.environment.revalidate_statement(cursor.statement);
   cursor.execution.emplace(cursor.statement->plan, cursor.parameters,
                            session.environment.get_context());
@@ -42,8 +42,7 @@ void open_execution(SessionState& session, Portal& cursor) {
 
 // The plan, parse tree and parameters, which outlive the transaction and its memory account.
 std::size_t estimate_retained_size(const Portal& cursor) {
-  std::size_t size =
-      cursor.statement->memory_size + estimate_plan_memory(0, cursor.statement->text);
+  std::size_t size = cursor.statement->memory_size + estimate_compiled_size(cursor.statement->text);
   for (const Value& parameter : cursor.parameters) {
     size += parameter.get_heap_size();
   }
@@ -67,7 +66,7 @@ bool seek_row(StatementContext& context, Portal& cursor, std::int64_t target) {
     cursor.position = std::min<std::uint64_t>(position, cursor.rows.get_row_count() + 1);
     cursor.is_past_end = cursor.position > cursor.rows.get_row_count();
   }
-  while (cursor.position < position && cursor.advance_row()) {
+  while (cursor.position < position && cursor.advance()) {
     context.check_interrupts();
   }
   return cursor.position > 0 && !cursor.is_past_end;
@@ -95,7 +94,7 @@ void visit_fetched_rows(StatementContext& context, Portal& cursor,
     }
     return;
   }
-  for (; count > 0 && cursor.advance_row(); --count, context.check_interrupts()) {
+  for (; count > 0 && cursor.advance(); --count, context.check_interrupts()) {
     visit_row(cursor.get_row());
   }
   for (; count < 0 && seek_row(context, cursor, get_position() - 1);
@@ -124,10 +123,10 @@ void run_declare_command(SessionState& session, Portal& portal) {
   if (is_scrollable && (command.options & no_scroll_option) != 0) {
     throw SqlError(SqlState::invalid_cursor_definition, "cannot specify both SCROLL and NO SCROLL");
   }
-  if (!is_holdable && !session.transaction.is_in_statement_group()) {
+  if (!is_holdable && !session.is_in_statement_group()) {
     require_block(session, "DECLARE CURSOR");
   }
-  session.effects.forbid_rerun();
+  session.forbid_rerun();
   Portal& cursor = session.portals.create_portal(command.portalname, statement);
   cursor.parameters = std::move(portal.parameters);
   cursor.is_cursor = true;
@@ -146,12 +145,12 @@ void run_declare_command(SessionState& session, Portal& portal) {
     cursor.execution.reset();
     cursor.has_failed = false;
   }
-  session.responses.send_command_complete("DECLARE CURSOR");
+  session.send_command_complete("DECLARE CURSOR");
 }
 
 bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit) {
   const PgQuery__FetchStmt& command = *portal.statement->parsed.node->fetch_stmt;
-  session.effects.forbid_rerun();
+  session.forbid_rerun();
   Portal& cursor = resolve_cursor(session, command.portalname);
   if (!find_cursor_plan(cursor)) {
     throw_unsupported("FETCH from a portal that is not a read-only query");
@@ -183,8 +182,7 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
   if (!is_move && has_row_limit) {
     return true;
   }
-  session.responses.send_command_complete(
-      fmt::format("{} {}", is_move ? "MOVE" : "FETCH", row_count));
+  session.send_command_complete(fmt::format("{} {}", is_move ? "MOVE" : "FETCH", row_count));
   return false;
 }
 

@@ -37,7 +37,7 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       functions(get_function_registry()),
       start_time(SystemClock().get_wall_time()),
       memory(options.query_memory_size, options.measure_free_memory),
-      schema_service(manager, memory.statistics, list_virtual_tables(options)) {
+      schema_service(manager, list_virtual_tables(options)) {
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
 }
@@ -79,9 +79,7 @@ EngineStatistics Engine::get_statistics() const {
   EngineStatistics statistics{
       .request_memory_size = static_cast<std::uint64_t>(memory.get_request_byte_count()),
       .prepared_memory_size =
-          memory.plans.used_byte_count + memory.prepared_statements.used_byte_count,
-      .planner_memory_size =
-          memory.plan_variants.used_byte_count + memory.statistics.used_byte_count};
+          memory.plans.used_byte_count + memory.prepared_statements.used_byte_count};
   statistics.oldest_snapshot_time = state_->sessions.find_oldest_snapshot_time();
   for (const EngineShard* shard : state_->list_shards()) {
     statistics.statement_count += shard->statement_count;

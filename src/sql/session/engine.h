@@ -46,7 +46,6 @@ struct EngineStatistics {
   // See NodeMemory.
   std::uint64_t request_memory_size = 0;
   std::uint64_t prepared_memory_size = 0;
-  std::uint64_t planner_memory_size = 0;
   // The start of the oldest transaction of a session that holds a snapshot.
   std::optional<WallTime> oldest_snapshot_time;
 };

@@ -33,7 +33,7 @@ struct alignas(64) EngineShard {
   std::atomic<std::uint32_t> slow_log_line_count = 0;
   PlanCache plan_cache;
   StatementStatistics statement_statistics;
-  // The latest login's settings. Sessions with equal settings share them, which keeps them cached.
+  // Those of the latest login. Sessions with equal settings share them, which keeps them cached.
   std::shared_ptr<const Settings> login_settings;
 };
 

@@ -30,7 +30,7 @@ SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catal
   error.detail += conflict.winning_sequence_number
                       ? fmt::format(", at sequence number {}.", conflict.winning_sequence_number)
                       : ".";
-  if (conflict.key == revoked_lock_key) {
+  if (conflict.key == lost_lock_key) {
     error.detail =
         "A lock of the transaction ended when the sequencer changed or this node was unreachable.";
   }

@@ -16,7 +16,7 @@ namespace {
 constexpr std::string_view advisory_key_prefix = "\xFF";
 constexpr FunctionOptions volatile_options{.volatility = Volatility::volatile_call};
 
-// The key of an advisory lock, in the form that pg_locks shows.
+// As pg_locks shows it.
 struct AdvisoryKey {
   std::uint32_t high_bits = 0;
   std::uint32_t low_bits = 0;
@@ -38,7 +38,7 @@ std::string encode_advisory_key(const FunctionCall& call) {
 // A change of the session's locks outlasts a rollback, so its transaction cannot run again.
 SessionState& get_session_for_change(const FunctionCall& call) {
   auto& session = call.context.get_service<SessionState>();
-  session.effects.forbid_rerun();
+  session.forbid_rerun();
   return session;
 }
 
@@ -67,7 +67,7 @@ Value unlock_advisory_key(const FunctionCall& call) {
   const bool was_held =
       session.transaction.get_locks().unlock_advisory_key(encode_advisory_key(call), mode);
   if (!was_held) {
-    session.responses.send_notice(
+    session.send_notice(
         {SqlState::warning, fmt::format("you don't own a lock of type {}", get_mode_name(mode))});
   }
   return Value::from_bool(was_held);

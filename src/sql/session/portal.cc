@@ -33,7 +33,7 @@ void PortalRows::clear() {
   }
 }
 
-bool Portal::advance_row() {
+bool Portal::advance() {
   if (is_past_end) {
     return false;
   }

@@ -47,7 +47,7 @@ class PortalRows {
 // SQL cursor.
 struct Portal {
   // Moves to the next row of `execution` or, without one, of `rows`.
-  [[nodiscard]] bool advance_row();
+  [[nodiscard]] bool advance();
   [[nodiscard]] std::span<const Value> get_row() const {
     return execution ? execution->get_row() : rows.get_row(position - 1);
   }

@@ -10,36 +10,19 @@
 namespace quorate::sql {
 namespace {
 
-// Returns the offset of the token that follows the first `keyword` by `token_distance`. The parse
-// tree does not record where a nested statement starts.
-std::size_t find_token_offset(const std::string& command_text, PgQuery__Token keyword,
-                              std::size_t token_distance) {
+// Returns the text after the first AS keyword. The parse tree does not record where it starts.
+std::string get_prepared_text(const std::string& command_text) {
   const PgQueryScanResult result = pg_query_scan(command_text.c_str());
   const absl::Cleanup free_result = [&result] { pg_query_free_scan_result(result); };
   PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
       nullptr, result.pbuf.len, reinterpret_cast<const std::uint8_t*>(result.pbuf.data));
   const absl::Cleanup free_scan = [scan] { pg_query__scan_result__free_unpacked(scan, nullptr); };
-  for (std::size_t index = 0; scan != nullptr && index + token_distance < scan->n_tokens; ++index) {
-    if (scan->tokens[index]->token == keyword) {
-      return static_cast<std::size_t>(scan->tokens[index + token_distance]->start);
+  for (std::size_t index = 0; scan != nullptr && index + 1 < scan->n_tokens; ++index) {
+    if (scan->tokens[index]->token == PG_QUERY__TOKEN__AS) {
+      return command_text.substr(static_cast<std::size_t>(scan->tokens[index + 1]->start));
     }
   }
-  throw SqlError(SqlState::internal_error, "cannot find the nested statement");
-}
-
-// Plans `target` under the options of `command`, which is EXPLAIN EXECUTE.
-StatementPointer plan_explanation(StatementEnvironment& environment,
-                                  const CompiledStatement& command,
-                                  const CompiledStatement& target) {
-  const std::string text =
-      command.text.substr(0, find_token_offset(command.text, PG_QUERY__TOKEN__EXECUTE, 0)) +
-      target.text;
-  auto source = std::make_shared<CompiledStatement>(
-      *environment.parse_single_statement(text, target.get_parameter_types()));
-  source->literal_context = target.literal_context;
-  StatementPointer statement = std::move(source);
-  environment.plan_statement(statement);
-  return statement;
+  throw SqlError(SqlState::internal_error, "cannot find the query of PREPARE");
 }
 
 }  // namespace
@@ -50,8 +33,7 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
   session.prepared_statements.check_new_statement(command.name, parsed.text);
   ParsedStatement query = parsed;
   query.node = command.query;
-  const std::string text(
-      parsed.text.substr(find_token_offset(std::string(parsed.text), PG_QUERY__TOKEN__AS, 1)));
+  const std::string text = get_prepared_text(std::string(parsed.text));
   StatementPointer statement;
   run_with_catalog(session, {.is_linearizable = environment.get_settings().is_linearizable}, [&] {
     std::vector<Type> type_hints;
@@ -86,10 +68,7 @@ std::string run_deallocate_command(SessionState& session, const PgQuery__Dealloc
 
 void bind_execute_command(SessionState& session, Portal& portal) {
   const StatementPointer execute_statement = portal.statement;
-  const Node& node = *execute_statement->parsed.node;
-  const bool is_explained = node.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
-  const PgQuery__ExecuteStmt& command =
-      *(is_explained ? *node.explain_stmt->query : node).execute_stmt;
+  const PgQuery__ExecuteStmt& command = *execute_statement->parsed.node->execute_stmt;
   StatementEnvironment& environment = session.environment;
   StatementPointer& target = session.prepared_statements.resolve_statement(command.name).statement;
   if (target->kind != StatementKind::query) {
@@ -106,7 +85,7 @@ void bind_execute_command(SessionState& session, Portal& portal) {
   run_with_snapshot(session, target->is_writing, [&] {
     environment.revalidate_statement(target);
     // An argument may call set_config(), which must not replace the snapshot.
-    session.transaction.mark_snapshot_used();
+    session.transaction.has_used_snapshot = true;
     portal.parameters.clear();
     for (std::size_t index = 0; index < command.n_params; ++index) {
       const StandaloneExpression argument =
@@ -114,11 +93,10 @@ void bind_execute_command(SessionState& session, Portal& portal) {
                                      {.target_type = target->plan->parameter_types[index],
                                       .clause_name = "EXECUTE parameters",
                                       .source_text = execute_statement->parsed.source_text});
-      portal.parameters.push_back(argument.evaluate_on_row({}, environment.get_evaluation()));
+      portal.parameters.push_back(argument.evaluate({}, environment.get_evaluation()));
     }
-    portal.statement =
-        is_explained ? plan_explanation(environment, *execute_statement, *target) : target;
   });
+  portal.statement = target;
 }
 
 }  // namespace quorate::sql

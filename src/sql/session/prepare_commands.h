@@ -8,7 +8,7 @@ struct PgQuery__DeallocateStmt;
 
 namespace quorate::sql {
 
-// The following functions return the command tag.
+// These return the command tag.
 [[nodiscard]] std::string run_prepare_command(SessionState& session, const ParsedStatement& parsed);
 [[nodiscard]] std::string run_deallocate_command(SessionState& session,
                                                  const PgQuery__DeallocateStmt& command);

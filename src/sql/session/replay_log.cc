@@ -34,10 +34,10 @@ std::size_t estimate_encoded_size(std::span<const Value> values) {
 void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
                              absl::FunctionRef<ResultSummary()> run_query) {
   Transaction& transaction = *environment_.get_context().transaction;
-  const bool has_capacity =
+  const bool has_room =
       entries_.size() < max_entry_count && portal.statement->text.size() <= max_replay_size &&
       values_.size() + estimate_encoded_size(portal.parameters) <= max_replay_size;
-  const CommandId command = !is_disabled_ && has_capacity && !portal.statement->literal_context
+  const CommandId command = !is_disabled_ && has_room && !portal.statement->literal_context
                                 ? transaction.begin_traced_command()
                                 : no_command;
   if (command == no_command) {
@@ -153,20 +153,15 @@ std::optional<std::string> ReplayLog::encode_statements(const CommandList& comma
   return encoded;
 }
 
-void ReplayLog::replace_output(const CommittedReplay& replay_result) {
-  std::string_view output = replay_result.output;
+void ReplayLog::replace_output(std::string_view replay_result) {
   std::optional<std::string> converted;
   if (is_request_legacy_) {
-    converted =
-        convert_from_legacy_result(output, environment_.get_evaluation().variables.sequences);
+    converted = convert_from_legacy_result(replay_result,
+                                           environment_.get_evaluation().variables.sequences);
     if (!converted) {
       throw ConflictError({}, {}, {});
     }
-    output = *converted;
-  }
-  for (Entry& entry : entries_) {
-    entry.awaits_result &=
-        !std::ranges::binary_search(replay_result.retained_commands, entry.command);
+    replay_result = *converted;
   }
   const auto first_entry = std::ranges::find_if(entries_, &Entry::awaits_result);
   if (first_entry == entries_.end()) {
@@ -174,7 +169,7 @@ void ReplayLog::replace_output(const CommittedReplay& replay_result) {
   }
   const std::uint64_t base_position = first_entry->output_begin;
   const std::string old_output = channel_.retract_output(base_position);
-  Decoder results(output);
+  Decoder results(replay_result);
   std::size_t kept_offset = 0;
   for (const Entry& entry : entries_) {
     if (entry.awaits_result) {

@@ -33,15 +33,15 @@ class ReplayLog final : public CommandEncoder {
   }
   // The transaction has done something that the log does not describe.
   void disable_replay() { is_disabled_ = true; }
-  // Prepares the log for the next transaction.
+  // For the next transaction.
   void clear_entries();
   // See add_fiber_working_set().
   void prefetch_entries() const;
 
   std::optional<std::string> encode_commands(const CommandList& commands) override;
-  // Replaces the buffered results of the commands that the replay has run. Throws ConflictError if
+  // Replaces the buffered results of the commands that were encoded last. Throws ConflictError if
   // the replay has written nothing after all.
-  void replace_output(const CommittedReplay& replay_result);
+  void replace_output(std::string_view replay_result);
 
  private:
   struct Entry {

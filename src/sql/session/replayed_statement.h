@@ -14,7 +14,7 @@ namespace quorate::sql {
 
 // Precedes the statements.
 struct ReplayHeader {
-  // The catalog version that the origin's plans used.
+  // Of the origin's plans.
   std::uint64_t catalog_version = 0;
   WallTime transaction_time;
 
@@ -24,7 +24,7 @@ struct ReplayHeader {
 struct ResultSummary {
   // The count in CommandComplete, or the rows before PortalSuspended.
   std::uint64_t row_count = 0;
-  // The result of extend_digest() over all rows.
+  // From extend_digest(), row by row.
   std::uint64_t row_digest = 0;
 
   friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
@@ -41,7 +41,7 @@ struct ReplayedStatement {
   // Zero means no limit.
   std::uint32_t max_row_count = 0;
   WallTime statement_time;
-  // The output of VolatileCallRecorder.
+  // From VolatileCallRecorder.
   std::string_view volatile_calls;
   // Set if the client has received the result, which must then come out the same.
   std::optional<ResultSummary> received_result;
@@ -54,7 +54,7 @@ struct ReplayedStatement {
 
 // A replay returns one for each statement without a received_result.
 struct ReplayedResult {
-  // See ResultSummary::row_count.
+  // As in ResultSummary.
   std::uint64_t row_count = 0;
   // The values of all rows, encoded like the parameters.
   std::string_view rows;

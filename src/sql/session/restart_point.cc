@@ -14,7 +14,7 @@ bool RestartPoint::advance_point(std::size_t statement_index) {
     is_allowed_ = true;
     restart_count_ = 0;
     session_.monitor.end_restart();
-  } else if (!is_allowed_ || transaction.has_used_snapshot() || is_output_buffered()) {
+  } else if (!is_allowed_ || transaction.has_used_snapshot || is_output_buffered()) {
     return false;
   }
   statement_index_ = statement_index;
@@ -94,7 +94,7 @@ void RestartPoint::restart_transaction(const ConflictError& conflict) {
     portal.result_formats = saved.result_formats;
     portal.is_started = saved.is_started;
   }
-  session_.transaction.set_multiple_statements(false);
+  session_.has_multiple_statements = false;
   session_.transaction.restore_checkpoint(checkpoint_);
   session_.transaction.begin_rerun(conflict.barrier_sequence_number);
   session_.monitor.begin_restart();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "runtime/fiber.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
@@ -15,6 +16,8 @@
 
 namespace quorate::sql {
 namespace {
+
+constexpr std::size_t max_prefetched_size = 1024;
 
 Portal& resolve_portal(SessionState& session, std::string_view name) {
   Portal* portal = session.portals.find_portal(name);
@@ -77,9 +80,7 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
       transaction(environment, monitor),
       prepared_statements(engine.memory) {
   environment.get_evaluation().set_service(this);
-  environment.get_evaluation().begin_irreversible_effect = [this] {
-    effects.begin_irreversible_effect(*environment.get_context().transaction);
-  };
+  environment.get_evaluation().begin_irreversible_effect = [this] { begin_irreversible_effect(); };
 }
 
 void Session::State::begin_work() {
@@ -87,10 +88,44 @@ void Session::State::begin_work() {
   transaction.ensure_active(environment.get_evaluation().statement_time);
 }
 
+void Session::State::send_notice(const SqlError& notice) {
+  const std::string error_class = get_error_class(notice);
+  const bool is_warning = error_class == "01" || error_class == "25";
+  const Settings& settings = environment.get_settings();
+  if (is_warning ? settings.sends_warnings : settings.sends_notices) {
+    channel.send_notice(is_warning ? "WARNING" : "NOTICE", notice);
+  }
+}
+
+void Session::State::send_command_complete(std::string_view tag) {
+  monitor.record_completion(tag);
+  completion_begin = channel.get_output_position();
+  channel.send_command_complete(tag);
+  completion_end = channel.get_output_position();
+}
+
 void Session::State::replace_prepared_statement(std::string_view name,
                                                 std::optional<PreparedStatement> statement) {
   restart_point.record_replacement(
       name, prepared_statements.replace_statement(name, std::move(statement)));
+}
+
+void Session::State::forbid_rerun() {
+  ++irreversible_effect_count;
+  restart_point.forbid_restart();
+  replay_log.disable_replay();
+}
+
+// A restart costs the same barrier as a confirmation, and cannot fail on rows that keep changing.
+void Session::State::begin_irreversible_effect() {
+  Transaction& attempt = *environment.get_context().transaction;
+  if (!restart_point.is_attempt_linearizable()) {
+    if (restart_point.can_restart()) {
+      throw ConflictError({}, {}, attempt.get_snapshot_sequence_number());
+    }
+    attempt.confirm_reads();
+  }
+  forbid_rerun();
 }
 
 Session::~Session() {
@@ -101,6 +136,7 @@ Session::~Session() {
 void Session::prefetch_state() const {
   add_fiber_working_set(state_.get(), sizeof(State));
   add_fiber_working_set(record_, sizeof(SessionRecord));
+  prefetch_bytes(statement_table_, statement_table_size_);
 }
 
 bool Session::begin_message() {
@@ -167,6 +203,10 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
   prepared.has_fixed_types = !name.empty() && !prepared.statement->is_writing;
   session.prepared_statements.check_new_statement(name, text);
   session.replace_prepared_statement(name, std::move(prepared));
+  const auto& statements = session.prepared_statements.get_statements();
+  statement_table_ = &*statements.begin();
+  statement_table_size_ =
+      std::min(statements.capacity() * sizeof(*statements.begin()), max_prefetched_size);
   session.monitor.end_work();
 }
 
@@ -288,10 +328,12 @@ void Session::report_current_exception() {
 
 TransactionStatus Session::finish_request() {
   SessionState& session = *state_;
-  session.transaction.set_multiple_statements(false);
+  session.has_multiple_statements = false;
   session.restart_point.finish_request();
   session.transaction.confirm_releases();
-  session.responses.report_changed_settings();
+  if (session.reported_settings != session.environment.share_settings()) {
+    report_changed_settings(session);
+  }
   session.prepared_statements.charge_last_statement();
   session.monitor.finish_request(session.transaction.get_status());
   return session.transaction.get_status();

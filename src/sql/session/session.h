@@ -129,8 +129,10 @@ class Session {
 
  private:
   std::unique_ptr<State> state_;
-  // Only for prefetch_state().
+  // Only for prefetch_state(). The table of prepared statements may have moved.
   const void* record_ = nullptr;
+  const void* statement_table_ = nullptr;
+  std::size_t statement_table_size_ = 0;
 };
 
 }  // namespace quorate::sql

@@ -109,9 +109,8 @@ std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
   std::shared_ptr<SessionRecord> target = session.environment.get_engine().sessions.find_session(
       static_cast<std::int32_t>(call.get_integer(0)));
   if (!target) {
-    session.responses.send_notice(
-        {SqlState::warning,
-         fmt::format("PID {} is not a session on this node", call.get_integer(0))});
+    session.send_notice({SqlState::warning,
+                         fmt::format("PID {} is not a session on this node", call.get_integer(0))});
     return nullptr;
   }
   const Catalog& catalog = session.environment.get_catalog();
@@ -121,7 +120,7 @@ std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
     throw SqlError(SqlState::insufficient_privilege,
                    "must be a member of the role whose session is being signaled");
   }
-  session.effects.forbid_rerun();
+  session.forbid_rerun();
   return target;
 }
 

@@ -59,8 +59,10 @@ const Role& resolve_login_role(const Catalog& catalog, const StartupRequest& req
 std::shared_ptr<const Settings> share_login_settings(StatementEnvironment& environment) {
   std::shared_ptr<const Settings>& shared = environment.get_shard().login_settings;
   const Settings& settings = environment.get_settings();
-  if (!shared || shared->values != settings.values || shared->role_oid != settings.role_oid ||
-      shared->session_role_oid != settings.session_role_oid) {
+  if (shared && shared->values == settings.values && shared->role_oid == settings.role_oid &&
+      shared->session_role_oid == settings.session_role_oid) {
+    environment.use_settings(shared);
+  } else {
     shared = environment.share_settings();
   }
   return shared;
@@ -99,6 +101,7 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
     environment.detach_transaction();
   }
   const Role& role = resolve_login_role(environment.get_catalog(), request);
+  session.authenticated_role_oid = role.oid;
 
   auto settings = std::make_shared<Settings>();
   assign_session_role(*settings, role);
@@ -116,15 +119,16 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
       channel.send_notice("WARNING", error);
     }
   }
-  environment.log_in({role.oid, charge_settings(engine.get_state().memory, std::move(settings))});
+  session.startup_settings = charge_settings(engine.get_state().memory, std::move(settings));
+  environment.use_settings(session.startup_settings);
   for (const auto& [name, value] : request.settings) {
     set_setting(session, name, value, false);
   }
   session.transaction.finish_transaction(true);
-  environment.log_in({environment.get_login().role_oid, share_login_settings(environment)});
+  session.startup_settings = share_login_settings(environment);
 
   SessionRecord& record = session.monitor.get_record();
-  record.role_oid = environment.get_login().role_oid;
+  record.role_oid = session.authenticated_role_oid;
   record.user_name = request.user_name;
   record.client_address = request.client_address;
   record.client_port = request.client_port;

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <cstdint>
+#include <memory>
 #include <optional>
+#include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
-#include "sql/session/effect_tracker.h"
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
 #include "sql/session/portal.h"
 #include "sql/session/prepared_statements.h"
 #include "sql/session/replay_log.h"
-#include "sql/session/response_sender.h"
 #include "sql/session/restart_point.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
@@ -16,16 +22,26 @@
 
 namespace quorate::sql {
 
-// The parts of a session, each of which keeps its own state private. It is a service of its
-// EvaluationContext.
+// The parts of a session. It is a service of its EvaluationContext.
 struct Session::State {
   State(Engine::State& engine, ClientChannel& client_channel);
 
   // Starts timing a message or statement, and an implicit transaction if none is active.
   void begin_work();
+  // Sends a WARNING for SQLSTATE classes 01 and 25, otherwise a NOTICE, if the settings allow.
+  void send_notice(const SqlError& notice);
+  void send_command_complete(std::string_view tag);
   // Nullopt removes the statement.
   void replace_prepared_statement(std::string_view name,
                                   std::optional<PreparedStatement> statement);
+  // The transaction has an effect that cannot be undone, so it must not run again.
+  void forbid_rerun();
+  // See EvaluationContext::begin_irreversible_effect.
+  void begin_irreversible_effect();
+  // Whether statements share a transaction on purpose: in a block, or in one Query message.
+  [[nodiscard]] bool is_in_statement_group() const {
+    return transaction.is_in_block() || has_multiple_statements;
+  }
 
   ClientChannel& channel;
   StatementEnvironment environment;
@@ -35,8 +51,18 @@ struct Session::State {
   PreparedStatementSet prepared_statements;
   RestartPoint restart_point{*this};
   ReplayLog replay_log{environment, channel};
-  EffectTracker effects{restart_point, replay_log};
-  ResponseSender responses{channel, environment, monitor};
+  // Counts the calls of forbid_rerun().
+  std::uint32_t irreversible_effect_count = 0;
+  bool has_multiple_statements = false;
+  // The output positions of the current statement's CommandComplete, if it has been sent.
+  std::optional<std::uint64_t> completion_begin;
+  std::uint64_t completion_end = 0;
+  // The role that logged in.
+  Oid authenticated_role_oid = 0;
+  // What RESET returns to.
+  std::shared_ptr<const Settings> startup_settings;
+  // What the client has been told.
+  std::shared_ptr<const Settings> reported_settings;
 };
 
 using SessionState = Session::State;

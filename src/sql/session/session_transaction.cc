@@ -84,7 +84,7 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   request.is_linearizable =
       request.is_linearizable || rerun_barrier_ || environment_.get_settings().is_linearizable;
   if (attempt_ && request.is_linearizable && !is_snapshot_linearizable_) {
-    if (has_used_snapshot_) {
+    if (has_used_snapshot) {
       throw SqlError(SqlState::active_sql_transaction,
                      "quorate.read_consistency must be set before the transaction's first query");
     }
@@ -126,7 +126,7 @@ void SessionTransaction::confirm_answers() {
   }
 }
 
-std::optional<CommittedReplay> SessionTransaction::commit_attempt(const CommitOptions& options) {
+std::optional<std::string> SessionTransaction::commit_attempt(const CommitOptions& options) {
   if (attempt_error_) {
     std::rethrow_exception(attempt_error_);
   }
@@ -142,7 +142,7 @@ std::optional<CommittedReplay> SessionTransaction::commit_attempt(const CommitOp
   CommitResult result = attempt_->commit(options);
   environment_.detach_transaction();
   attempt_.reset();
-  has_used_snapshot_ = false;
+  has_used_snapshot = false;
   return std::move(result.replay_result);
 }
 
@@ -152,7 +152,7 @@ void SessionTransaction::discard_attempt() {
     environment_.detach_transaction();
     attempt_.reset();
   }
-  has_used_snapshot_ = false;
+  has_used_snapshot = false;
 }
 
 void SessionTransaction::confirm_releases() {

@@ -52,8 +52,6 @@ class SessionTransaction {
   void restore_checkpoint(const SessionCheckpoint& checkpoint);
   // Turns the active transaction into a block.
   void begin_block() { status_ = TransactionStatus::in_block; }
-  // Whether the current Query message has more than one statement.
-  void set_multiple_statements(bool has_multiple) { has_multiple_statements_ = has_multiple; }
   // Until a rollback, the block accepts no further statement.
   void fail_block();
   // Ends the transaction. With `is_committed`, commit_attempt() has succeeded or had no work.
@@ -76,7 +74,7 @@ class SessionTransaction {
   void confirm_answers();
   // Certifies and commits the writes. The attempt is gone afterwards, also after an exception.
   // Returns CommitResult::replay_result.
-  std::optional<CommittedReplay> commit_attempt(const CommitOptions& options);
+  std::optional<std::string> commit_attempt(const CommitOptions& options);
   // Drops the snapshot and the writes.
   void discard_attempt();
   // As discard_attempt(), but every later use of the transaction's data throws `error`, even after
@@ -100,10 +98,6 @@ class SessionTransaction {
   [[nodiscard]] TransactionStatus get_status() const { return status_; }
   [[nodiscard]] bool is_active() const { return is_active_; }
   [[nodiscard]] bool is_in_block() const { return status_ != TransactionStatus::idle; }
-  // Whether statements share a transaction on purpose: in a block, or in one Query message.
-  [[nodiscard]] bool is_in_statement_group() const {
-    return is_in_block() || has_multiple_statements_;
-  }
   [[nodiscard]] bool is_read_only() const {
     const Settings& settings = environment_.get_settings();
     return settings.is_read_only.value_or(settings.is_read_only_by_default);
@@ -116,8 +110,7 @@ class SessionTransaction {
   }
 
   // Whether a statement has read or written through the snapshot.
-  [[nodiscard]] bool has_used_snapshot() const { return has_used_snapshot_; }
-  void mark_snapshot_used() { has_used_snapshot_ = true; }
+  bool has_used_snapshot = false;
 
  private:
   struct Savepoint {
@@ -136,8 +129,6 @@ class SessionTransaction {
   TransactionClient& client_;
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_active_ = false;
-  bool has_multiple_statements_ = false;
-  bool has_used_snapshot_ = false;
   bool is_snapshot_linearizable_ = false;
   // A write statement has been planned or run on attempt_.
   bool has_write_statement_ = false;

@@ -29,15 +29,15 @@ void list_settings(StatementContext& context, RowSink emit_row) {
       return make_text(unit.empty() ? std::string(value)
                                     : std::to_string(parse_setting_number(definition.type, value)));
     };
-    emit_row(std::array{
-        make_text(definition.name), format_setting(*find_setting_value(*settings, name)),
-        unit.empty() ? Value() : make_text(unit), make_text(definition.description),
-        make_text(definition.access == SettingAccess::read_only   ? "internal"
-                  : definition.access == SettingAccess::superuser ? "superuser"
-                                                                  : "user"),
-        make_text(type_names.at(static_cast<std::size_t>(definition.type))),
-        format_setting(definition.default_value),
-        format_setting(*find_setting_value(*session.environment.get_login().settings, name))});
+    emit_row(std::array{make_text(definition.name),
+                        format_setting(*find_setting_value(*settings, name)),
+                        unit.empty() ? Value() : make_text(unit), make_text(definition.description),
+                        make_text(definition.access == SettingAccess::read_only   ? "internal"
+                                  : definition.access == SettingAccess::superuser ? "superuser"
+                                                                                  : "user"),
+                        make_text(type_names.at(static_cast<std::size_t>(definition.type))),
+                        format_setting(definition.default_value),
+                        format_setting(*find_setting_value(*session.startup_settings, name))});
   }
 }
 

@@ -41,8 +41,8 @@ void set_role(SessionState& session, std::string_view name, bool is_local) {
 void set_session_authorization(SessionState& session, std::string_view name, bool is_local) {
   const Catalog& catalog = session.environment.get_catalog();
   const Role& role = resolve_role_setting(catalog, name);
-  if (role.oid != session.environment.get_login().role_oid &&
-      !is_superuser(catalog, session.environment.get_login().role_oid)) {
+  if (role.oid != session.authenticated_role_oid &&
+      !is_superuser(catalog, session.authenticated_role_oid)) {
     throw SqlError(SqlState::insufficient_privilege,
                    "permission denied to set session authorization");
   }
@@ -57,7 +57,7 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
   if (name == "transaction_read_only" && value == "on") {
     return;
   }
-  if (transaction.has_used_snapshot() || transaction.has_savepoints()) {
+  if (transaction.has_used_snapshot || transaction.has_savepoints()) {
     throw SqlError(SqlState::active_sql_transaction,
                    name == "transaction_isolation"
                        ? "SET TRANSACTION ISOLATION LEVEL must be called before any query"
@@ -115,10 +115,9 @@ std::string join_arguments(const PgQuery__VariableSetStmt& command) {
 }
 
 void warn_outside_block(SessionState& session, std::string_view command_name) {
-  if (!session.transaction.is_in_statement_group()) {
-    session.responses.send_notice(
-        {SqlState::no_active_sql_transaction,
-         fmt::format("{} can only be used in transaction blocks", command_name)});
+  if (!session.is_in_statement_group()) {
+    session.send_notice({SqlState::no_active_sql_transaction,
+                         fmt::format("{} can only be used in transaction blocks", command_name)});
   }
 }
 
@@ -133,12 +132,12 @@ void check_memory_for_settings_copy(SessionState& session) {
 // Keeps the roles, and the modes of the current transaction.
 void reset_all_settings(SessionState& session) {
   const std::shared_ptr<const Settings> previous = session.environment.share_settings();
-  if (previous == session.environment.get_login().settings) {
+  if (previous == session.startup_settings) {
     return;
   }
   check_memory_for_settings_copy(session);
   session.transaction.change_settings(false, [&session](Settings& settings) {
-    const Settings current = std::exchange(settings, *session.environment.get_login().settings);
+    const Settings current = std::exchange(settings, *session.startup_settings);
     settings.session_role_oid = current.session_role_oid;
     settings.role_oid = current.role_oid;
     for (const std::string_view name : {"role", "session_authorization", "is_superuser"}) {
@@ -167,9 +166,7 @@ void set_setting(SessionState& session, std::string_view setting_name,
                  std::optional<std::string_view> value, bool is_local) {
   const std::string name = convert_to_lower_case(setting_name);
   const std::string canonical_value = normalize_setting(
-      name, value
-                ? *value
-                : find_setting_value(*session.environment.get_login().settings, name).value_or(""));
+      name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
   check_memory_for_settings_copy(session);
   if (name == "role" || name == "session_authorization") {
     (name == "role" ? set_role : set_session_authorization)(session, canonical_value, is_local);
@@ -310,7 +307,7 @@ std::string run_set_command(SessionState& session, const PgQuery__VariableSetStm
 std::string run_discard_command(SessionState& session, const PgQuery__DiscardStmt& command) {
   switch (command.target) {
     case PG_QUERY__DISCARD_MODE__DISCARD_ALL:
-      if (session.transaction.is_in_statement_group()) {
+      if (session.is_in_statement_group()) {
         throw SqlError(SqlState::active_sql_transaction,
                        "DISCARD ALL cannot run inside a transaction block");
       }
@@ -320,7 +317,7 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       session.environment.get_evaluation().variables.sequences = {};
       // Copy assignment would reuse the buffers of the discarded values.
       session.transaction.change_settings(false, [&session](Settings& settings) {
-        settings = Settings(*session.environment.get_login().settings);
+        settings = Settings(*session.startup_settings);
       });
       return "DISCARD ALL";
     case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
@@ -368,6 +365,32 @@ void run_show_command(SessionState& session, Portal& portal) {
         std::array{Value::from_string(definition.name), get_value(definition.name),
                    Value::from_string(definition.description)},
         context);
+  }
+}
+
+void report_changed_settings(SessionState& session) {
+  static const auto reported_names = [] {
+    std::vector<std::pair<std::string, std::string_view>> names;
+    for (const SettingDefinition& definition : get_setting_definitions()) {
+      if (definition.is_reported) {
+        names.emplace_back(convert_to_lower_case(definition.name), definition.name);
+      }
+    }
+    return names;
+  }();
+  const std::shared_ptr<const Settings> previous =
+      std::exchange(session.reported_settings, session.environment.share_settings());
+  for (const auto& [name, display_name] : reported_names) {
+    const std::string_view value = *find_setting_value(*session.reported_settings, name);
+    if (previous && find_setting_value(*previous, name) == value) {
+      continue;
+    }
+    session.channel.send_parameter_status(display_name, value);
+    if (name == "application_name") {
+      SessionRecord& record = session.monitor.get_record();
+      const std::lock_guard lock(record.mutex);
+      record.activity.application_name = value;
+    }
   }
 }
 

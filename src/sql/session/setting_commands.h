@@ -30,7 +30,7 @@ void apply_transaction_modes(SessionState& session, std::span<const PgQuery__Nod
 // Gives the current transaction the isolation level and access mode that `source` implies.
 void copy_transaction_modes(SessionState& session, const Settings& source);
 
-// The following functions return the command tag.
+// These return the command tag.
 [[nodiscard]] std::string run_set_command(SessionState& session,
                                           const PgQuery__VariableSetStmt& command);
 [[nodiscard]] std::string run_discard_command(SessionState& session,
@@ -40,5 +40,8 @@ void copy_transaction_modes(SessionState& session, const Settings& source);
     const PgQuery__VariableShowStmt& command);
 // Stores the rows in the SHOW statement's `portal`.
 void run_show_command(SessionState& session, Portal& portal);
+
+// Sends ParameterStatus for each reported setting that the client has not been told.
+void report_changed_settings(SessionState& session);
 
 }  // namespace quorate::sql

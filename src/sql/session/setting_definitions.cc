@@ -235,7 +235,7 @@ std::vector<SettingDefinition> list_constant_settings() {
       {"default_tablespace", "", text, default_only, single_value},
       {"default_with_oids", "off", boolean, default_only, single_value},
       {"quote_all_identifiers", "off", boolean, default_only, single_value},
-      // A setting of PostgreSQL 17, whose dumps set it.
+      // Of PostgreSQL 17, whose dumps set it.
       {"transaction_timeout", "0", duration, default_only, single_value},
       {"transform_null_equals", "off", boolean, default_only, single_value},
       mark_reported({"in_hot_standby", "off", boolean, read_only, property}),

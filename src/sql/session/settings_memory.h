@@ -19,7 +19,7 @@ inline constexpr std::size_t uncharged_settings_size = std::size_t{32} << 10U;
 [[nodiscard]] std::shared_ptr<const Settings> charge_settings(
     NodeMemory& memory, std::shared_ptr<const Settings> settings);
 
-// Throws 53200 if `memory` has no space for `settings` to grow by `byte_count`.
+// Throws 53200 if `memory` has no room for `settings` to grow by `byte_count`.
 void check_settings_growth(const NodeMemory& memory, const Settings& settings,
                            std::size_t byte_count);
 

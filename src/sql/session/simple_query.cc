@@ -22,7 +22,7 @@ void store_template(SessionState& session, const ScannedQuery& query,
       std::make_shared<CompiledStatement>(CompiledStatement{
           .text = query.shape,
           .literal_template = std::make_shared<LiteralTemplate>(std::move(literal_template)),
-          .memory_size = estimate_plan_memory(0, query.shape)}));
+          .memory_size = estimate_compiled_size(query.shape)}));
 }
 
 void run_planned_statement(SessionState& session, StatementPointer statement,
@@ -139,7 +139,7 @@ void run_statements(SessionState& session, std::string_view text) {
   } else if (statements.size() == 1 && has_shape && !known_shape) {
     store_template(session, query, LiteralTemplate(text, query, *statements.front().node));
   }
-  session.transaction.set_multiple_statements(statements.size() > 1);
+  session.has_multiple_statements = statements.size() > 1;
   const std::size_t first_index = session.restart_point.get_statement_index();
   for (std::size_t index = first_index; index < statements.size(); ++index) {
     const ParsedStatement& parsed = statements[index];
@@ -149,7 +149,7 @@ void run_statements(SessionState& session, std::string_view text) {
       session.begin_work();
     }
     StatementPointer statement =
-        classify_statement(parsed, statements.size() > 1 ? parsed.text : text, {});
+        classify_statement(parsed, session.has_multiple_statements ? parsed.text : text, {});
     session.environment.cache_command(statement);
     run_statement(session, std::move(statement));
   }
@@ -168,7 +168,10 @@ void run_simple_query(SessionState& session, std::string_view text) {
     commit_transaction(session);
   } catch (...) {
     // As in PostgreSQL, the error takes the place of the last statement's CommandComplete.
-    session.responses.retract_command_complete();
+    if (session.completion_begin >= session.channel.get_flushed_position() &&
+        session.completion_end == session.channel.get_output_position()) {
+      session.channel.retract_output(*session.completion_begin);
+    }
     throw;
   }
 }

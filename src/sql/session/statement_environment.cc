@@ -30,7 +30,6 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
       context_{.functions = &engine.functions,
                .evaluation = &evaluation_,
                .memory_pool = &engine.memory.rows,
-               .plan_variant_pool = &engine.memory.plan_variants,
                .temporary_directory = engine.options.temporary_directory},
       schema_(engine.schema_service, context_) {
   evaluation_.set_service(this);
@@ -173,8 +172,10 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
     statement->parsed = parsed;
   }
   statement->literal_context = source.literal_context;
+  // The first execution adds an operator tree, which is smaller than the plan.
+  const std::int64_t plan_size = get_fiber_allocated_size() - initial_size;
   statement->memory_size =
-      estimate_plan_memory(get_fiber_allocated_size() - initial_size, source.text);
+      plan_size > 0 ? static_cast<std::size_t>(2 * plan_size) : estimate_compiled_size(source.text);
   if (!source.literal_context) {
     shard_.plan_cache.insert_statement(key, statement);
   }

@@ -13,13 +13,6 @@
 
 namespace quorate::sql {
 
-struct SessionLogin {
-  // The role that authenticated.
-  Oid role_oid = 0;
-  // What RESET returns to.
-  std::shared_ptr<const Settings> settings;
-};
-
 // The settings, catalog and contexts in which statements are planned and run: those of a session,
 // or their copy on the sequencer. It is a service of its EvaluationContext. Not thread-safe.
 class StatementEnvironment {
@@ -29,11 +22,6 @@ class StatementEnvironment {
   StatementEnvironment& operator=(const StatementEnvironment&) = delete;
 
   void use_settings(std::shared_ptr<const Settings> settings);
-  // Records `login`, and uses its settings.
-  void log_in(SessionLogin login) {
-    login_ = std::move(login);
-    use_settings(login_.settings);
-  }
   // Makes statements run in `transaction`, and loads its catalog. Call it before each statement.
   void attach_transaction(Transaction& transaction);
   void detach_transaction() { context_.transaction = nullptr; }
@@ -63,8 +51,6 @@ class StatementEnvironment {
     }
   }
 
-  // Empty on the sequencer.
-  [[nodiscard]] const SessionLogin& get_login() const { return login_; }
   [[nodiscard]] const Settings& get_settings() const { return *settings_; }
   [[nodiscard]] const std::shared_ptr<const Settings>& share_settings() const { return settings_; }
   // The catalog of the latest attach_transaction().
@@ -97,7 +83,6 @@ class StatementEnvironment {
   SchemaSession schema_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<std::string> search_path_;
-  SessionLogin login_;
 };
 
 }  // namespace quorate::sql

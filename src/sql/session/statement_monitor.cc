@@ -11,7 +11,7 @@
 namespace quorate::sql {
 namespace {
 
-// The limit is per thread. A failover makes thousands of requests slow at once.
+// Per thread. A failover makes thousands of requests slow at once.
 constexpr std::uint32_t max_slow_log_lines_per_second = 10;
 
 }  // namespace
@@ -175,7 +175,7 @@ bool StatementMonitor::is_abandoned() const {
 }
 
 // As in PostgreSQL, a client has its advisory locks for as long as it has its connection.
-void StatementMonitor::handle_advisory_lock_revocation() {
+void StatementMonitor::handle_advisory_lock_loss() {
   spdlog::warn("ending a session that has lost an advisory lock: pid={}", get_process_id());
   environment_.get_engine().sessions.terminate_session(get_process_id());
 }

@@ -47,9 +47,9 @@ class StatementMonitor final : public TransactionClient {
     return environment_.get_settings().lock_timeout;
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
-  void handle_advisory_lock_revocation() override;
+  void handle_advisory_lock_loss() override;
   void abandon_work(Duration grace_period);
-  // Returns the time until statement_timeout expires.
+  // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;
   [[nodiscard]] SessionRecord& get_record() const { return *record_; }
   [[nodiscard]] RequestMemory& get_memory() { return memory_; }

@@ -82,22 +82,21 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
 // The origin's look-ups in the catalog are certified with the retained commands, so a plan that
 // differs from the origin's never commits.
 std::optional<std::string> StatementReplayer::execute_commands(
-    Transaction& transaction, std::string_view commands,
-    std::span<const std::uint32_t> skipped_indexes, absl::FunctionRef<void()> check_budget) {
+    Transaction& transaction, std::string_view commands, absl::FunctionRef<void()> check_budget) {
   if (commands.starts_with(legacy_request_prefix)) {
     return execute_legacy_request(
         commands, [&](std::string_view converted, PlanCheck accepts_plan) {
-          return run_statements(transaction, converted, {}, check_budget, accepts_plan);
+          return run_statements(transaction, converted, check_budget, accepts_plan);
         });
   }
-  return run_statements(transaction, commands, skipped_indexes, check_budget,
+  return run_statements(transaction, commands, check_budget,
                         [](const Plan&, bool) { return true; });
 }
 
-std::optional<std::string> StatementReplayer::run_statements(
-    Transaction& transaction, std::string_view commands,
-    std::span<const std::uint32_t> skipped_indexes, absl::FunctionRef<void()> check_budget,
-    PlanCheck accepts_plan) {
+std::optional<std::string> StatementReplayer::run_statements(Transaction& transaction,
+                                                             std::string_view commands,
+                                                             absl::FunctionRef<void()> check_budget,
+                                                             PlanCheck accepts_plan) {
   std::unique_ptr<StatementEnvironment> environment = take_environment();
   const absl::Cleanup release_environment = [&] {
     environment->get_schema().finish_rollback();
@@ -115,17 +114,13 @@ std::optional<std::string> StatementReplayer::run_statements(
       environment->get_catalog().get_version() == header.catalog_version;
 
   std::string results;
-  ReplayedStatement statement;
-  for (std::uint32_t index = 0; !decoder.is_at_end(); ++index) {
+  for (ReplayedStatement statement; !decoder.is_at_end();) {
     decoder(statement);
     if (!statement.settings.empty()) {
       if (const auto& settings = decode_settings(statement.settings);
           settings != environment->share_settings()) {
         environment->use_settings(settings);
       }
-    }
-    if (std::ranges::binary_search(skipped_indexes, index)) {
-      continue;
     }
     const StatementPointer compiled = plan_statement(*environment, statement);
     // The origin formats new rows with its own catalog.

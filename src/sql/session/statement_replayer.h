@@ -20,12 +20,10 @@ class StatementReplayer final : public ReplayExecutor {
   explicit StatementReplayer(Engine::State& engine) : engine_(engine) {}
 
   std::optional<std::string> execute_commands(Transaction& transaction, std::string_view commands,
-                                              std::span<const std::uint32_t> skipped_indexes,
                                               absl::FunctionRef<void()> check_budget) override;
 
  private:
   std::optional<std::string> run_statements(Transaction& transaction, std::string_view commands,
-                                            std::span<const std::uint32_t> skipped_indexes,
                                             absl::FunctionRef<void()> check_budget,
                                             PlanCheck accepts_plan);
   [[nodiscard]] std::unique_ptr<StatementEnvironment> take_environment();

@@ -20,9 +20,9 @@ class SessionUtilityClient final : public UtilityClient {
  public:
   explicit SessionUtilityClient(SessionState& session) : session_(session) {}
 
-  void send_notice(const SqlError& notice) override { session_.responses.send_notice(notice); }
+  void send_notice(const SqlError& notice) override { session_.send_notice(notice); }
   void begin_copy_in(std::size_t column_count, bool is_binary) override {
-    session_.effects.forbid_rerun();
+    session_.forbid_rerun();
     session_.channel.begin_copy_in(column_count,
                                    is_binary ? ValueFormat::binary : ValueFormat::text);
   }
@@ -59,7 +59,7 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
   StatementContext& context = session.environment.get_context();
   const bool requires_digest = session.replay_log.requires_digests();
   ResultSummary result;
-  for (; portal.advance_row(); context.check_interrupts()) {
+  for (; portal.advance(); context.check_interrupts()) {
     session.channel.send_row(portal.get_row(), format, *context.evaluation);
     if (requires_digest) {
       result.row_digest = extend_digest(result.row_digest, portal.get_row());
@@ -70,16 +70,16 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
     }
   }
   if (portal.statement->kind == StatementKind::show) {
-    session.responses.send_command_complete("SHOW");
+    session.send_command_complete("SHOW");
   } else if (portal.statement->kind == StatementKind::fetch) {
-    session.responses.send_command_complete(fmt::format("FETCH {}", result.row_count));
+    session.send_command_complete(fmt::format("FETCH {}", result.row_count));
   } else {
     if (!plan.returns_rows) {
       result.row_count = portal.execution->get_row_count();
     }
     std::string tag;
     append_command_tag(tag, plan.command, result.row_count);
-    session.responses.send_command_complete(tag);
+    session.send_command_complete(tag);
   }
   portal.execution.reset();
   return result;
@@ -87,13 +87,12 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
 
 void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   StatementEnvironment& environment = session.environment;
-  const bool is_first = !session.transaction.has_used_snapshot();
-  session.transaction.mark_snapshot_used();
+  const bool is_first = !std::exchange(session.transaction.has_used_snapshot, true);
   if (portal.statement->kind == StatementKind::utility) {
     SessionUtilityClient client(session);
-    session.responses.send_command_complete(execute_utility_statement(
+    session.send_command_complete(execute_utility_statement(
         portal.statement->parsed, environment.get_context(), client,
-        {.is_only_statement = is_first && !session.transaction.is_in_statement_group()}));
+        {.is_only_statement = is_first && !session.is_in_statement_group()}));
     return;
   }
   environment.revalidate_statement(portal.statement);
@@ -114,7 +113,7 @@ void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_ro
   if (!portal.rows_plan && !describe_result(session, portal)) {
     throw SqlError(SqlState::object_not_in_prerequisite_state, "portal cannot be run again");
   }
-  session.effects.forbid_rerun();
+  session.forbid_rerun();
   if (portal.execution) {
     session.transaction.open_attempt({});
   }
@@ -130,7 +129,7 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
   if (statement.kind == StatementKind::set) {
     return run_set_command(session, *node.variable_set_stmt);
   }
-  session.effects.forbid_rerun();
+  session.forbid_rerun();
   switch (statement.kind) {
     case StatementKind::prepare:
       return run_prepare_command(session, statement.parsed);
@@ -184,16 +183,16 @@ void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionR
   SessionTransaction& transaction = session.transaction;
   transaction.open_attempt({.is_for_write = is_for_write});
   const bool can_replace =
-      !transaction.has_used_snapshot() && !transaction.is_snapshot_linearizable();
+      !transaction.has_used_snapshot && !transaction.is_snapshot_linearizable();
   const std::uint64_t output_position = session.channel.get_output_position();
-  const std::uint32_t effect_count = session.effects.get_effect_count();
+  const std::uint32_t effect_count = session.irreversible_effect_count;
   const SessionCheckpoint checkpoint =
       can_replace ? transaction.create_checkpoint() : SessionCheckpoint();
   try {
     action();
   } catch (const SqlError& error) {
     if (!can_replace || !is_schema_error(error) ||
-        session.effects.get_effect_count() != effect_count ||
+        session.irreversible_effect_count != effect_count ||
         output_position < session.channel.get_flushed_position()) {
       throw;
     }
@@ -229,9 +228,6 @@ std::shared_ptr<const Plan> describe_result(SessionState& session,
     case StatementKind::show:
       return describe_show_command(*statement.parsed.node->variable_show_stmt);
     case StatementKind::execute: {
-      if (statement.parsed.node->node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
-        return describe_explanation(*statement.parsed.node);
-      }
       const PreparedStatement* target =
           session.prepared_statements.find_statement(statement.parsed.node->execute_stmt->name);
       return target != nullptr && target->statement->kind == StatementKind::query
@@ -262,7 +258,7 @@ RowFormat make_row_format(const Plan& plan, std::span<const ValueFormat> formats
 }
 
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  session.responses.begin_statement();
+  session.completion_begin.reset();
   session.monitor.record_statement(portal.statement);
   check_block_state(session, *portal.statement);
   session.monitor.throw_if_interrupted();
@@ -297,7 +293,7 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
     default:
       // The command may close its own portal.
       const StatementPointer statement = portal.statement;
-      session.responses.send_command_complete(run_session_command(session, *statement));
+      session.send_command_complete(run_session_command(session, *statement));
   }
 }
 

@@ -21,7 +21,7 @@ bool is_word_character(char character) {
   return absl::ascii_isalnum(character) || character == '_' || !absl::ascii_isascii(character);
 }
 
-// The following two functions return at most text.size().
+// Both return at most text.size().
 std::size_t skip_past(std::string_view text, std::string_view delimiter, std::size_t offset) {
   offset = text.find(delimiter, offset);
   return offset == std::string_view::npos ? text.size() : offset + delimiter.size();

@@ -29,7 +29,7 @@ ReplayPolicy choose_replay_policy(const SessionState& session) {
 
 std::string run_begin_command(SessionState& session, const PgQuery__TransactionStmt& command) {
   if (session.transaction.is_in_block()) {
-    session.responses.send_notice(
+    session.send_notice(
         {SqlState::active_sql_transaction, "there is already a transaction in progress"});
   }
   session.transaction.confirm_answers();
@@ -45,7 +45,7 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
   if (is_chained) {
     require_block(session, is_commit ? "COMMIT AND CHAIN" : "ROLLBACK AND CHAIN");
   } else if (!transaction.is_in_block()) {
-    session.responses.send_notice(
+    session.send_notice(
         {SqlState::no_active_sql_transaction, "there is no transaction in progress"});
   }
   const std::shared_ptr<const Settings> settings = session.environment.share_settings();
@@ -75,7 +75,7 @@ void commit_transaction(SessionState& session) {
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
       attempt->waive_certification();
     }
-    if (const std::optional<CommittedReplay> replay_result =
+    if (const std::optional<std::string> replay_result =
             session.transaction.commit_attempt({choose_replay_policy(session), &session.replay_log,
                                                 session.monitor.get_remaining_time()})) {
       session.replay_log.replace_output(*replay_result);

@@ -90,27 +90,6 @@ double ColumnStatistics::estimate_equal_fraction(const Value& value) const {
                    std::max(distinct_count - static_cast<double>(common_values_.size()), 1.0);
 }
 
-double ColumnStatistics::estimate_matching_fraction(const ColumnStatistics& other,
-                                                    double draw_count) const {
-  // The column with fewer values is assumed to have only values of the other.
-  const double even_probability = 1 / std::max(distinct_count, other.distinct_count);
-  double matching_fraction = 0;
-  double remaining_fraction = 1;
-  double remaining_probability = 1;
-  for (const auto& [value, fraction] : common_values_) {
-    const auto match = std::ranges::lower_bound(other.common_values_, value, is_less,
-                                                &std::pair<Value, double>::first);
-    if (match != other.common_values_.end() && are_values_equal(match->first, value)) {
-      matching_fraction += fraction * std::min(match->second * draw_count, 1.0);
-      remaining_fraction -= fraction;
-      remaining_probability -= match->second;
-    }
-  }
-  return matching_fraction +
-         std::max(remaining_fraction, 0.0) *
-             std::clamp(remaining_probability * even_probability * draw_count, 0.0, 1.0);
-}
-
 double ColumnStatistics::estimate_fraction_below(const Value& value, bool is_inclusive) const {
   const auto next = is_inclusive ? std::ranges::upper_bound(quantiles_, value, is_less)
                                  : std::ranges::lower_bound(quantiles_, value, is_less);

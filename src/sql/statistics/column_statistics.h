@@ -16,10 +16,6 @@ class ColumnStatistics {
   // `value` is not NULL.
   [[nodiscard]] double estimate_equal_fraction(const Value& value) const;
   [[nodiscard]] double estimate_fraction_below(const Value& value, bool is_inclusive) const;
-  // The fraction of rows whose value is among `draw_count` values drawn from the rows of `other`,
-  // a column of a comparable type. For one draw, that is the selectivity of a join.
-  [[nodiscard]] double estimate_matching_fraction(const ColumnStatistics& other,
-                                                  double draw_count) const;
   [[nodiscard]] std::size_t get_memory_size() const;
 
   double null_fraction = 0;

@@ -83,8 +83,8 @@ class RowSampler {
   }
 
   [[nodiscard]] Cursor open_cursor(KeyRange range) const {
-    return context_.transaction->scan_range(range, ScanDirection::forward,
-                                            {ReadIntent::uncertified, Visibility::latest});
+    return context_.transaction->scan(range, ScanDirection::forward,
+                                      {ReadIntent::uncertified, Visibility::latest});
   }
 
   // Returns ascending keys from `begin` to `end` that bound about `part_count` equally large parts.

@@ -19,7 +19,7 @@ struct SamplingEffort {
 
 struct RowCountEstimate {
   double row_count = 0;
-  // Zero if the sample has too few values of the first key column.
+  // Of the first key column. Zero if too few of its values were seen.
   double first_column_distinct_count = 0;
 };
 

@@ -17,6 +17,7 @@ constexpr SamplingEffort thorough_effort{
     .row_count = 12'000, .stratum_count = 32, .counted_rows_per_stratum = 8192, .rows_per_seek = 4};
 // A thorough sample of such a table takes about a millisecond.
 constexpr std::uint64_t max_tiny_table_size = 32U << 10U;
+constexpr std::size_t max_memory_size = 32U << 20U;
 constexpr auto size_check_interval = std::chrono::milliseconds(100);
 // Updates and expiry can change the distribution of a table whose size stays about the same.
 constexpr auto max_statistics_age = std::chrono::minutes(10);
@@ -54,8 +55,8 @@ bool is_outdated(const CachedStatistics* statistics, std::uint64_t table_size,
 
 }  // namespace
 
-StatisticsService::StatisticsService(SchemaService& schema_service, QueryMemoryPool& memory)
-    : schema_service_(schema_service), memory_(memory) {}
+StatisticsService::StatisticsService(SchemaService& schema_service)
+    : schema_service_(schema_service) {}
 
 StatisticsService::~StatisticsService() {
   {
@@ -129,15 +130,15 @@ StatisticsService::StatisticsPointer StatisticsService::replace_statistics(
   }
   const std::lock_guard lock(mutex_);
   const auto erase_entry = [&](auto entry) {
-    memory_.used_byte_count -= entry->second->table.memory_size;
+    memory_size_ -= entry->second->table.memory_size;
     statistics_.erase(entry);
   };
   const std::size_t key = hash_definition(table);
   if (const auto previous = statistics_.find(key); previous != statistics_.end()) {
     erase_entry(previous);
   }
-  memory_.used_byte_count += statistics->table.memory_size;
-  while (memory_.used_byte_count > memory_.capacity && !statistics_.empty()) {
+  memory_size_ += statistics->table.memory_size;
+  while (memory_size_ > max_memory_size && !statistics_.empty()) {
     erase_entry(std::ranges::min_element(
         statistics_, {}, [](const auto& entry) { return entry.second->use_time.load(); }));
   }

@@ -27,12 +27,11 @@ struct CachedStatistics {
 };
 
 // The statistics of the tables that this node's plans have asked about. They exist only in the
-// node's memory, so collecting them writes nothing and causes no conflict. Thread-safe.
+// node's memory, so collecting them writes nothing and conflicts with nobody. Thread-safe.
 // See journal/planner-statistics.md.
 class StatisticsService {
  public:
-  // `memory` must outlive the service.
-  StatisticsService(SchemaService& schema_service, QueryMemoryPool& memory);
+  explicit StatisticsService(SchemaService& schema_service);
   ~StatisticsService();
 
   [[nodiscard]] static StatisticsService& from_context(const StatementContext& context);
@@ -63,8 +62,7 @@ class StatisticsService {
   std::condition_variable state_changed_;
   // By a hash of the table's definition.
   std::map<std::size_t, StatisticsPointer> statistics_;
-  // Changed only under mutex_.
-  QueryMemoryPool& memory_;
+  std::size_t memory_size_ = 0;
   std::set<Oid> requested_table_oids_;
   std::atomic<bool> is_stopping_ = false;
   // Starts with the first request.

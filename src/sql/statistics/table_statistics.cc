@@ -80,7 +80,7 @@ TableStatistics collect_statistics(const Relation& table, const SamplingEffort& 
         Row row(column_count + expressions.size());
         decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
         for (std::size_t index = column_count; const auto& [text, expression] : expressions) {
-          row[index++] = expression.evaluate_on_row(row, *context.evaluation);
+          row[index++] = expression.evaluate(row, *context.evaluation);
         }
         sample.add_row(std::move(row));
       });

@@ -14,9 +14,9 @@ namespace quorate::sql {
 // What a sample says about one table. Without sampled rows, only `row_count` is set.
 struct TableStatistics {
   double row_count = 0;
-  // Indexed by column. Nullopt if the values are not comparable, or if the column is wide.
+  // By column index. Nullopt if the values are not comparable, or if the column is wide.
   std::vector<std::optional<ColumnStatistics>> columns;
-  // Keyed by IndexKey::expression.
+  // By IndexKey::expression.
   std::map<std::string, ColumnStatistics> index_expressions;
   // A part of the sample in random order, for conditions that no ColumnStatistics can estimate.
   std::vector<Row> rows;

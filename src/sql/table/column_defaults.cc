@@ -24,7 +24,7 @@ ColumnDefaults::ColumnDefaults(const Relation& table, std::span<const ColumnInde
 
 void ColumnDefaults::complete_row(std::span<Value> row, EvaluationContext& context) const {
   for (const auto& [column, expression] : assignments_) {
-    row[column] = expression.root != nullptr ? expression.evaluate_on_row(row, context) : Value();
+    row[column] = expression.root != nullptr ? expression.evaluate(row, context) : Value();
   }
 }
 

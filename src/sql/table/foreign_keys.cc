@@ -120,7 +120,7 @@ std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& c
   std::optional<Row> orphan;
   if (event.kind == EventKind::missing_parent) {
     std::string value;
-    if (transaction.get_value(event.child_row_key, value, constraint_read_mode)) {
+    if (transaction.get(event.child_row_key, value, constraint_read_mode)) {
       Row row(foreign_key.child->columns.size());
       RowDecoder(*foreign_key.child, foreign_key.constraint->columns)
           .decode_row(event.child_row_key, value, row);
@@ -243,7 +243,7 @@ class ActionRunner {
               ? Value()
               : resolve_cast(foreign_key.parent->columns[constraint.referenced_columns[index]].type,
                              foreign_key.child->columns[column].type, CastContext::assignment)
-                    .convert_value(event.new_key[index], *context_.evaluation);
+                    .apply(event.new_key[index], *context_.evaluation);
     }
     defaults_.complete_row(row, *context_.evaluation);
     return row;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <tuple>
-#include <utility>
 
 namespace quorate::sql {
 namespace {
@@ -15,17 +14,6 @@ KeyOrder get_key_order(const Index& index, std::size_t key_index) {
   return key_index < index.keys.size() ? index.keys[key_index].order : KeyOrder();
 }
 
-// The position of the key of the secondary `index` that restores the value of `column`.
-std::optional<std::size_t> find_restoring_key(const Relation& table, const Index& index,
-                                              ColumnIndex column) {
-  const auto key = std::ranges::find(index.keys, std::optional(column), &IndexKey::column);
-  if (key == index.keys.end() ||
-      !(is_key_decodable(key->type) || find_declared_scale(table.columns[column].type))) {
-    return std::nullopt;
-  }
-  return static_cast<std::size_t>(key - index.keys.begin());
-}
-
 }  // namespace
 
 bool is_column_in_entries(const Relation& table, const Index& index, ColumnIndex column) {
@@ -34,7 +22,7 @@ bool is_column_in_entries(const Relation& table, const Index& index, ColumnIndex
   };
   const Index& clustered_index = table.get_clustered_index();
   return index.storage_id == clustered_index.storage_id ||
-         find_restoring_key(table, index, column).has_value() ||
+         std::ranges::any_of(index.keys, restores_column) ||
          std::ranges::any_of(clustered_index.keys, restores_column);
 }
 
@@ -49,11 +37,12 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index,
   }
   key_destinations_.resize(index.keys.size());
   for (const ColumnIndex column : decoder_.list_value_columns()) {
-    if (const std::optional<std::size_t> key_index = find_restoring_key(table, index, column)) {
-      key_destinations_[*key_index] = {column, find_declared_scale(table.columns[column].type)};
-    } else {
+    const auto key = std::ranges::find(index.keys, std::optional(column), &IndexKey::column);
+    if (key == index.keys.end() || !is_key_decodable(key->type)) {
       is_covering_ = false;
+      continue;
     }
+    key_destinations_[static_cast<std::size_t>(key - index.keys.begin())] = column;
   }
 }
 
@@ -74,11 +63,7 @@ void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDi
   bool has_null = false;
   for (std::size_t key_index = 0; key_index < range.equal_prefix.size(); ++key_index) {
     has_null |= range.equal_prefix[key_index].is_null();
-    if (key_index == 0 && range.uses_found_first_key) {
-      begin_key_ = first_key_;
-    } else {
-      append_key(begin_key_, range.equal_prefix[key_index], get_key_order(index, key_index));
-    }
+    append_key(begin_key_, range.equal_prefix[key_index], get_key_order(index, key_index));
   }
   prefix_size_ = begin_key_.size();
   if (index.is_unique && range.equal_prefix.size() == index.keys.size() && !has_null) {
@@ -88,41 +73,16 @@ void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDi
   }
 }
 
-bool IndexCursor::find_next_first_key(Transaction& transaction, ScanDirection direction,
-                                      ReadMode mode) {
-  close();
-  const Index& index = *layout_->index_;
-  begin_key_ = make_storage_prefix(index.storage_id);
-  end_key_ = begin_key_ + prefix_end_byte;
-  if (!first_key_.empty() && direction == ScanDirection::forward) {
-    begin_key_ = first_key_ + prefix_end_byte;
-  } else if (!first_key_.empty()) {
-    end_key_ = first_key_;
-  }
-  Cursor cursor = transaction.scan_range({begin_key_, end_key_}, direction, mode);
-  if (!cursor.next()) {
-    return false;
-  }
-  std::string_view later_keys = strip_storage_prefix(cursor.get_key());
-  skip_key(later_keys, index.keys[0].order);
-  first_key_ = cursor.get_key().substr(0, cursor.get_key().size() - later_keys.size());
-  return true;
-}
-
 void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
-  is_entry_fetched_by_key_ = false;
   end_key_ = begin_key_;
-  if (!range.lower.values.empty() || !range.upper.values.empty() || range.excludes_nulls) {
+  if (range.lower.value != nullptr || range.upper.value != nullptr || range.excludes_nulls) {
     const KeyOrder order = get_key_order(*layout_->index_, range.equal_prefix.size());
     const auto append_bound = [&](std::string& key, RangeBound bound, bool is_end) {
-      if (bound.values.empty()) {
+      if (bound.value == nullptr) {
         key.push_back(is_end ? end_non_null_key_byte : first_non_null_key_byte);
         return;
       }
-      for (std::size_t index = 0; index < bound.values.size(); ++index) {
-        append_key(key, bound.values[index],
-                   get_key_order(*layout_->index_, range.equal_prefix.size() + index));
-      }
+      append_key(key, *bound.value, order);
       if (bound.is_inclusive == is_end) {
         key.push_back(prefix_end_byte);
       }
@@ -134,7 +94,7 @@ void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
   }
   state_ = State::exhausted;
   if (begin_key_ < end_key_) {
-    cursor_.emplace(transaction_->scan_range({begin_key_, end_key_}, direction, mode_));
+    cursor_.emplace(transaction_->scan({begin_key_, end_key_}, direction, mode_));
     state_ = State::range_scan;
   }
 }
@@ -145,22 +105,10 @@ bool IndexCursor::read_next_entry(std::span<Value> row) {
     ValueBuffer buffer;
     std::string& value = buffer.bytes;
     // No row has a key above the limit, and the read-set could not hold it.
-    if (begin_key_.size() > max_key_size || !transaction_->get_value(begin_key_, value, mode_)) {
+    if (begin_key_.size() > max_key_size || !transaction_->get(begin_key_, value, mode_)) {
       return false;
     }
     decode_entry(begin_key_, value, row);
-    return true;
-  }
-  fetch_run_length_ = std::exchange(is_entry_fetched_by_key_, false) ? fetch_run_length_ + 1 : 0;
-  if (state_ == State::range_scan && fetch_run_length_ >= min_fetch_run_length && reads_ahead_) {
-    read_entry_batch();
-  }
-  if (state_ == State::batched_scan) {
-    const std::size_t index = batch_->next_index++;
-    if (batch_->next_index == batch_->size) {
-      state_ = State::range_scan;
-    }
-    decode_entry(batch_->keys[index], batch_->values[index], row);
     return true;
   }
   if (state_ == State::range_scan && cursor_->next()) {
@@ -169,33 +117,6 @@ bool IndexCursor::read_next_entry(std::span<Value> row) {
   }
   state_ = State::exhausted;
   return false;
-}
-
-void IndexCursor::read_entry_batch() {
-  if (batch_ == nullptr) {
-    batch_ = std::make_unique<EntryBatch>();
-  }
-  EntryBatch& batch = *batch_;
-  Cursor& cursor = cursor_.value();
-  batch.next_index = 0;
-  for (batch.size = 0; batch.size < entry_batch_size && cursor.next(); ++batch.size) {
-    batch.keys[batch.size] = cursor.get_key();
-    batch.values[batch.size] = cursor.get_value();
-    std::string_view later_keys = strip_storage_prefix(cursor.get_key());
-    for (const IndexKey& key : layout_->index_->keys) {
-      skip_key(later_keys, key.order);
-    }
-    assign_row_key(batch.row_keys[batch.size],
-                   later_keys.empty() ? cursor.get_value() : later_keys);
-  }
-  transaction_->prefetch_rows(std::span(batch.row_keys).first(batch.size));
-  state_ = batch.size > 0 ? State::batched_scan : State::exhausted;
-}
-
-void IndexCursor::assign_row_key(std::string& row_key, std::string_view clustered_key) const {
-  row_key.clear();
-  append_storage_prefix(row_key, layout_->get_table().get_clustered_index().storage_id);
-  row_key.append(clustered_key);
 }
 
 void IndexCursor::decode_entry(std::string_view key, std::string_view value, std::span<Value> row) {
@@ -210,20 +131,20 @@ void IndexCursor::decode_entry(std::string_view key, std::string_view value, std
   const Index& index = *layout_->index_;
   key = strip_storage_prefix(key);
   for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
-    const auto& [column, numeric_scale] = layout_->key_destinations_[key_index];
-    const KeyOrder order = index.keys[key_index].order;
-    if (column) {
-      row[*column] =
-          numeric_scale ? read_numeric_key(key, order, *numeric_scale) : read_key(key, order);
+    if (const std::optional<ColumnIndex> destination = layout_->key_destinations_[key_index]) {
+      row[*destination] = read_key(key, index.keys[key_index].order);
     } else {
-      skip_key(key, order);
+      skip_key(key, index.keys[key_index].order);
     }
   }
   const std::string_view clustered_key = key.empty() ? value : key;
   decoder.decode_key(clustered_key, row);
-  if (!layout_->is_covering_) {
-    assign_row_key(row_key_, clustered_key);
+  if (layout_->is_covering_) {
+    return;
   }
+  row_key_.clear();
+  append_storage_prefix(row_key_, decoder.get_table().get_clustered_index().storage_id);
+  row_key_.append(clustered_key);
 }
 
 // An index on a creation time lists rows in about their stored order. Stepping to the next one is
@@ -240,7 +161,7 @@ bool IndexCursor::find_in_row_cursor() {
         make_storage_prefix(layout_->get_table().get_clustered_index().storage_id);
     const std::string end_key = is_forward ? prefix + prefix_end_byte : row_key_ + '\0';
     row_cursor_.emplace(
-        transaction_->scan_range({is_forward ? row_key_ : prefix, end_key}, direction_, mode_));
+        transaction_->scan({is_forward ? row_key_ : prefix, end_key}, direction_, mode_));
     step_budget_ = 2 * steps_per_fetch;
     point_fetch_count_ = 0;
     // An attempt costs several point reads, so failures back off and successes undo that.
@@ -266,10 +187,9 @@ void IndexCursor::fetch_row(std::span<Value> row) {
     layout_->decoder_.decode_value(row_cursor_.value().get_value(), row);
     return;
   }
-  is_entry_fetched_by_key_ = true;
   ValueBuffer buffer;
   std::string& row_value = buffer.bytes;
-  if (!transaction_->get_value(row_key_, row_value, mode_)) {
+  if (!transaction_->get(row_key_, row_value, mode_)) {
     throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
                     layout_->index_->name);
   }
@@ -279,17 +199,8 @@ void IndexCursor::fetch_row(std::span<Value> row) {
 void certify_row(Transaction& transaction, const Relation& table, std::span<const Value> row) {
   std::string key;
   encode_row_key(key, table, row);
-  certify_row_key(transaction, table, key);
-}
-
-void certify_row_key(Transaction& transaction, const Relation& table, std::string_view key) {
-  // A ttl that this transaction has reset is in force until its commit.
-  if (table.expiry || table.pending_expiry || !transaction.get_catalog_version()) {
-    // A read, unlike certify_key(), also records the row's expiry.
-    std::ignore = transaction.contains(key, {ReadIntent::certified, Visibility::latest});
-  } else {
-    transaction.certify_key(key);
-  }
+  // A read, unlike certify_key(), also records the row's expiry.
+  std::ignore = transaction.contains(key, {ReadIntent::certified, Visibility::latest});
 }
 
 }  // namespace quorate::sql

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -34,25 +32,18 @@ class ScanLayout {
  private:
   friend class IndexCursor;
 
-  struct KeyDestination {
-    // The needed column that is decoded from the key.
-    std::optional<ColumnIndex> column;
-    std::optional<int> numeric_scale;
-  };
-
   const Index* index_;
   RowDecoder decoder_;
   bool is_clustered_;
   bool has_columns_;
   bool is_covering_ = true;
-  // One per index key.
-  std::vector<KeyDestination> key_destinations_;
+  // Per index key, the needed column that is decoded from it.
+  std::vector<std::optional<ColumnIndex>> key_destinations_;
 };
 
 struct RangeBound {
-  // Empty means unbounded. Values after the first bound the following keys, in the index's order,
-  // among the entries that equal the preceding values. None is SQL NULL.
-  std::span<const Value> values;
+  // Null means unbounded. Otherwise not SQL NULL.
+  const Value* value = nullptr;
   bool is_inclusive = true;
 };
 
@@ -66,8 +57,6 @@ struct IndexRange {
   RangeBound upper;
   // IS NOT NULL on the next key.
   bool excludes_nulls = false;
-  // The result of IndexCursor::find_next_first_key() replaces equal_prefix[0], which is NULL.
-  bool uses_found_first_key = false;
 };
 
 // Reads a table's rows in the order of one index. Only what next() has passed is certified.
@@ -81,10 +70,6 @@ class IndexCursor {
   // relative to the index's order.
   void seek(Transaction& transaction, const IndexRange& range = {},
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
-  // Finds the index's first value of its first key, or the next one. Returns false at the end.
-  [[nodiscard]] bool find_next_first_key(Transaction& transaction, ScanDirection direction,
-                                         ReadMode mode);
-  void forget_first_key() { first_key_.clear(); }
   // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
   [[nodiscard]] bool next(std::span<Value> row) {
     const bool has_row = read_next_entry(row);
@@ -96,17 +81,8 @@ class IndexCursor {
   // The two steps of next(): the first assigns the columns that the index entry holds.
   [[nodiscard]] bool read_next_entry(std::span<Value> row);
   void fetch_row(std::span<Value> row);
-  // The bytes of the value of the current entry of a range. Zero after a point read.
-  [[nodiscard]] std::size_t get_scanned_size() const {
-    return cursor_ ? cursor_->get_value().size() : 0;
-  }
-  // Whether the last fetch_row() stepped from the previous row instead of reading by key.
-  [[nodiscard]] bool is_stepping_through_rows() const { return row_cursor_.has_value(); }
   // Lets fetch_row() pass, and certify, a few unrelated rows on the way to each that it fetches.
   void allow_neighbouring_rows(bool is_allowed) { reads_neighbouring_rows_ = is_allowed; }
-  // Lets read_next_entry() read, and certify, up to entry_batch_size entries early, to prefetch
-  // their rows. That excludes decode_current_entry() and get_key_suffix().
-  void allow_read_ahead(bool is_allowed) { reads_ahead_ = is_allowed; }
   // For a range: repeats the assignments of read_next_entry().
   void decode_current_entry(std::span<Value> row) {
     decode_entry(cursor_.value().get_key(), cursor_.value().get_value(), row);
@@ -127,26 +103,12 @@ class IndexCursor {
   }
 
  private:
-  enum class State : std::uint8_t { exhausted, point_read, range_scan, batched_scan };
+  enum class State : std::uint8_t { exhausted, point_read, range_scan };
 
   static constexpr std::uint64_t min_point_fetch_limit = 32;
-  static constexpr std::size_t entry_batch_size = 16;
-  // A batch is read only after this many consecutive entries whose rows were fetched by key.
-  static constexpr std::uint64_t min_fetch_run_length = 4 * entry_batch_size;
-
-  // Entries that cursor_ has passed. Those in [next_index, size) have not been returned.
-  struct EntryBatch {
-    std::array<std::string, entry_batch_size> keys;
-    std::array<std::string, entry_batch_size> values;
-    std::array<std::string, entry_batch_size> row_keys;
-    std::size_t next_index = 0;
-    std::size_t size = 0;
-  };
 
   // Tries to move row_cursor_ to row_key_.
   [[nodiscard]] bool find_in_row_cursor();
-  void read_entry_batch();
-  void assign_row_key(std::string& row_key, std::string_view clustered_key) const;
   void open_range(const IndexRange& range, ScanDirection direction);
   void decode_entry(std::string_view key, std::string_view value, std::span<Value> row);
 
@@ -158,8 +120,6 @@ class IndexCursor {
   std::string begin_key_;
   std::string end_key_;
   std::string row_key_;
-  // The storage prefix and the encoded value. Empty before the first.
-  std::string first_key_;
   std::size_t prefix_size_ = 0;
   ScanDirection direction_ = ScanDirection::forward;
 
@@ -169,17 +129,10 @@ class IndexCursor {
   std::uint64_t point_fetch_count_ = 0;
   std::uint64_t point_fetch_limit_ = 0;
   std::uint32_t step_budget_ = 0;
-
-  bool reads_ahead_ = false;
-  bool is_entry_fetched_by_key_ = false;
-  std::uint64_t fetch_run_length_ = 0;
-  // Valid in State::batched_scan.
-  std::unique_ptr<EntryBatch> batch_;
 };
 
 // Certifies the row at every isolation level. `row` needs the columns of
 // the clustered index only.
 void certify_row(Transaction& transaction, const Relation& table, std::span<const Value> row);
-void certify_row_key(Transaction& transaction, const Relation& table, std::string_view key);
 
 }  // namespace quorate::sql

@@ -38,7 +38,7 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
 EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value> row,
                                         std::string_view clustered_key,
                                         EvaluationContext& context) const {
-  if (predicate_ && !predicate_->evaluate_on_row(row, context).is_true()) {
+  if (predicate_ && !predicate_->evaluate(row, context).is_true()) {
     return EntryKind::absent;
   }
   key.clear();
@@ -79,7 +79,7 @@ std::string IndexEntryEncoder::describe_key(std::span<const Value> row,
 Value IndexEntryEncoder::evaluate_key(std::size_t key_index, std::span<const Value> row,
                                       EvaluationContext& context) const {
   const std::optional<ColumnIndex> column = index_->keys[key_index].column;
-  return column ? row[*column] : key_expressions_[key_index].evaluate_on_row(row, context);
+  return column ? row[*column] : key_expressions_[key_index].evaluate(row, context);
 }
 
 }  // namespace quorate::sql

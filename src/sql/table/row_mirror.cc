@@ -109,12 +109,12 @@ bool RowMirror::put_row(std::span<const Value> row, WallTime expiry,
   }
   ValueBuffer buffer;
   encoder_.encode_value(buffer.bytes, row);
-  context.transaction->put_value(row_key, buffer.bytes, expiry);
+  context.transaction->put(row_key, buffer.bytes, expiry);
   const std::string_view clustered_key = strip_storage_prefix(row_key);
   for (const IndexEntryEncoder& index : secondary_indexes_) {
     const EntryKind kind = index.encode_key(buffer.bytes, row, clustered_key, *context.evaluation);
     if (kind != EntryKind::absent) {
-      context.transaction->put_value(buffer.bytes, get_entry_value(kind, clustered_key), expiry);
+      context.transaction->put(buffer.bytes, get_entry_value(kind, clustered_key), expiry);
     }
   }
   return true;
@@ -127,7 +127,7 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   Row copy;
   const KeyState state = read_copy(row_key, row, *context.transaction, copy);
   if (state != KeyState::other_row) {
-    context.transaction->remove_key(row_key);
+    context.transaction->remove(row_key);
   }
   if (state != KeyState::own_copy) {
     return;
@@ -136,7 +136,7 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   for (const IndexEntryEncoder& index : secondary_indexes_) {
     if (index.encode_key(entry_key, copy, strip_storage_prefix(row_key), *context.evaluation) !=
         EntryKind::absent) {
-      context.transaction->remove_key(entry_key);
+      context.transaction->remove(entry_key);
     }
   }
 }
@@ -158,8 +158,7 @@ bool RowMirror::contains_row(std::span<const Value> row, Transaction& transactio
 RowMirror::KeyState RowMirror::read_copy(std::string_view row_key, std::span<const Value> row,
                                          Transaction& transaction, Row& copy) const {
   ValueBuffer buffer;
-  if (!transaction.get_value(row_key, buffer.bytes,
-                             {ReadIntent::uncertified, Visibility::latest})) {
+  if (!transaction.get(row_key, buffer.bytes, {ReadIntent::uncertified, Visibility::latest})) {
     return KeyState::unused;
   }
   copy.resize(table_.columns.size());
@@ -183,13 +182,12 @@ Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context
   Row new_row(table_.columns.size());
   std::ranges::copy(row, new_row.begin());
   const ColumnIndex column = conversion_->column;
-  new_row[column] = conversion_->expression.evaluate_on_row(row, evaluation);
+  new_row[column] = conversion_->expression.evaluate(row, evaluation);
   if (table_.columns[column].is_not_null) {
     require_existing_values(context, table_, std::span(&column, 1), new_row);
   }
   for (const auto& [constraint, check] : conversion_->checks) {
-    require_existing_check(context, table_, *constraint,
-                           check.evaluate_on_row(new_row, evaluation));
+    require_existing_check(context, table_, *constraint, check.evaluate(new_row, evaluation));
   }
   return new_row;
 }

@@ -37,7 +37,7 @@ class RowMirror {
   }
   // Speeds up put_row() for the rows that follow `row` in key order.
   void find_unused_key_range(std::span<const Value> row, Transaction& transaction) const;
-  // This read is not certified.
+  // Not certified.
   [[nodiscard]] bool contains_row(std::span<const Value> row, Transaction& transaction) const;
 
  private:

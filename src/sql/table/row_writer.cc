@@ -137,7 +137,7 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
     }
     ValueBuffer buffer;
     std::string& value = buffer.bytes;
-    const bool exists = transaction.get_value(key, value, constraint_read_mode);
+    const bool exists = transaction.get(key, value, constraint_read_mode);
     if (exists) {
       plan_->decoder.decode_row(key, value, existing_row);
     }
@@ -152,7 +152,7 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
     std::string clustered_key;
     if (is_arbiter(index.get_index()) &&
         index.encode_key(entry_key_, row, {}, *context_->evaluation) == EntryKind::unique &&
-        transaction.get_value(entry_key_, clustered_key, constraint_read_mode)) {
+        transaction.get(entry_key_, clustered_key, constraint_read_mode)) {
       if (!existing_row.empty() &&
           !read_existing_row(make_storage_prefix(clustered_index.storage_id) + clustered_key)) {
         throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
@@ -176,7 +176,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
   const bool is_moved = old_row_key_ != row_key_;
   if (is_moved) {
     require_unused_row_key(new_row);
-    context_->transaction->remove_key(old_row_key_);
+    context_->transaction->remove(old_row_key_);
   }
   const WallTime expiry = compute_row_deadline(table.expiry, new_row, *context_);
   put_row(new_row, expiry);
@@ -203,7 +203,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
 
 void RowWriter::delete_row(std::span<const Value> old_row) {
   encode_old_row_key(old_row);
-  context_->transaction->remove_key(old_row_key_);
+  context_->transaction->remove(old_row_key_);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     remove_index_entry(index, old_row);
   }
@@ -246,7 +246,7 @@ void RowWriter::check_row(std::span<const Value> row) {
     }
   }
   for (const WritePlan::Check& check : plan_->checks) {
-    const Value result = check.expression.evaluate_on_row(row, *context_->evaluation);
+    const Value result = check.expression.evaluate(row, *context_->evaluation);
     if (!result.is_null() && !result.get_bool()) [[unlikely]] {
       throw_violation(
           *context_, table,
@@ -329,7 +329,7 @@ void RowWriter::put_row(std::span<const Value> row, WallTime expiry) {
   ValueBuffer buffer;
   std::string& value = buffer.bytes;
   plan_->encoder.encode_value(value, row);
-  context_->transaction->put_value(row_key_, value, expiry);
+  context_->transaction->put(row_key_, value, expiry);
 }
 
 void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
@@ -350,12 +350,12 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
   // nonetheless, so that this transaction conflicts with a concurrent step that adds it.
   if (kind == EntryKind::unique && !index.get_index().is_ready) {
     std::string owner_key;
-    if (context_->transaction->get_value(entry_key_, owner_key, constraint_read_mode) &&
+    if (context_->transaction->get(entry_key_, owner_key, constraint_read_mode) &&
         owner_key != clustered_key) {
       return;
     }
   }
-  context_->transaction->remove_key(entry_key_);
+  context_->transaction->remove(entry_key_);
 }
 
 void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row,
@@ -369,7 +369,7 @@ void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const 
       context_->transaction->contains(entry_key_, constraint_read_mode)) {
     throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
   }
-  context_->transaction->put_value(entry_key_, get_entry_value(kind, clustered_key), expiry);
+  context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);
 }
 
 }  // namespace quorate::sql

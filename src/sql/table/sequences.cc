@@ -35,14 +35,14 @@ struct SequenceReset {
 
 SequenceReset read_reset(Transaction& transaction, const SequenceOptions& sequence) {
   std::string value;
-  return transaction.get_value(make_sequence_reset_key(sequence), value, {ReadIntent::certified})
+  return transaction.get(make_sequence_reset_key(sequence), value, {ReadIntent::certified})
              ? decode<SequenceReset>(value)
              : SequenceReset{.position = {sequence.initial_value}};
 }
 
 SequencePosition read_position(Transaction& transaction, const SequenceOptions& sequence) {
   std::string value;
-  return transaction.get_value(make_sequence_counter_key(sequence), value, {ReadIntent::certified})
+  return transaction.get(make_sequence_counter_key(sequence), value, {ReadIntent::certified})
              ? SequencePosition{decode<std::int64_t>(value), true}
              : read_reset(transaction, sequence).position;
 }
@@ -134,7 +134,7 @@ const Relation& resolve_sequence(const StatementContext& context, std::int64_t o
       })) {
     return *sequence;
   }
-  // A role that may insert into a table may draw from its identity columns.
+  // Whoever may insert into a table may draw from its identity columns.
   const Relation* table = catalog.find_relation(sequence->sequence->owning_table_oid);
   if (table == nullptr || !table->columns[sequence->sequence->owning_column].is_identity() ||
       std::ranges::count(sufficient_privileges, Privilege::usage) == 0 ||
@@ -222,8 +222,8 @@ Value set_value(const FunctionCall& call) {
   commit_separately(session.get_service().get_transaction_manager(), sequence, context,
                     [&](Transaction& transaction) {
                       reset = {read_reset(transaction, options).count + 1, {value, is_used}};
-                      transaction.put_value(make_sequence_reset_key(options), encode(reset));
-                      transaction.remove_key(make_sequence_counter_key(options));
+                      transaction.put(make_sequence_reset_key(options), encode(reset));
+                      transaction.remove(make_sequence_counter_key(options));
                     });
   session.sequence_reset_counts[options.counter_id] = reset.count;
   if (is_used) {
@@ -332,7 +332,7 @@ SequenceAllocator::Block SequenceAllocator::reserve_block(const Relation& sequen
         std::min<__int128>(block.requested_count, available_count / remaining_range_divisor),
         std::min<__int128>(options.cache_size, available_count), available_count);
     block.remaining_count = static_cast<std::uint64_t>(count);
-    transaction.put_value(
+    transaction.put(
         make_sequence_counter_key(options),
         encode(static_cast<std::int64_t>(block.next_value + (count - 1) * options.increment)));
   });

@@ -189,7 +189,7 @@ Value cast_array(const Value& value, const Cast& cast, const Context& context) {
       resolve_cast(get_element_type(cast.source_type),
                    get_element_type(cast.target_type).drop_typmod(), CastContext::explicit_cast);
   return transform_elements(
-      value, [&](const Value& element) { return element_cast.convert_value(element, context); });
+      value, [&](const Value& element) { return element_cast.apply(element, context); });
 }
 
 bool is_text_form_context_dependent(Type type) {
@@ -369,7 +369,7 @@ CommonTypeChoice choose_common_type(std::span<const Type> input_types) {
 
 }  // namespace
 
-Value Cast::convert_value(const Value& value, const EvaluationContext& context) const {
+Value Cast::apply(const Value& value, const EvaluationContext& context) const {
   if (value.is_null()) {
     return {};
   }

@@ -38,7 +38,7 @@ struct Cast {
   // True for int4 to int8 or varchar to text: the planner can drop the cast and use an index.
   [[nodiscard]] bool is_identity() const { return function == nullptr && !applies_typmod; }
   // NULL gives NULL.
-  [[nodiscard]] Value convert_value(const Value& value, const EvaluationContext& context) const;
+  [[nodiscard]] Value apply(const Value& value, const EvaluationContext& context) const;
 };
 
 // types::unknown converts to every type by parsing its text.

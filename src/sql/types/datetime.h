@@ -78,7 +78,7 @@ struct IsoWeek {
 [[nodiscard]] std::int64_t check_timestamp_range(Int128 timestamp);
 [[nodiscard]] std::int64_t make_timestamp(std::int64_t date, std::int64_t time);
 
-// The following conversions keep infinite values infinite.
+// These keep infinities.
 [[nodiscard]] std::int64_t convert_date_to_timestamp(std::int64_t date);
 [[nodiscard]] std::int64_t convert_timestamp_to_date(std::int64_t timestamp);
 [[nodiscard]] std::int64_t convert_utc_to_local(std::int64_t timestamp, const TimeZone& zone);

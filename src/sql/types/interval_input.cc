@@ -272,7 +272,7 @@ class IntervalParser {
 
   std::string_view text_;
   std::int32_t typmod_;
-  // The unit of the next number, reading backward. Nullopt if no number may come next.
+  // Of the next number, reading backward. Nullopt if no number may come next.
   std::optional<TimeUnit> unit_;
   unsigned seen_unit_bits_ = 0;
   std::int32_t years_ = 0;

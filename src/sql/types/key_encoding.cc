@@ -1,6 +1,5 @@
 #include "sql/types/key_encoding.h"
 
-#include <algorithm>
 #include <bit>
 #include <cmath>
 #include <limits>
@@ -45,18 +44,14 @@ void append_integer_key(std::string& output, std::int64_t value) {
 
 void append_terminated_key(std::string& output, unsigned tag, std::string_view bytes) {
   output += static_cast<char>(tag);
-  // find() is vectorized, and text rarely has a byte to escape.
-  if (bytes.find('\0') == std::string_view::npos &&
-      bytes.find(escape_byte) == std::string_view::npos) {
-    output += bytes;
-  } else {
-    for (const char byte : bytes) {
-      const bool is_escaped = byte == '\0' || byte == escape_byte;
-      if (is_escaped) {
-        output += escape_byte;
-      }
-      output += static_cast<char>(byte + (is_escaped ? 1 : 0));
+  while (true) {
+    output += consume_while(bytes, [](char byte) { return static_cast<unsigned char>(byte) > 1; });
+    if (bytes.empty()) {
+      break;
     }
+    output += escape_byte;
+    output += static_cast<char>(bytes[0] + 1);
+    bytes.remove_prefix(1);
   }
   output += '\0';
 }
@@ -214,41 +209,6 @@ Value decode_string_body(std::string_view body, KeyOrder order) {
   return Value::from_string(bytes);
 }
 
-// The inverse of append_numeric_body().
-Value decode_numeric_body(std::string_view body, int min_scale) {
-  constexpr int finite_header = 4 * (static_cast<int>(NumericClass::finite) + 1);
-  const int header = body.empty() ? 0 : body.front();
-  const int sign = header - finite_header;
-  if (sign == 0) {
-    return make_numeric(0, min_scale);
-  }
-  if (sign != 1 && sign != -1) {
-    if (header % 4 != 0 || header < 4 || header > 16) {
-      throw DecodeError(fmt::format("numeric key has the unknown class byte {}", header));
-    }
-    return make_special_numeric(static_cast<NumericClass>(header / 4 - 1));
-  }
-  body.remove_prefix(1);
-  NumericDigits number{.is_negative = sign < 0};
-  const Value exponent = read_key(body, {.is_descending = number.is_negative});
-  if (exponent.get_kind() != ValueKind::integer || body.size() < 2) {
-    throw DecodeError("numeric key has no exponent or no digits");
-  }
-  body.remove_suffix(1);
-  const unsigned mask = number.is_negative ? 0xFF : 0;
-  for (const char byte : body) {
-    const unsigned digit_pair = (static_cast<unsigned char>(byte) ^ mask) - 3;
-    number.digits += static_cast<char>('0' + digit_pair / 10);
-    number.digits += static_cast<char>('0' + digit_pair % 10);
-  }
-  if (number.digits.back() == '0') {
-    number.digits.pop_back();
-  }
-  number.scale = static_cast<int>(std::ssize(number.digits) - exponent.get_integer());
-  const int scale = std::max(number.scale, min_scale);
-  return round_numeric(make_numeric_from_digits(std::move(number)), scale);
-}
-
 }  // namespace
 
 void append_key(std::string& output, const Value& value, KeyOrder order) {
@@ -309,21 +269,6 @@ Value read_key(std::string_view& input, KeyOrder order) {
     bits = (bits << 8U) | (static_cast<unsigned char>(byte) ^ mask);
   }
   return Value::from_integer(static_cast<std::int64_t>(bits));
-}
-
-std::optional<int> find_declared_scale(Type type) {
-  if (!type.is(types::numeric) || type.typmod < typmod_offset) {
-    return std::nullopt;
-  }
-  return std::max(get_typmod_scale(type.typmod), 0);
-}
-
-Value read_numeric_key(std::string_view& input, KeyOrder order, int scale) {
-  const auto [tag, body] = consume_key(input, order);
-  if (tag == null_first_tag || tag == null_last_tag) {
-    return {};
-  }
-  return decode_numeric_body(decode_string_body(body, order).get_string(), scale);
 }
 
 bool try_skip_key(std::string_view& input, KeyOrder order) {

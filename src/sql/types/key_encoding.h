@@ -5,7 +5,6 @@
 // prefix of another, and none starts with 0x00 or 0xFF, so appending 0xFF to some leading columns
 // gives a bound above every key that has them.
 
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -32,12 +31,6 @@ void append_key(std::string& output, const Value& value, KeyOrder order = {});
 // Whether read_key() restores every value of `type` exactly: true for the integer and string kinds.
 // Other keys drop details, such as a numeric's scale, so those values must be stored as well.
 [[nodiscard]] bool is_key_decodable(Type type);
-
-// The scale of every finite value of `type`, if it is a numeric with a declared precision.
-// read_numeric_key() restores those values exactly.
-[[nodiscard]] std::optional<int> find_declared_scale(Type type);
-// As read_key(), for a numeric. The result has at least `scale` fractional digits.
-[[nodiscard]] Value read_numeric_key(std::string_view& input, KeyOrder order, int scale);
 
 // Both consume one key from the front of `input` and throw DecodeError if it is malformed.
 // skip_key() accepts keys of every type.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <utility>
 
 #include "storage/tables/table_format.h"
 
@@ -14,8 +13,6 @@ constexpr std::size_t min_block_size = page_size / 2;
 constexpr std::size_t max_padding_size = page_size / 8;
 // Five varints.
 constexpr std::size_t max_row_overhead = 50;
-// A copy of a value of tens of megabytes would take a small node beyond its memory budget.
-constexpr std::size_t min_referenced_value_size = std::size_t{1} << 20U;
 
 // The low bits of the varint that holds the size of a key's suffix.
 enum RowKind : std::uint8_t { removal, permanent, expiring };
@@ -47,7 +44,6 @@ std::uint64_t decode_difference(std::uint64_t encoded, std::uint64_t base) {
 void BlockBuilder::begin_block(std::uint64_t file_offset) {
   file_offset_ = file_offset;
   size_ = 0;
-  referenced_value_ = {};
   group_offsets_.clear();
   trailer_ = {};
 }
@@ -70,14 +66,7 @@ bool BlockBuilder::try_add_row(const StoredRow& row, std::size_t shared_size) {
   const RowKind kind = !row.version.is_present()         ? removal
                        : row.version.expiry == no_expiry ? permanent
                                                          : expiring;
-  std::string_view value = kind == removal ? std::string_view() : row.value;
-  const std::size_t value_size = value.size();
-  if (value_size >= min_referenced_value_size) [[unlikely]] {
-    if (size_ > 0) {
-      return false;
-    }
-    referenced_value_ = std::exchange(value, {});
-  }
+  const std::string_view value = kind == removal ? std::string_view() : row.value;
   char* output = reserve_bytes(max_row_overhead + suffix.size() + value.size());
   output = write_varint(output, row.key.size() - suffix.size());
   output = write_varint(output, suffix.size() << row_kind_bit_count | kind);
@@ -96,7 +85,7 @@ bool BlockBuilder::try_add_row(const StoredRow& row, std::size_t shared_size) {
       }
       output = write_varint(output, encode_difference(expiry, trailer_.base_expiry));
     }
-    output = write_varint(output, value_size);
+    output = write_varint(output, value.size());
   }
   const std::size_t new_size = output - buffer_.data() + value.size();
   // The index holds the shared bytes of each block's first key.
@@ -115,20 +104,15 @@ bool BlockBuilder::try_add_row(const StoredRow& row, std::size_t shared_size) {
   return true;
 }
 
-absl::InlinedVector<std::string_view, 3> BlockBuilder::finish_block() {
-  const std::uint64_t end_offset =
-      get_end_offset(size_ + referenced_value_.size(), trailer_.row_count);
+std::string_view BlockBuilder::finish_block() {
+  const std::uint64_t end_offset = get_end_offset(size_, trailer_.row_count);
   const std::size_t gap_size = round_up_to_page(end_offset) - end_offset;
   const std::size_t offsets_size = group_offsets_.size() * sizeof(std::uint32_t);
   char* output = reserve_bytes(max_padding_size + offsets_size + sizeof(trailer_));
   output = std::fill_n(output, gap_size <= max_padding_size ? gap_size : 0, '\0');
   std::memcpy(output, group_offsets_.data(), offsets_size);
   std::memcpy(output + offsets_size, &trailer_, sizeof(trailer_));
-  const std::string_view bytes(buffer_.data(), output + offsets_size + sizeof(trailer_));
-  if (!has_referenced_value()) {
-    return {bytes};
-  }
-  return {bytes.substr(0, size_), referenced_value_, bytes.substr(size_)};
+  return {buffer_.data(), output + offsets_size + sizeof(trailer_)};
 }
 
 void BlockReader::open_block(std::string_view contents) {

@@ -29,11 +29,8 @@ class BlockBuilder {
   void begin_block(std::uint64_t file_offset);
   // Returns false if the block is full. shared_size is relative to the previous row's key.
   bool try_add_row(const StoredRow& row, std::size_t shared_size);
-  // The block's only row has a value that is too large to copy. Finish the block while that value
-  // is valid, and before adding another row.
-  [[nodiscard]] bool has_referenced_value() const { return !referenced_value_.empty(); }
-  // Returns the consecutive parts of the section's contents, valid until begin_block().
-  absl::InlinedVector<std::string_view, 3> finish_block();
+  // Returns the section's contents, valid until begin_block().
+  std::string_view finish_block();
   [[nodiscard]] std::size_t get_size() const { return size_; }
 
  private:
@@ -44,8 +41,6 @@ class BlockBuilder {
   // Its first size_ bytes are rows.
   std::string buffer_;
   std::size_t size_ = 0;
-  // Follows those bytes.
-  std::string_view referenced_value_;
   std::vector<std::uint32_t> group_offsets_;
   BlockTrailer trailer_;
 };

@@ -1,6 +1,7 @@
 #include "storage/tables/block_index.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace quorate::tables {
 namespace {
@@ -16,13 +17,13 @@ std::uint64_t make_head(std::string_view suffix) {
 
 }  // namespace
 
-BlockIndex::BlockIndex(std::span<const std::string> separators,
-                       std::span<const std::uint32_t> offsets) {
+BlockIndex::BlockIndex(std::span<const std::string> separators, std::vector<std::uint32_t> offsets)
+    : offsets_(std::move(offsets)) {
   if (!separators.empty()) {
     common_prefix_.assign(separators.front(), 0,
                           count_shared_bytes(separators.front(), separators.back()));
   }
-  assign_offsets(offsets);
+  offsets_.shrink_to_fit();
   heads_.reserve(separators.size());
   for (std::string_view suffix : separators) {
     suffix.remove_prefix(common_prefix_.size());
@@ -35,37 +36,16 @@ BlockIndex::BlockIndex(std::span<const std::string> separators,
   }
 }
 
-void BlockIndex::assign_offsets(std::span<const std::uint32_t> offsets) {
-  while (implied_offset_count_ < offsets.size() &&
-         offsets[implied_offset_count_] == implied_offset_count_ * page_size) {
-    ++implied_offset_count_;
-  }
-  offsets = offsets.subspan(implied_offset_count_);
-  offsets_.assign(offsets.begin(), offsets.end());
-}
-
-std::string BlockIndex::encode_contents() const {
-  std::vector<std::uint32_t> offsets(get_block_count() + 1);
-  for (std::size_t index = 0; index < offsets.size(); ++index) {
-    offsets[index] = static_cast<std::uint32_t>(get_offset(index));
-  }
-  return encode(common_prefix_, heads_, offsets, long_indexes_, tail_offsets_, tails_);
-}
-
 BlockIndex BlockIndex::parse(std::string_view contents) {
-  BlockIndex index;
-  std::vector<std::uint32_t> offsets;
-  Decoder decoder(contents);
-  decoder(index.common_prefix_, index.heads_, offsets, index.long_indexes_, index.tail_offsets_,
-          index.tails_);
-  if (!decoder.get_remaining().empty() || offsets.size() != index.get_block_count() + 1 ||
+  auto index = decode<BlockIndex>(contents);
+  if (index.offsets_.size() != index.get_block_count() + 1 ||
       index.tail_offsets_.size() != index.long_indexes_.size() + 1 ||
-      !std::ranges::is_sorted(offsets) || !std::ranges::is_sorted(index.tail_offsets_) ||
+      !std::ranges::is_sorted(index.offsets_) || !std::ranges::is_sorted(index.tail_offsets_) ||
       index.tail_offsets_.back() != index.tails_.size()) {
     throw DecodeError("the arrays of an index do not match");
   }
   index.heads_.shrink_to_fit();
-  index.assign_offsets(offsets);
+  index.offsets_.shrink_to_fit();
   return index;
 }
 

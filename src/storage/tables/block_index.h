@@ -10,42 +10,36 @@
 
 namespace quorate::tables {
 
-// Maps a key to the only block of a file that can hold it. Takes 8 bytes per block of one page and
-// 12 per other block, unless more than 7 bytes after the file's common prefix are needed to tell
-// two blocks apart. Immutable.
+// Maps a key to the only block of a file that can hold it. Takes 12 bytes per block, unless more
+// than 7 bytes after the file's common prefix are needed to tell two blocks apart. Immutable.
 class BlockIndex {
  public:
   BlockIndex() = default;
   // separators[i] is greater than the keys of block i, and at most the first key of block i + 1.
   // `offsets` has the start of every block, and the end of the last.
-  BlockIndex(std::span<const std::string> separators, std::span<const std::uint32_t> offsets);
+  BlockIndex(std::span<const std::string> separators, std::vector<std::uint32_t> offsets);
 
   [[nodiscard]] std::size_t find_block(std::string_view key) const;
   [[nodiscard]] std::size_t get_block_count() const { return heads_.size() + 1; }
   [[nodiscard]] Section locate_block(std::size_t index) const {
-    return {get_offset(index), get_offset(index + 1)};
+    return {offsets_[index], offsets_[index + 1]};
   }
   // The least key that the block can hold. Precondition: index > 0.
   [[nodiscard]] std::string get_lower_bound(std::size_t index) const;
   [[nodiscard]] std::size_t get_memory_size() const;
 
-  [[nodiscard]] std::string encode_contents() const;
   // Throws DecodeError.
   static BlockIndex parse(std::string_view contents);
+  void serialize(auto& archive) {
+    archive(common_prefix_, heads_, offsets_, long_indexes_, tail_offsets_, tails_);
+  }
 
  private:
-  [[nodiscard]] std::uint64_t get_offset(std::size_t index) const {
-    return index < implied_offset_count_ ? index * page_size
-                                         : offsets_[index - implied_offset_count_];
-  }
-  void assign_offsets(std::span<const std::uint32_t> offsets);
   [[nodiscard]] std::string_view get_tail(std::size_t separator_index) const;
 
   std::string common_prefix_;
   // Per separator: its next 7 bytes, big-endian, and its remaining size up to 8.
   std::vector<std::uint64_t> heads_;
-  // The first offsets are consecutive pages, and the others are listed.
-  std::size_t implied_offset_count_ = 0;
   std::vector<std::uint32_t> offsets_;
   // The separators that continue after their heads, and where tails_ has the rest.
   std::vector<std::uint32_t> long_indexes_;

@@ -4,16 +4,28 @@
 
 namespace quorate::tables {
 
+void FileSet::update_totals(const TableDescriptor& file, int sign) {
+  totals_.file_size += sign * file.file_size;
+  totals_.index_size += sign * file.index.get_size();
+  totals_.filter_size += sign * (file.key_filter.word_count + file.prefix_filter.word_count) *
+                         sizeof(std::uint64_t) * RibbonFilter::max_plane_count;
+}
+
 void FileSet::add_file(std::shared_ptr<TableFile> file) {
   const std::scoped_lock lock(mutex_);
   file->set_direct_io(context_.uses_direct_io);
-  total_size_ += file->get_descriptor().file_size;
+  update_totals(file->get_descriptor(), 1);
   files_.push_back(std::move(file));
 }
 
 std::vector<std::shared_ptr<TableFile>> FileSet::list_files() const {
   const std::scoped_lock lock(mutex_);
   return files_;
+}
+
+FileSet::Totals FileSet::get_totals() const {
+  const std::scoped_lock lock(mutex_);
+  return totals_;
 }
 
 void FileSet::set_direct_io(bool is_enabled) {
@@ -31,7 +43,7 @@ void FileSet::delete_unused_files() {
   std::erase_if(files_, [&](const std::shared_ptr<TableFile>& file) {
     const bool is_unused = file.use_count() == 1;
     if (is_unused) {
-      total_size_ -= file->get_descriptor().file_size;
+      update_totals(file->get_descriptor(), -1);
       numbers.push_back(file->get_descriptor().number);
     }
     return is_unused;

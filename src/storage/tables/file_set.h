@@ -17,6 +17,13 @@ class FileSet {
  public:
   using FileDeleter = std::function<void(const std::string& name)>;
 
+  // In bytes, as stored.
+  struct Totals {
+    std::uint64_t file_size = 0;
+    std::uint64_t index_size = 0;
+    std::uint64_t filter_size = 0;
+  };
+
   // Without `delete_file`, uses the context's file system.
   FileSet(TableContext& context, FileDeleter delete_file)
       : context_(context), delete_file_(std::move(delete_file)) {}
@@ -28,7 +35,7 @@ class FileSet {
 
   void add_file(std::shared_ptr<TableFile> file);
   [[nodiscard]] std::vector<std::shared_ptr<TableFile>> list_files() const;
-  [[nodiscard]] std::uint64_t get_total_size() const { return total_size_; }
+  [[nodiscard]] Totals get_totals() const;
   void set_direct_io(bool is_enabled);
 
   void delete_unused_files();
@@ -36,12 +43,14 @@ class FileSet {
   void delete_file(FileNumber number) const;
 
  private:
+  void update_totals(const TableDescriptor& file, int sign);
+
   TableContext& context_;
   const FileDeleter delete_file_;
   std::atomic<FileNumber> last_number_ = 0;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<TableFile>> files_;
-  std::atomic<std::uint64_t> total_size_ = 0;
+  Totals totals_;
 };
 
 }  // namespace quorate::tables

@@ -20,7 +20,7 @@ struct FilterAllocator::Candidate {
   const TableFile* file;
   ResidentFilter* filter;
   ProbeHistory* history;
-  // The binary logarithm of the filter's share of all empty probes, per byte of a plane.
+  // The binary logarithm of the filter's share of all futile probes, per byte of a plane.
   double score = 0;
 };
 
@@ -34,11 +34,10 @@ std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
     histories_.insert(previous_histories.extract(number));
     ProbeHistory* history = histories_[number].data();
     for (ResidentFilter* filter : {&file->key_filter, &file->prefix_filter}) {
-      const std::uint32_t counter = filter->empty_probe_count.load(std::memory_order_relaxed);
+      const std::uint32_t counter = filter->futile_probe_count.load(std::memory_order_relaxed);
       const std::uint32_t count = counter - std::exchange(history->last_counter, counter);
       history->own_count += count;
       new_probe_count += count;
-      empty_probe_count_ += count;
       if (filter->planes.get_word_count() > 0) {
         candidates.push_back({file.get(), filter, history});
       }
@@ -63,12 +62,8 @@ std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
 
 std::size_t FilterAllocator::allocate_planes(TableContext& context,
                                              std::span<const std::shared_ptr<TableFile>> files,
-                                             std::size_t budget, double min_gain_per_byte) {
-  constexpr std::size_t max_read_size = std::size_t{256} << 20U;
+                                             std::size_t budget, std::size_t max_read_size) {
   std::vector<Candidate> candidates = rate_filters(files);
-  found_rows_per_empty_probe_.update_totals(context.found_row_count, empty_probe_count_);
-  const double break_even_score =
-      std::log2(min_gain_per_byte * found_rows_per_empty_probe_.get_value());
   double min_score = 0;
   for (int exponent = 6; exponent >= -6; --exponent) {
     const double lower_score = min_score - std::exp2(exponent);
@@ -76,7 +71,7 @@ std::size_t FilterAllocator::allocate_planes(TableContext& context,
     for (const Candidate& candidate : candidates) {
       size += candidate.choose_plane_count(lower_score) * candidate.filter->planes.get_plane_size();
     }
-    min_score = size <= budget && lower_score >= break_even_score ? lower_score : min_score;
+    min_score = size <= budget ? lower_score : min_score;
   }
 
   std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
@@ -87,14 +82,20 @@ std::size_t FilterAllocator::allocate_planes(TableContext& context,
   for (const Candidate& candidate : candidates) {
     RibbonFilter& filter = candidate.filter->planes;
     const std::size_t plane_count = candidate.choose_plane_count(min_score);
-    if (plane_count < filter.get_plane_count() ||
-        (plane_count > filter.get_plane_count() && read_size < max_read_size)) {
-      read_size +=
-          (plane_count - std::min(plane_count, filter.get_plane_count())) * filter.get_plane_size();
-      // The old planes are freed after the lock is released.
-      RibbonFilter resized = candidate.file->resize_filter(*candidate.filter, plane_count);
+    // Freed after the lock is released.
+    std::vector<RibbonFilter::Plane> planes;
+    if (plane_count > filter.get_plane_count() && read_size < max_read_size) {
+      planes = candidate.file->read_planes(candidate.filter->location, filter.get_plane_count(),
+                                           plane_count);
+      read_size += planes.size() * filter.get_plane_size();
       const std::scoped_lock lock(context.filter_mutex);
-      std::swap(filter, resized);
+      for (RibbonFilter::Plane& plane : planes) {
+        filter.push_plane(std::move(plane));
+      }
+    } else if (plane_count < filter.get_plane_count()) {
+      planes.resize(filter.get_plane_count() - plane_count);
+      const std::scoped_lock lock(context.filter_mutex);
+      std::ranges::generate(planes, [&] { return filter.pop_plane(); });
     }
     resident_size += filter.get_plane_count() * filter.get_plane_size();
   }

@@ -82,7 +82,7 @@ struct Partition {
 // Immutable.
 class Layout {
  public:
-  using FileList = absl::InlinedVector<const TableFile*, 32>;
+  using FileList = absl::InlinedVector<const TableFile*, 24>;
 
   // `boundaries` are the ascending starts of the partitions, from the empty key on. Splits the
   // extents that cross one, which may read indexes.
@@ -103,7 +103,7 @@ class Layout {
   [[nodiscard]] bool has_older_rows(const Region& region) const;
   // The parts of the extents that lie in `region`, sorted by their first key. May read indexes.
   [[nodiscard]] std::vector<Extent> list_slices(const Region& region) const;
-  // Returns the size of `region` in bytes. May read indexes.
+  // In bytes. May read indexes.
   [[nodiscard]] std::uint64_t measure_region(const Region& region) const;
   // Starting with those of the newest runs, which are merged soonest.
   [[nodiscard]] std::vector<const TableFile*> list_files() const;

@@ -26,7 +26,6 @@ class LruCache {
     if (position == shard.positions.end()) {
       return nullptr;
     }
-    ++shard.hit_count;
     shard.entries.splice(shard.entries.end(), shard.entries, position->second);
     return position->second->value;
   }
@@ -60,8 +59,14 @@ class LruCache {
       evict_entries(shard, detached);
     }
   }
-  [[nodiscard]] std::size_t get_memory_size() const { return sum_shards(&Shard::size); }
-  [[nodiscard]] std::size_t get_hit_count() const { return sum_shards(&Shard::hit_count); }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    std::size_t size = 0;
+    for (const Shard& shard : shards_) {
+      const std::scoped_lock lock(shard.mutex);
+      size += shard.size;
+    }
+    return size;
+  }
 
  private:
   static constexpr std::size_t entry_overhead = 160;
@@ -78,17 +83,8 @@ class LruCache {
     Entries entries;
     absl::flat_hash_map<Key, typename Entries::iterator> positions;
     std::size_t size = 0;
-    std::size_t hit_count = 0;
   };
 
-  [[nodiscard]] std::size_t sum_shards(std::size_t Shard::* member) const {
-    std::size_t sum = 0;
-    for (const Shard& shard : shards_) {
-      const std::scoped_lock lock(shard.mutex);
-      sum += shard.*member;
-    }
-    return sum;
-  }
   Shard& get_shard(const Key& key) { return shards_[(absl::HashOf(key) >> 40U) % shard_count]; }
   static void detach_entry(Shard& shard, typename Entries::iterator entry, Entries& detached) {
     shard.size -= entry->size;

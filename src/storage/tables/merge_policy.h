@@ -17,15 +17,10 @@ struct MergeJob {
   bool is_forced = false;
 };
 
-// The size, relative to its base run, at which a partition's upper runs join that run. It is higher
-// while other partitions leave their part of the space for outdated rows unused.
-[[nodiscard]] double choose_upper_share(const Layout& layout);
-
 // The most useful job in `partition` that involves no run of `busy_regions`.
 [[nodiscard]] std::optional<MergeJob> choose_merge_job(const Partition& partition,
                                                        std::span<const Region> busy_regions,
-                                                       std::uint64_t max_file_size,
-                                                       double upper_share);
+                                                       std::uint64_t max_file_size);
 
 enum class StepAction : std::uint8_t {
   skip,
@@ -44,8 +39,6 @@ struct StepPlan {
 [[nodiscard]] StepPlan plan_merge_step(const Layout& layout, const MergeJob& job,
                                        std::uint64_t max_file_size);
 
-// Zero while slow merges suffice. It reaches one before there is any debt.
-[[nodiscard]] double compute_merge_urgency(const Layout& layout);
 // Zero while merges keep up, and one when a partition must get no further run.
 [[nodiscard]] double compute_merge_debt(const Layout& layout);
 

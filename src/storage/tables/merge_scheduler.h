@@ -13,10 +13,10 @@ namespace quorate::tables {
 // A step that has begun. No other step touches its region until it ends.
 struct MergeStep {
   StepPlan plan;
-  // The layout when the step began.
+  // As of its beginning.
   std::shared_ptr<const Layout> layout;
   ExpiryState expiry;
-  // The regions discarded since the step began, which apply to its output too.
+  // Since its beginning. They apply to its output too.
   std::vector<Region> discarded_regions;
 };
 
@@ -50,7 +50,7 @@ class MergeScheduler {
   [[nodiscard]] std::vector<Region> list_locked_regions() const;
 
   std::uint64_t max_file_size_;
-  // Keyed by the job's initial size.
+  // By initial size.
   std::multimap<std::uint64_t, PendingJob> jobs_;
   std::list<MergeStep> steps_;
   std::vector<Region> excluded_regions_;

@@ -17,7 +17,7 @@ MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDire
   }
   read_chunks(reads);
   for (RunCursor& cursor : cursors_) {
-    if (cursor.advance_row()) {
+    if (cursor.advance()) {
       order_.insert(order_.begin(), &cursor);
       restore_order(0);
     }
@@ -49,7 +49,7 @@ void MergingCursor::restore_order(std::size_t position) {
 }
 
 void MergingCursor::advance_cursor(std::size_t position) {
-  if (order_[position]->advance_row()) {
+  if (order_[position]->advance()) {
     restore_order(position);
   } else {
     order_.erase(order_.begin() + position);

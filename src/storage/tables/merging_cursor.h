@@ -22,12 +22,8 @@ class MergingCursor {
 
   // Null at the end. The row is valid until the next call.
   const StoredRow* read_next();
-  // Call these two before read_next(). Whether runs[run_index] has a row in the range, and whether
-  // the block cache held that row.
+  // Whether runs[run_index] has a row in the range. Call before read_next().
   [[nodiscard]] bool has_rows(std::size_t run_index) const;
-  [[nodiscard]] bool is_block_cached(std::size_t run_index) const {
-    return cursors_[run_index].is_block_cached();
-  }
 
  private:
   [[nodiscard]] bool is_before(const RunCursor* left, const RunCursor* right) const {

@@ -1,8 +1,6 @@
 #include "storage/tables/ribbon_filter.h"
 
-#include <array>
 #include <bit>
-#include <cstring>
 #include <random>
 #include <vector>
 
@@ -32,8 +30,9 @@ RibbonFilter::RibbonFilter(std::span<const KeyHash> hashes)
   }
 
   // Back substitution. A slot without an equation gets random bits, or all keys would pass.
-  plane_count_ = max_plane_count;
-  words_ = std::make_unique_for_overwrite<std::uint64_t[]>(word_count_ * plane_count_);
+  while (plane_count_ < max_plane_count) {
+    push_plane(std::make_unique_for_overwrite<std::uint64_t[]>(word_count_));
+  }
   std::mt19937 random(word_count_);
   // Per plane, the solution from the current slot on.
   std::array<std::uint64_t, max_plane_count> windows{};
@@ -45,33 +44,10 @@ RibbonFilter::RibbonFilter(std::span<const KeyHash> hashes)
       window |= __builtin_parityll(window & equation) | (free_bits & 1U);
       free_bits >>= 1U;
     }
-    if (slot % 64 == 0) {
-      std::ranges::copy(windows, &words_[slot / 64 * max_plane_count]);
+    for (std::size_t plane = 0; slot % 64 == 0 && plane < max_plane_count; ++plane) {
+      planes_[plane][slot / 64] = windows[plane];
     }
   }
-}
-
-RibbonFilter::RibbonFilter(const RibbonFilter& source, std::size_t kept_count,
-                           std::span<const std::string_view> added_planes)
-    : word_count_(source.word_count_),
-      plane_count_(kept_count + added_planes.size()),
-      words_(std::make_unique_for_overwrite<std::uint64_t[]>(word_count_ * plane_count_)) {
-  std::uint64_t* output = words_.get();
-  for (std::size_t word = 0; word < word_count_; ++word) {
-    output = std::copy_n(source.words_.get() + word * source.plane_count_, kept_count, output);
-    for (const std::string_view plane : added_planes) {
-      std::memcpy(output++, &plane[word * sizeof(std::uint64_t)], sizeof(std::uint64_t));
-    }
-  }
-}
-
-std::string RibbonFilter::copy_plane(std::size_t index) const {
-  std::string plane(get_plane_size(), '\0');
-  for (std::size_t word = 0; word < word_count_; ++word) {
-    std::memcpy(&plane[word * sizeof(std::uint64_t)], &words_[word * plane_count_ + index],
-                sizeof(std::uint64_t));
-  }
-  return plane;
 }
 
 }  // namespace quorate::tables

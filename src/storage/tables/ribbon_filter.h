@@ -5,68 +5,56 @@
 // valid filter, so memory can be traded for disk reads without rebuilding anything.
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string>
-#include <string_view>
 
 #include "storage/key_hash.h"
 
 namespace quorate::tables {
 
-// Immutable.
+// Not thread-safe.
 class RibbonFilter {
  public:
   static constexpr std::size_t max_plane_count = 10;
+  using Plane = std::unique_ptr<std::uint64_t[]>;
 
   // A filter without planes, which passes every key unless word_count is zero.
   explicit RibbonFilter(std::size_t word_count = 0) : word_count_(word_count) {}
   // A filter with all planes.
   explicit RibbonFilter(std::span<const KeyHash> hashes);
-  // A filter with the first kept_count planes of `source`, and then `added_planes`.
-  RibbonFilter(const RibbonFilter& source, std::size_t kept_count,
-               std::span<const std::string_view> added_planes);
 
   [[nodiscard]] bool may_contain(KeyHash hash) const {
     if (word_count_ == 0) {
       return false;
     }
     const std::size_t start = get_start_slot(hash);
-    const std::uint64_t* words = words_.get() + start / 64 * plane_count_;
+    const std::size_t word = start / 64;
     const auto coefficients = static_cast<unsigned __int128>(get_coefficients(hash)) << start % 64;
-    const auto compute_parity = [&](std::size_t plane) {
-      return __builtin_parityll(
-          (words[plane] & static_cast<std::uint64_t>(coefficients)) ^
-          (words[plane_count_ + plane] & static_cast<std::uint64_t>(coefficients >> 64U)));
-    };
-    std::size_t plane = 0;
-    // One branch for four planes is predictable, unlike one for each.
-    for (; plane + 4 <= plane_count_; plane += 4) {
-      if ((compute_parity(plane) | compute_parity(plane + 1) | compute_parity(plane + 2) |
-           compute_parity(plane + 3)) != 0) {
+    for (const Plane& plane : std::span(planes_).first(plane_count_)) {
+      if (__builtin_parityll((plane[word] & static_cast<std::uint64_t>(coefficients)) ^
+                             (plane[word + 1] & static_cast<std::uint64_t>(coefficients >> 64U)))) {
         return false;
       }
     }
-    int parity = 0;
-    for (; plane < plane_count_; ++plane) {
-      parity |= compute_parity(plane);
-    }
-    return parity == 0;
+    return true;
   }
+  // The first three planes reject seven of eight absent keys.
   void prefetch_planes(KeyHash hash) const {
-    if (plane_count_ > 0) {
-      const std::uint64_t* words = &words_[get_start_slot(hash) / 64 * plane_count_];
-      __builtin_prefetch(words);
-      __builtin_prefetch(words + plane_count_ - 1);
-      __builtin_prefetch(words + plane_count_ + std::min<std::size_t>(plane_count_ - 1, 3));
+    for (const Plane& plane : std::span(planes_).first(std::min<std::size_t>(plane_count_, 3))) {
+      __builtin_prefetch(&plane[get_start_slot(hash) / 64]);
     }
   }
 
   [[nodiscard]] std::size_t get_word_count() const { return word_count_; }
   [[nodiscard]] std::size_t get_plane_count() const { return plane_count_; }
   [[nodiscard]] std::size_t get_plane_size() const { return word_count_ * sizeof(std::uint64_t); }
-  [[nodiscard]] std::string copy_plane(std::size_t index) const;
+  [[nodiscard]] std::string_view get_plane_bytes(std::size_t index) const {
+    return {reinterpret_cast<const char*>(planes_[index].get()), get_plane_size()};
+  }
+  void push_plane(Plane plane) { planes_[plane_count_++] = std::move(plane); }
+  Plane pop_plane() { return std::move(planes_[--plane_count_]); }
 
  private:
   // A key is an equation over 64 consecutive bits of a plane: those that its coefficients select
@@ -80,8 +68,7 @@ class RibbonFilter {
 
   std::size_t word_count_;
   std::size_t plane_count_ = 0;
-  // The first word of each plane, then the second, and so on, so that a probe touches one page.
-  std::unique_ptr<std::uint64_t[]> words_;
+  std::array<Plane, max_plane_count> planes_;
 };
 
 }  // namespace quorate::tables

@@ -7,7 +7,6 @@ namespace {
 
 // A longer scan leaves the block cache to others.
 constexpr std::size_t max_cached_block_count = 128;
-constexpr std::size_t max_short_range_block_count = 16;
 
 // Returns a chunk with only the pages of `block`.
 std::shared_ptr<const Chunk> extract_block(std::shared_ptr<const Chunk> chunk, Section block) {
@@ -56,12 +55,8 @@ std::optional<ChunkRead> RunCursor::prepare_block() {
   if (is_read || cached_chunk_ != nullptr) {
     return std::nullopt;
   }
-  std::uint64_t max_size = std::min(2 * (visited_block_count_ + 1) * page_size, max_read_size_);
-  // The rest of a short range costs the disk less now than in a read of its own.
-  if (const auto [first_index, last_index] = std::minmax(block_index_, last_block_index_);
-      file_->uses_direct_io() && last_index - first_index < max_short_range_block_count) {
-    max_size = std::max(max_size, max_short_range_block_count * page_size);
-  }
+  const std::uint64_t max_size =
+      std::min(2 * (visited_block_count_ + 1) * page_size, max_read_size_);
   for (std::size_t index = block_index_; index != last_block_index_;) {
     const Section next = index_->locate_block(is_forward_ ? ++index : --index);
     const Section extended{std::min(section.begin, next.begin), std::max(section.end, next.end)};

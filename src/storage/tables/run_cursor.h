@@ -22,20 +22,19 @@ class RunCursor {
   // be moved after its first use.
   RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadPolicy policy);
 
-  // Call once, first. Pass the result, if any, to read_chunks() before advance_row(). This lets the
+  // Call once, first. Pass the result, if any, to read_chunks() before advance(). This lets the
   // cursors of several runs wait for the disk together.
   std::optional<ChunkRead> prepare_first_read();
   // Moves to the next row, or returns false at the end.
-  bool advance_row() {
+  bool advance() {
     if (is_in_block_ && (is_forward_ ? reader_.move_to_next() : reader_.move_to_previous()) &&
         is_row_within_bounds()) [[likely]] {
       return true;
     }
     return advance_to_next_block();
   }
-  // Valid until advance_row().
+  // Valid until advance().
   [[nodiscard]] const StoredRow& get_row() const { return reader_.get_row(); }
-  [[nodiscard]] bool is_block_cached() const { return cached_chunk_ != nullptr; }
 
  private:
   [[nodiscard]] bool is_row_within_bounds() const {

@@ -26,10 +26,8 @@ std::uint64_t choose_max_file_size(const DiskStorageOptions& options) {
 }
 
 int choose_thread_count(const DiskStorageOptions& options) {
-  const std::uint64_t max_count_within_budget =
-      options.memory_budget / 6 / choose_max_file_size(options);
-  return std::min(options.background_thread_count,
-                  std::max(static_cast<int>(max_count_within_budget), 2));
+  const std::uint64_t affordable_count = options.memory_budget / 6 / choose_max_file_size(options);
+  return std::min(options.background_thread_count, std::max(static_cast<int>(affordable_count), 2));
 }
 
 class TableDatabase final : public Database, public std::enable_shared_from_this<TableDatabase> {
@@ -72,9 +70,9 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
     return absl::OkStatus();
   }
 
-  absl::Status ingest_rows(RowIterator& rows, const DiscardedRanges& discarded_ranges,
-                           const StorageState& state) override {
-    absl::Status status = store_->ingest_rows(rows, discarded_ranges, state);
+  absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                      const StorageState& state) override {
+    absl::Status status = store_->ingest(rows, discarded_ranges, state);
     poll_backlog();
     return status;
   }

@@ -132,12 +132,7 @@ std::string_view TableFile::verify_section(const Chunk& chunk, Section section) 
 }
 
 std::shared_ptr<const Chunk> TableFile::find_cached_block(Section block) const {
-  std::shared_ptr<const Chunk> chunk = context_.block_cache.find({descriptor_.number, block.begin});
-  if (chunk != nullptr) {
-    // A search would miss the processor's cache several times in a row.
-    prefetch_bytes(chunk->get_bytes(block).data(), std::min(block.get_size(), page_size));
-  }
-  return chunk;
+  return context_.block_cache.find({descriptor_.number, block.begin});
 }
 
 void TableFile::cache_block(Section block, std::shared_ptr<const Chunk> chunk) const {
@@ -145,36 +140,23 @@ void TableFile::cache_block(Section block, std::shared_ptr<const Chunk> chunk) c
 }
 
 std::shared_ptr<const BlockIndex> TableFile::load_index() const {
-  // Only some uses visit the cache, which all files share, to keep the index in it.
-  constexpr std::uint32_t uses_per_visit = 16;
-  std::unique_lock lock(index_mutex_);
-  std::shared_ptr<const BlockIndex> index = index_.lock();
-  if (index != nullptr && ++index_use_count_ % uses_per_visit != 0) [[likely]] {
-    return index;
-  }
-  lock.unlock();
-  index = context_.index_cache.find(descriptor_.number);
+  std::shared_ptr<const BlockIndex> index = context_.index_cache.find(descriptor_.number);
   if (index == nullptr) [[unlikely]] {
     index = std::make_shared<BlockIndex>(
         BlockIndex::parse(verify_section(read_chunk(descriptor_.index), descriptor_.index)));
     context_.index_cache.insert(descriptor_.number, index);
   }
-  lock.lock();
-  index_ = index;
   return index;
 }
 
-std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string* value,
-                                              bool caches_block) const {
+std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string* value) const {
   const std::shared_ptr<const BlockIndex> index = load_index();
   const Section block = index->locate_block(index->find_block(key));
   std::shared_ptr<const Chunk> chunk = find_cached_block(block);
   if (chunk == nullptr) {
     chunk = std::make_shared<Chunk>(read_chunk(block));
     verify_section(*chunk, block);
-    if (caches_block) {
-      cache_block(block, chunk);
-    }
+    cache_block(block, chunk);
   }
   BlockReader reader;
   reader.open_block(chunk->get_bytes({block.begin, block.end - checksum_size}));
@@ -198,19 +180,18 @@ std::vector<RowSample> TableFile::read_samples() const {
       verify_section(read_chunk(descriptor_.samples), descriptor_.samples));
 }
 
-RibbonFilter TableFile::resize_filter(const ResidentFilter& filter, std::size_t plane_count) const {
-  const std::size_t resident_count = filter.planes.get_plane_count();
-  if (plane_count <= resident_count) {
-    return {filter.planes, plane_count, {}};
-  }
-  const FilterLocation location = filter.location;
+std::vector<RibbonFilter::Plane> TableFile::read_planes(FilterLocation location,
+                                                        std::size_t first_index,
+                                                        std::size_t end_index) const {
   const Chunk chunk = read_chunk(
-      {location.locate_plane(resident_count).begin, location.locate_plane(plane_count).begin});
-  std::vector<std::string_view> planes;
-  for (std::size_t index = resident_count; index < plane_count; ++index) {
-    planes.push_back(verify_section(chunk, location.locate_plane(index)));
+      {location.locate_plane(first_index).begin, location.locate_plane(end_index).begin});
+  std::vector<RibbonFilter::Plane> planes;
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    const std::string_view bytes = verify_section(chunk, location.locate_plane(index));
+    planes.push_back(std::make_unique_for_overwrite<std::uint64_t[]>(location.word_count));
+    std::memcpy(planes.back().get(), bytes.data(), bytes.size());
   }
-  return {filter.planes, resident_count, planes};
+  return planes;
 }
 
 void TableFile::verify_sections() const {
@@ -231,8 +212,7 @@ void TableFile::verify_sections() const {
   std::ignore = read_samples();
   for (const FilterLocation location : {descriptor_.key_filter, descriptor_.prefix_filter}) {
     if (location.word_count > 0) {
-      std::ignore = resize_filter({RibbonFilter(location.word_count), location},
-                                  RibbonFilter::max_plane_count);
+      std::ignore = read_planes(location, 0, RibbonFilter::max_plane_count);
     }
   }
 }

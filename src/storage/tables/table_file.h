@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <shared_mutex>
 #include <span>
 #include <string>
@@ -17,9 +16,6 @@
 
 namespace quorate::tables {
 
-// Only some reads update the statistics of files, because all threads write the same counters.
-inline constexpr std::uint32_t reads_per_counted_read = 8;
-
 // What the table files of one directory share. Must outlive them.
 struct TableContext {
   explicit TableContext(FileSystem& directory) : file_system(directory) {}
@@ -30,28 +26,24 @@ struct TableContext {
   FileSystem& file_system;
   // Shared to probe any filter, exclusive to add or remove planes. Never held during I/O.
   std::shared_mutex filter_mutex;
-  // If not, only the counted point reads add their blocks to the cache.
-  std::atomic<bool> is_block_cache_effective = true;
   // For new files.
   std::atomic<bool> uses_direct_io = false;
   std::atomic<std::uint64_t> read_count = 0;
-  // Of the counted point reads, those that found their key in a file.
-  std::atomic<std::uint64_t> found_row_count = 0;
   std::atomic<std::uint64_t> written_byte_count = 0;
 };
 
 // The planes of a file's filter that are in memory.
 struct ResidentFilter {
   // Counts a read that the file has, or would have, answered with nothing.
-  void count_empty_probe(bool is_counted) const {
+  void count_futile_probe(bool is_counted) const {
     if (is_counted) {
-      empty_probe_count.fetch_add(1, std::memory_order_relaxed);
+      futile_probe_count.fetch_add(1, std::memory_order_relaxed);
     }
   }
 
   RibbonFilter planes;
   FilterLocation location;
-  alignas(cache_line_size) mutable std::atomic<std::uint32_t> empty_probe_count = 0;
+  alignas(cache_line_size) mutable std::atomic<std::uint32_t> futile_probe_count = 0;
 };
 
 class TableFile;
@@ -76,8 +68,7 @@ class TableFile {
 
   // Nullopt if the file has neither the row nor its removal. Assigns to `*value` unless it is null,
   // and only after its last read.
-  [[nodiscard]] std::optional<RowVersion> find_row(std::string_view key, std::string* value,
-                                                   bool caches_block) const;
+  [[nodiscard]] std::optional<RowVersion> find_row(std::string_view key, std::string* value) const;
   // The bytes of the rows in `range`, to within a block. Adjacent ranges add up.
   [[nodiscard]] std::uint64_t measure_range(KeyRange range) const;
   // Requires TableContext::filter_mutex.
@@ -85,16 +76,16 @@ class TableFile {
     return prefix_filter.planes.may_contain(hash) ||
            (descriptor_.has_keys_equal_to_prefix && key_filter.planes.may_contain(hash));
   }
-  void count_empty_scan(bool is_counted) const {
-    prefix_filter.count_empty_probe(is_counted);
-    key_filter.count_empty_probe(is_counted && descriptor_.has_keys_equal_to_prefix);
+  void count_futile_scan(bool is_counted) const {
+    prefix_filter.count_futile_probe(is_counted);
+    key_filter.count_futile_probe(is_counted && descriptor_.has_keys_equal_to_prefix);
   }
 
   [[nodiscard]] std::shared_ptr<const BlockIndex> load_index() const;
   [[nodiscard]] std::vector<RowSample> read_samples() const;
-  // Returns `filter` with plane_count planes, and reads those that it lacks.
-  [[nodiscard]] RibbonFilter resize_filter(const ResidentFilter& filter,
-                                           std::size_t plane_count) const;
+  [[nodiscard]] std::vector<RibbonFilter::Plane> read_planes(FilterLocation location,
+                                                             std::size_t first_index,
+                                                             std::size_t end_index) const;
   // Reads and checks every section before the footer.
   void verify_sections() const;
 
@@ -103,15 +94,11 @@ class TableFile {
   [[nodiscard]] std::shared_ptr<const Chunk> find_cached_block(Section block) const;
   void cache_block(Section block, std::shared_ptr<const Chunk> chunk) const;
   void set_direct_io(bool is_enabled);
-  [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
 
   ResidentFilter key_filter;
   ResidentFilter prefix_filter;
   // Of the data, as last estimated from the samples.
   std::atomic<double> expired_share = 0;
-  // What scans have spent on this file while they also had to read the next older run. The unit is
-  // the bytes that a merge copies for the same cost.
-  std::atomic<std::uint64_t> extra_scan_cost = 0;
 
  private:
   friend void read_chunks(std::span<const ChunkRead> reads);
@@ -123,10 +110,6 @@ class TableFile {
   const TableDescriptor descriptor_;
   const std::shared_ptr<File> file_;
   std::atomic<bool> uses_direct_io_ = false;
-  // Guards the next two members. The index belongs to TableContext::index_cache.
-  mutable std::mutex index_mutex_;
-  mutable std::weak_ptr<const BlockIndex> index_;
-  mutable std::uint32_t index_use_count_ = 0;
 };
 
 // Makes `file` bypass the page cache or use it, if its file system has the choice.

@@ -8,21 +8,6 @@
 #include <xxhash.h>
 
 namespace quorate::tables {
-namespace {
-
-std::uint64_t hash_parts(std::span<const std::string_view> parts) {
-  if (parts.size() == 1) [[likely]] {
-    return XXH3_64bits(parts[0].data(), parts[0].size());
-  }
-  XXH3_state_t state{};
-  XXH3_64bits_reset(&state);
-  for (const std::string_view part : parts) {
-    XXH3_64bits_update(&state, part.data(), part.size());
-  }
-  return XXH3_64bits_digest(&state);
-}
-
-}  // namespace
 
 std::string format_table_name(FileNumber number) {
   return fmt::format("{:09}.table", number);
@@ -40,12 +25,7 @@ std::uint32_t compute_prefix_rule_id(const KeyPrefixRule& rule) {
 
 std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
                                        std::string_view contents) {
-  return compute_section_checksum(number, offset, std::span(&contents, 1));
-}
-
-std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
-                                       std::span<const std::string_view> parts) {
-  return hash_parts(parts) ^ std::rotl(number, 32) ^ offset;
+  return XXH3_64bits(contents.data(), contents.size()) ^ std::rotl(number, 32) ^ offset;
 }
 
 std::size_t count_shared_bytes(std::string_view left, std::string_view right) {

@@ -5,7 +5,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -40,7 +39,7 @@ struct Section {
 // The planes of a RibbonFilter, as consecutive sections.
 struct FilterLocation {
   std::uint64_t offset = 0;
-  // The word count of each plane. If it is zero, the filter has no keys and no sections.
+  // Of each plane. Zero: the filter has no keys and no sections.
   std::uint64_t word_count = 0;
 
   [[nodiscard]] Section locate_plane(std::size_t index) const {
@@ -95,9 +94,6 @@ struct TableDescriptor {
 // Depends on the section's position, so that a misdirected or stale write is detected.
 [[nodiscard]] std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
                                                      std::string_view contents);
-// The same for the concatenation of `parts`.
-[[nodiscard]] std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
-                                                     std::span<const std::string_view> parts);
 
 [[nodiscard]] std::size_t count_shared_bytes(std::string_view left, std::string_view right);
 // The least key after `key`.

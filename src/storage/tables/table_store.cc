@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/assert.h"
 #include "common/status_macros.h"
 #include "storage/tables/merging_cursor.h"
 #include "storage/tables/recovery.h"
@@ -41,7 +40,7 @@ absl::Status TableStore::create(FileSystem& file_system) {
 absl::StatusOr<std::unique_ptr<TableStore>> TableStore::open(FileSystem& file_system,
                                                              TableStoreOptions options) {
   std::unique_ptr<TableStore> store(new TableStore(file_system, std::move(options)));
-  QUORATE_RETURN_IF_ERROR(catch_error([&] { store->recover_tables(); }));
+  QUORATE_RETURN_IF_ERROR(catch_error([&] { store->recover(); }));
   return store;
 }
 
@@ -54,7 +53,7 @@ TableStore::~TableStore() {
   }
 }
 
-void TableStore::recover_tables() {
+void TableStore::recover() {
   const Manifest manifest = manifest_files_.load_manifest();
   RecoveredLayout recovered = recover_layout(manifest, options_.retained_entries, files_);
   for (const Extent& extent : recovered.layout->get_extents()) {
@@ -84,19 +83,10 @@ ExpiryState TableStore::get_expiry() const {
 std::shared_ptr<const Snapshot> TableStore::take_snapshot(ExpiryState expiry,
                                                           const std::shared_ptr<void>& owner) {
   const std::scoped_lock lock(state_mutex_);
-  QUORATE_ASSERT(expiry.timestamp <= flushed_->get_state().timestamp,
-                 "expiry timestamp={} is after the last flush",
-                 expiry.timestamp.time_since_epoch().count());
-  // Only the snapshots at expiry_ follow merges, which drop no row that is live for them.
-  std::shared_ptr<FlushedState> flushed =
-      expiry.timestamp == expiry_.timestamp
-          ? flushed_
-          : std::make_shared<FlushedState>(flushed_->get_state(), flushed_->get_layout());
   if (expiry.timestamp >= expiry_.timestamp) {
     expiry_ = expiry;
-    flushed_ = flushed;
   }
-  return make_table_snapshot({owner, this}, std::move(flushed), std::move(expiry));
+  return make_table_snapshot({owner, this}, flushed_, std::move(expiry));
 }
 
 RunWriter TableStore::make_writer(WritePacer* pacer, RunNumber run, SequenceNumber sequence_number,
@@ -139,8 +129,8 @@ std::vector<Extent> TableStore::write_flushed_run(RowIterator& rows,
   return writer.finish_run();
 }
 
-absl::Status TableStore::ingest_rows(RowIterator& rows, const DiscardedRanges& discarded_ranges,
-                                     const StorageState& state) {
+absl::Status TableStore::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                                const StorageState& state) {
   // A discard may free the space that merges are waiting for.
   if (compute_merge_debt(*get_layout()) >= 1 && !frees_space(*get_layout(), discarded_ranges)) {
     const std::scoped_lock lock(commit_mutex_);
@@ -203,7 +193,7 @@ std::vector<Extent> TableStore::write_merged_run(const MergeStep& step) {
   MergingCursor rows(
       step.layout->find_runs(region), region.get_range(), ScanDirection::forward,
       {.is_bulk_read = true,
-       .max_read_size = std::min(options_.max_file_size / 32, std::uint64_t{1} << 20U)});
+       .max_read_size = std::min(options_.max_file_size / 64, ReadPolicy().max_read_size)});
   while (const StoredRow* row = rows.read_next()) {
     if (step.expiry.is_live(*row)) {
       writer.add_row(*row);
@@ -226,14 +216,11 @@ absl::Status TableStore::complete_merge_step(MergeStep& step) {
     for (const Region& region : step.discarded_regions) {
       remove_region(new_extents, region);
     }
-    // Held so that it is not freed under state_mutex_.
-    const std::shared_ptr<const Layout> previous_layout = get_layout();
-    std::vector<Extent> extents = previous_layout->get_extents();
+    const std::shared_ptr<FlushedState> flushed = get_flushed_state();
+    std::vector<Extent> extents = flushed->get_layout()->get_extents();
     remove_region(extents, step.plan.region);
     std::ranges::move(new_extents, std::back_inserter(extents));
-    std::shared_ptr<const Layout> layout = store_layout(std::move(extents), get_state());
-    const std::scoped_lock state_lock(state_mutex_);
-    flushed_->replace_layout(std::move(layout));
+    flushed->replace_layout(store_layout(std::move(extents), flushed->get_state()));
   });
   if (!lock) {
     lock.lock();
@@ -267,9 +254,28 @@ void TableStore::report_garbage(const Layout& layout, Region region) {
   }
 }
 
+// An index or a filter plane prevents more disk reads than the same memory in rows or blocks.
+std::size_t TableStore::resize_caches(std::size_t cache_size) {
+  const FileSet::Totals totals = files_.get_totals();
+  context_.index_cache.set_capacity(cache_size / 2);
+  const std::size_t index_size = std::min<std::size_t>(
+      std::max<std::size_t>(totals.index_size, context_.index_cache.get_memory_size()),
+      cache_size / 2);
+  filter_budget_ = cache_size / 8 * 7 - std::min(cache_size / 8 * 7, index_size);
+  const std::size_t filter_size = std::min<std::size_t>(totals.filter_size, filter_budget_);
+  const std::size_t remaining_size = cache_size - index_size - filter_size;
+  const std::size_t block_size = std::min<std::size_t>(remaining_size / 3, totals.file_size);
+  context_.block_cache.set_capacity(block_size);
+  return remaining_size - block_size;
+}
+
 void TableStore::run_maintenance() {
+  constexpr std::size_t max_read_size = std::size_t{256} << 20U;
   files_.delete_unused_files();
-  report_error(catch_error([&] { caches_.adapt_to_reads(); })).IgnoreError();
+  report_error(catch_error([&] {
+    filter_memory_size_ = filter_allocator_.allocate_planes(context_, files_.list_files(),
+                                                            filter_budget_, max_read_size);
+  })).IgnoreError();
 }
 
 void TableStore::estimate_expired_shares() {
@@ -290,8 +296,9 @@ void TableStore::estimate_expired_shares() {
 }
 
 TableStoreStatistics TableStore::get_statistics() const {
-  return {.disk_byte_count = files_.get_total_size(),
-          .memory_byte_count = caches_.get_memory_size(),
+  return {.disk_byte_count = files_.get_totals().file_size,
+          .memory_byte_count = context_.block_cache.get_memory_size() +
+                               context_.index_cache.get_memory_size() + filter_memory_size_,
           .pending_merge_byte_count = pending_merge_size_,
           .merge_debt = compute_merge_debt(*get_layout()),
           .flushed_byte_count = flushed_size_,

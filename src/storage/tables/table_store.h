@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "storage/discarded_ranges.h"
-#include "storage/tables/cache_allocator.h"
+#include "storage/tables/filter_allocator.h"
 #include "storage/tables/manifest.h"
 #include "storage/tables/merge_scheduler.h"
 #include "storage/tables/run_writer.h"
@@ -43,7 +43,7 @@ struct TableStoreStatistics {
   std::uint64_t pending_merge_byte_count = 0;
   // See compute_merge_debt().
   double merge_debt = 0;
-  // Totals since the store was opened.
+  // Since opening.
   std::uint64_t flushed_byte_count = 0;
   std::uint64_t written_byte_count = 0;
   std::uint64_t read_count = 0;
@@ -60,16 +60,15 @@ class TableStore final : public SnapshotSource {
                                                           TableStoreOptions options);
   ~TableStore() override;
 
-  // See Database::ingest_rows().
-  absl::Status ingest_rows(RowIterator& rows, const DiscardedRanges& discarded_ranges,
-                           const StorageState& state);
+  // See Database::ingest().
+  absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+                      const StorageState& state);
   [[nodiscard]] StorageState get_state() const { return get_flushed_state()->get_state(); }
   [[nodiscard]] std::shared_ptr<const Layout> get_layout() const {
     return get_flushed_state()->get_layout();
   }
   // Lets merges drop the rows that have expired in `expiry`, which must be the state after the last
-  // ingest_rows() or an earlier one. Snapshots with an earlier `expiry` then keep their files. The
-  // snapshot holds `owner`, which must keep the store alive.
+  // ingest() or an earlier one. The snapshot holds `owner`, which must keep the store alive.
   std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry,
                                                 const std::shared_ptr<void>& owner = nullptr);
   [[nodiscard]] TableStoreStatistics get_statistics() const;
@@ -77,13 +76,13 @@ class TableStore final : public SnapshotSource {
   // Null if there is nothing to merge. Otherwise pass the step to complete_merge_step(). Any number
   // of steps may be in progress.
   MergeStep* begin_merge_step();
-  // After a failure other than a full disk or damaged input, ingest_rows() fails too.
+  // After a failure other than a full disk or damaged input, ingest() fails too.
   absl::Status complete_merge_step(MergeStep& step);
   // Makes present and future steps fail soon.
   void cancel_merges() { is_cancelled_ = true; }
 
-  // See CacheAllocator.
-  std::size_t resize_caches(std::size_t cache_size) { return caches_.resize_caches(cache_size); }
+  // Takes what indexes, filters and blocks need of cache_size bytes, and returns the rest.
+  std::size_t resize_caches(std::size_t cache_size);
   void set_direct_io(bool is_enabled) { files_.set_direct_io(is_enabled); }
   // One thread at a time calls these two. The first deletes unused files, and loads and frees
   // filter planes. The second finds the files whose rows have expired.
@@ -92,7 +91,7 @@ class TableStore final : public SnapshotSource {
 
  private:
   TableStore(FileSystem& file_system, TableStoreOptions options);
-  void recover_tables();
+  void recover();
   [[nodiscard]] std::shared_ptr<FlushedState> get_flushed_state() const;
   [[nodiscard]] ExpiryState get_expiry() const;
   [[nodiscard]] RunWriter make_writer(WritePacer* pacer, RunNumber run,
@@ -114,15 +113,14 @@ class TableStore final : public SnapshotSource {
   TableContext context_;
   const TableStoreOptions options_;
   FileSet files_{context_, options_.delete_file};
-  // Belongs to ingest_rows().
+  // Belongs to ingest().
   RunNumber last_run_ = 0;
 
   // Held during I/O, and locked before state_mutex_.
   std::mutex commit_mutex_;
   ManifestFiles manifest_files_{context_.file_system};
   MergeScheduler scheduler_{options_.max_file_size};
-  // The layouts of failed manifest writes. A restart may find any of them, so their files must
-  // stay.
+  // Of failed manifest writes. A restart may find any of them, so their files must stay.
   std::vector<std::shared_ptr<const Layout>> uncertain_layouts_;
   absl::Status failure_;
 
@@ -131,11 +129,13 @@ class TableStore final : public SnapshotSource {
   ExpiryState expiry_;
   std::vector<Region> garbage_regions_;
 
-  CacheAllocator caches_{files_};
-  // Belongs to the maintaining thread.
+  // Belong to the maintaining thread.
+  FilterAllocator filter_allocator_;
   std::map<FileNumber, std::vector<RowSample>> samples_;
 
   std::atomic<bool> is_cancelled_ = false;
+  std::atomic<std::size_t> filter_budget_ = 0;
+  std::atomic<std::size_t> filter_memory_size_ = 0;
   std::atomic<std::uint64_t> pending_merge_size_ = 0;
   std::atomic<std::uint64_t> flushed_size_ = 0;
 };

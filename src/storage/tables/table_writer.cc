@@ -19,12 +19,10 @@ SectionWriter::SectionWriter(TableContext& context, FileNumber number, WritePace
   set_direct_io(*file_, uses_direct_io_);
 }
 
-Section SectionWriter::append_section(std::span<const std::string_view> parts) {
+Section SectionWriter::append_section(std::string_view contents) {
   const std::uint64_t offset = get_size();
-  const std::uint64_t checksum = compute_section_checksum(number_, offset, parts);
-  for (const std::string_view part : parts) {
-    append_bytes(part);
-  }
+  const std::uint64_t checksum = compute_section_checksum(number_, offset, contents);
+  append_bytes(contents);
   append_bytes({reinterpret_cast<const char*>(&checksum), sizeof(checksum)});
   return {offset, get_size()};
 }
@@ -86,14 +84,8 @@ void TableWriter::add_row(const StoredRow& row) {
   add_prefixes(row.key, shared_size);
   if (!block_.try_add_row(row, shared_size)) {
     write_block();
-    block_.try_add_row(row, shared_size);
-  }
-  // The row is the first of a block that has a predecessor.
-  if (separators_.size() + 1 < block_offsets_.size()) {
     separators_.emplace_back(row.key.substr(0, shared_size + 1));
-  }
-  if (block_.has_referenced_value()) {
-    write_block();
+    block_.try_add_row(row, shared_size);
   }
   descriptor_.removal_count += row.version.is_present() ? 0 : 1;
   add_samples(row);
@@ -151,7 +143,7 @@ RibbonFilter TableWriter::write_filter(std::vector<KeyHash> hashes, FilterLocati
   RibbonFilter filter(hashes);
   location = {sections_.get_size(), filter.get_word_count()};
   for (std::size_t index = 0; index < filter.get_plane_count(); ++index) {
-    sections_.append_section(filter.copy_plane(index));
+    sections_.append_section(filter.get_plane_bytes(index));
   }
   return filter;
 }
@@ -167,14 +159,13 @@ void TableWriter::write_footer() {
 }
 
 Extent TableWriter::finish_table(SequenceNumber sequence_number) {
-  if (block_.get_size() > 0) {
-    write_block();
-  }
+  write_block();
   end_current_table();
   descriptor_.sequence_number = sequence_number;
   descriptor_.row_count = get_row_count();
-  auto index = std::make_shared<BlockIndex>(std::exchange(separators_, {}), block_offsets_);
-  descriptor_.index = sections_.append_section(index->encode_contents());
+  auto index =
+      std::make_shared<BlockIndex>(std::exchange(separators_, {}), std::move(block_offsets_));
+  descriptor_.index = sections_.append_section(encode(*index));
   descriptor_.samples = sections_.append_section(encode(samples_));
   RibbonFilter key_filter = write_filter(std::move(key_hashes_), descriptor_.key_filter);
   RibbonFilter prefix_filter = write_filter(std::move(prefix_hashes_), descriptor_.prefix_filter);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -18,11 +17,7 @@ class SectionWriter {
   // `pacer` may be null.
   SectionWriter(TableContext& context, FileNumber number, WritePacer* pacer);
 
-  Section append_section(std::string_view contents) {
-    return append_section(std::span(&contents, 1));
-  }
-  // The contents are the concatenation of `parts`.
-  Section append_section(std::span<const std::string_view> parts);
+  Section append_section(std::string_view contents);
   [[nodiscard]] std::uint64_t get_size() const { return written_size_ + buffered_size_; }
   // Syncs the contents, but not the name. Precondition: the size is a multiple of page_size.
   std::shared_ptr<File> finish_file();
@@ -36,8 +31,7 @@ class SectionWriter {
   WritePacer* pacer_;
   std::shared_ptr<File> file_;
   bool uses_direct_io_;
-  // A direct write costs a virtual machine about as much CPU time for 1 MiB as for a quarter.
-  PageBuffer buffer_{(uses_direct_io_ ? 4 : 1) * WritePacer::piece_size};
+  PageBuffer buffer_{WritePacer::piece_size};
   std::size_t buffered_size_ = 0;
   std::uint64_t written_size_ = 0;
 };
@@ -78,7 +72,7 @@ class TableWriter {
   std::vector<std::uint32_t> block_offsets_{0};
   std::vector<KeyHash> key_hashes_;
   std::vector<KeyHash> prefix_hashes_;
-  // The prefix sizes of last_key_, by the two functions of prefix_rule_.
+  // Of last_key_, by the two functions of prefix_rule_.
   std::size_t prefix_size_ = 0;
   std::size_t table_prefix_size_ = 0;
   std::uint64_t table_offset_ = 0;

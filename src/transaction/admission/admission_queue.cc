@@ -29,7 +29,6 @@ void AdmissionQueue::set_cluster_load(ClusterLoad load) {
   const std::scoped_lock lock(mutex_);
   new_data_capacity_ = load.new_data_capacity;
   pacer_.set_pressure(load.pressure, SystemClock().get_monotonic_time());
-  pacer_.set_has_small_commits(load.has_small_commits);
   bulk_threshold_ = pacer_.get_bulk_threshold();
   statistics_.load = std::move(load);
 }
@@ -65,37 +64,18 @@ AdmissionPermit AdmissionQueue::acquire_bulk_permit(std::size_t byte_count,
       client->throw_interruption();
     }
   }
-  statistics_.wait_duration += SystemClock().get_monotonic_time() - start_time;
+  const MonotonicTime admission_time = SystemClock().get_monotonic_time();
+  statistics_.wait_duration += admission_time - start_time;
   lock.unlock();
-  return std::make_unique<BulkPermit>(shared_from_this(), byte_count);
+  return {this, [queue = shared_from_this(), byte_count, admission_time](void*) {
+            queue->release_permit(byte_count, admission_time);
+          }};
 }
 
-BulkPermit::~BulkPermit() {
-  queue_->release_permit(byte_count_, submission_time_);
-}
-
-void BulkPermit::record_submission() {
-  if (!submission_time_) {
-    submission_time_ = SystemClock().get_monotonic_time();
-    queue_->record_submission(byte_count_);
-  }
-}
-
-void AdmissionQueue::record_submission(std::size_t byte_count) {
-  const std::scoped_lock lock(mutex_);
-  pacer_.record_submission(byte_count);
-  admit_waiters();
-}
-
-void AdmissionQueue::release_permit(std::size_t byte_count,
-                                    std::optional<MonotonicTime> submission_time) {
+void AdmissionQueue::release_permit(std::size_t byte_count, MonotonicTime admission_time) {
   const std::scoped_lock lock(mutex_);
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
-  if (submission_time) {
-    pacer_.record_outcome(byte_count, current_time - *submission_time, current_time);
-  } else {
-    pacer_.record_withdrawal(byte_count);
-  }
+  pacer_.record_outcome(byte_count, current_time - admission_time, current_time);
   admit_waiters();
 }
 

@@ -6,7 +6,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "replication/cluster_load.h"
 #include "transaction/admission/bulk_pacer.h"
@@ -14,28 +13,9 @@
 
 namespace quorate {
 
-class AdmissionQueue;
-
-// Holds bytes of the BulkPacer's window until it is destroyed, on any thread.
-class BulkPermit {
- public:
-  BulkPermit(std::shared_ptr<AdmissionQueue> queue, std::size_t byte_count)
-      : queue_(std::move(queue)), byte_count_(byte_count) {}
-  BulkPermit(const BulkPermit&) = delete;
-  BulkPermit& operator=(const BulkPermit&) = delete;
-  ~BulkPermit();
-
-  // Until the first call, the write-set is in no queue that small commits share.
-  void record_submission();
-
- private:
-  std::shared_ptr<AdmissionQueue> queue_;
-  std::size_t byte_count_;
-  std::optional<MonotonicTime> submission_time_;
-};
-
-// Null for a write-set that is no bulk work.
-using AdmissionPermit = std::unique_ptr<BulkPermit>;
+// Holds bytes of the BulkPacer's window until its last copy is destroyed, on any thread. Null for a
+// write-set that is no bulk work.
+using AdmissionPermit = std::shared_ptr<void>;
 
 struct AdmissionStatistics {
   ClusterLoad load;
@@ -73,15 +53,12 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   [[nodiscard]] AdmissionStatistics get_statistics() const;
 
  private:
-  friend class BulkPermit;
   struct Waiter;
 
   // The log or the fragments, and the rows.
   static constexpr std::uint64_t disk_bytes_per_written_byte = 2;
 
-  void record_submission(std::size_t byte_count);
-  // A write-set that was never submitted has no `submission_time`.
-  void release_permit(std::size_t byte_count, std::optional<MonotonicTime> submission_time);
+  void release_permit(std::size_t byte_count, MonotonicTime admission_time);
   void require_reserved_disk_space(std::size_t byte_count, bool adds_rows);
   // Requires mutex_.
   void admit_waiters();

@@ -14,8 +14,6 @@ constexpr double pressure_per_halving = 0.07;
 constexpr double min_bulk_seconds = 1.0 / 8192;
 // Unused credit carries over for this long, which makes up for late polls.
 constexpr double max_burst_seconds = 0.002;
-// Carries 100 MB/s over a round trip of 60 ms, and bounds the queues of the transfer channel.
-constexpr std::size_t max_unsubmitted_size = std::size_t{6} << 20U;
 // Write-sets that wait for a lock must not keep the lock's holder out of the window.
 constexpr Duration window_timeout = std::chrono::milliseconds(500);
 
@@ -34,7 +32,7 @@ std::size_t BulkPacer::get_bulk_threshold() const {
 
 void BulkPacer::refill_credit(MonotonicTime current_time) {
   const double seconds = to_seconds(current_time - std::exchange(refill_time_, current_time));
-  const double rate = unsubmitted_byte_count_ + undecided_byte_count_ == 0
+  const double rate = undecided_byte_count_ == 0
                           ? bytes_per_second_
                           : std::min(bytes_per_second_, window_.get_bytes_per_second());
   credit_byte_count_ = std::min(credit_byte_count_ + seconds * rate, max_burst_seconds * rate);
@@ -42,24 +40,16 @@ void BulkPacer::refill_credit(MonotonicTime current_time) {
 
 bool BulkPacer::try_admit(std::size_t byte_count, MonotonicTime current_time) {
   refill_credit(current_time);
-  const auto exceeds_limit = [&](std::size_t used_size, std::size_t limit) {
-    return used_size > 0 && used_size + byte_count > limit;
-  };
-  const bool is_window_full = exceeds_limit(unsubmitted_byte_count_, max_unsubmitted_size) ||
-                              (exceeds_limit(undecided_byte_count_, window_.get_size()) &&
-                               current_time - admission_time_ < window_timeout);
+  const bool is_window_full = undecided_byte_count_ > 0 &&
+                              undecided_byte_count_ + byte_count > window_.get_size() &&
+                              current_time - admission_time_ < window_timeout;
   if (is_window_full || bytes_per_second_ == 0 || credit_byte_count_ < 0) {
     return false;
   }
   credit_byte_count_ -= static_cast<double>(byte_count);
-  unsubmitted_byte_count_ += byte_count;
+  undecided_byte_count_ += byte_count;
   admission_time_ = current_time;
   return true;
-}
-
-void BulkPacer::record_submission(std::size_t byte_count) {
-  unsubmitted_byte_count_ -= byte_count;
-  undecided_byte_count_ += byte_count;
 }
 
 void BulkPacer::record_outcome(std::size_t byte_count, Duration latency,

@@ -15,16 +15,11 @@ class BulkPacer {
   static constexpr std::size_t min_bulk_size = std::size_t{2} << 10U;
 
   void set_pressure(double pressure, MonotonicTime current_time);
-  void set_has_small_commits(bool has_small_commits) {
-    window_.set_has_small_commits(has_small_commits);
-  }
   // Smaller write-sets count as bulk work as the pressure rises.
   [[nodiscard]] std::size_t get_bulk_threshold() const;
 
-  // If it returns true, call record_submission() and then record_outcome(), or record_withdrawal().
+  // If it returns true, call record_outcome() later.
   [[nodiscard]] bool try_admit(std::size_t byte_count, MonotonicTime current_time);
-  void record_submission(std::size_t byte_count);
-  void record_withdrawal(std::size_t byte_count) { unsubmitted_byte_count_ -= byte_count; }
   void record_outcome(std::size_t byte_count, Duration latency, MonotonicTime current_time);
   [[nodiscard]] std::size_t get_window_size() const { return window_.get_size(); }
 
@@ -40,8 +35,6 @@ class BulkPacer {
   double credit_byte_count_ = 0;
   MonotonicTime refill_time_;
   MonotonicTime admission_time_;
-  // Admitted, and being distributed.
-  std::size_t unsubmitted_byte_count_ = 0;
   std::size_t undecided_byte_count_ = 0;
 };
 

@@ -126,10 +126,10 @@ CommitProtocol::Phase CommitProtocol::choose_first_phase() {
   if (options_.replay_policy == ReplayPolicy::always) {
     return select_commands(false) || select_commands(true) ? Phase::replaying : Phase::submitting;
   }
-  const bool is_conflict_likely = workspace_.trace.find_access([this](const Access& access) {
+  const bool is_likely_to_lose = workspace_.trace.find_access([this](const Access& access) {
     return access.kind != AccessKind::uncertified_read && is_contended(access);
   });
-  return is_conflict_likely && select_commands(false) ? Phase::replaying : Phase::submitting;
+  return is_likely_to_lose && select_commands(false) ? Phase::replaying : Phase::submitting;
 }
 
 bool CommitProtocol::is_contended(const Access& access) const {
@@ -144,28 +144,16 @@ bool CommitProtocol::is_contended(const Access& access) const {
 }
 
 bool CommitProtocol::select_commands(bool includes_uncontended) {
-  const CommandTrace& trace = workspace_.trace;
-  const CommandList all_commands =
-      trace.find_replayable_commands([](const Access&) { return true; });
-  CommandList commands = includes_uncontended
-                             ? all_commands
-                             : trace.find_replayable_commands(
-                                   [&](const Access& access) { return is_contended(access); });
-  if (commands.size() <= replayed_commands_.size() ||
-      !(try_offer_commands(all_commands) ||
-        (commands != all_commands && try_offer_commands(commands)))) {
+  CommandList commands = workspace_.trace.find_replayable_commands(
+      [&](const Access& access) { return includes_uncontended || is_contended(access); });
+  if (commands.size() <= replayed_commands_.size()) {
     return false;
   }
-  replayed_commands_ = std::move(commands);
-  return true;
-}
-
-bool CommitProtocol::try_offer_commands(const CommandList& commands) {
   std::optional<std::string> encoded = options_.command_encoder->encode_commands(commands);
   if (!encoded || encoded->size() > max_replay_size) {
     return false;
   }
-  offered_commands_ = commands;
+  replayed_commands_ = std::move(commands);
   encoded_commands_ = *std::move(encoded);
   return true;
 }
@@ -175,9 +163,9 @@ std::string CommitProtocol::encode_replay_request() const {
     return encoded_commands_;
   }
   ReplayRequest request{.timeout = std::min(options_.replay_timeout, max_replay_delay),
+                        .retained = make_retained_write_set(workspace_, replayed_commands_,
+                                                            retained_sequence_number_),
                         .commands = encoded_commands_};
-  request.retain_commands(workspace_, offered_commands_, replayed_commands_,
-                          retained_sequence_number_);
   request.contended_keys.reserve(max_contended_key_count);
   workspace_.trace.find_access([&](const Access& access) {
     if (access.kind == AccessKind::write && is_contended(access)) {
@@ -186,22 +174,6 @@ std::string CommitProtocol::encode_replay_request() const {
     return request.contended_keys.size() == max_contended_key_count;
   });
   return encode(request);
-}
-
-CommittedReplay CommitProtocol::decode_replay_result(std::string_view result) {
-  Decoder decoder(result);
-  ReplaySummary summary;
-  if (!encoded_commands_.starts_with(legacy_request_prefix)) {
-    decoder(summary);
-  }
-  for (const std::string& key : summary.conflicting_keys) {
-    hot_keys_.record_conflict(key, workspace_.snapshot->get_timestamp());
-  }
-  CommittedReplay decoded{std::string(decoder.get_remaining())};
-  for (const std::uint32_t index : summary.retained_indexes) {
-    decoded.retained_commands.push_back(offered_commands_.at(index));
-  }
-  return decoded;
 }
 
 WriteSet CommitProtocol::make_fragment_write_set(std::string mutations) const {
@@ -259,8 +231,7 @@ void CommitProtocol::handle_commit_outcome(Outcome outcome) {
 // a replay depends on more reads than the weaker isolation levels certify.
 void CommitProtocol::handle_replay_outcome(Outcome outcome) {
   if (outcome.kind == OutcomeKind::conflict) {
-    record_conflict(std::move(outcome.verdict));
-    phase_ = Phase::revalidating;
+    handle_retained_conflict(std::move(outcome.verdict));
   } else if (outcome.kind == OutcomeKind::snapshot_too_old) {
     phase_ = ++replay_resubmission_count_ <= max_replay_resubmission_count
                  ? Phase::revalidating_retained
@@ -268,10 +239,8 @@ void CommitProtocol::handle_replay_outcome(Outcome outcome) {
   } else if (outcome.kind == OutcomeKind::declined) {
     phase_ = Phase::revalidating;
   } else {
-    if (outcome.kind == OutcomeKind::committed) {
-      finish_.replay_result = decode_replay_result(outcome.result);
-    }
     finish_commit(std::move(outcome));
+    finish_.is_replayed = true;
   }
 }
 

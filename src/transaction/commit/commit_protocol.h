@@ -60,8 +60,8 @@ class CommitProtocol {
     // Never snapshot_too_old. The sequence number of a conflict is that of the commit's latest
     // entry, or zero.
     Outcome outcome;
-    // Present if a replay has committed.
-    std::optional<CommittedReplay> replay_result;
+    // The outcome's result is that of the commands that were encoded last.
+    bool is_replayed = false;
   };
   using Action = std::variant<SubmitFragments, SubmitCommit, SubmitReplay, Revalidate, LockKeys,
                               AwaitLock, Finish>;
@@ -96,9 +96,7 @@ class CommitProtocol {
   [[nodiscard]] bool is_contended(const CommandTrace::Access& access) const;
   // Returns whether any commands can be replayed that the previous selection lacked.
   [[nodiscard]] bool select_commands(bool includes_uncontended);
-  [[nodiscard]] bool try_offer_commands(const CommandList& commands);
   [[nodiscard]] std::string encode_replay_request() const;
-  [[nodiscard]] CommittedReplay decode_replay_result(std::string_view result);
 
   [[nodiscard]] SubmitFragments take_unsubmitted_fragments();
   void handle_fragment_outcome(OutcomeKind kind);
@@ -133,11 +131,7 @@ class CommitProtocol {
   // A SubmitCommit has not been refused.
   bool may_have_committed_ = false;
 
-  // The sequencer runs the first unconditionally, and the rest of the second if their keys have
-  // changed.
   CommandList replayed_commands_;
-  CommandList offered_commands_;
-  // Of offered_commands_.
   std::string encoded_commands_;
   int replay_resubmission_count_ = 0;
   Finish finish_;

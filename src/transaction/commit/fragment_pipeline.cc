@@ -7,34 +7,19 @@
 namespace quorate {
 
 struct FragmentPipeline::PendingOutcome {
-  WriteSet write_set;
   Outcome outcome;
   OneShotEvent completion;
 };
 
-FragmentPipeline::~FragmentPipeline() {
-  const std::scoped_lock lock(gate_->mutex);
-  gate_->is_open = false;
-}
-
 void FragmentPipeline::submit_fragments(WriteSet write_set) {
   AdmissionPermit permit = admission_.acquire_bulk_permit(write_set.mutations.size(), client_);
-  const auto& pending = pending_.emplace_back(std::make_shared<PendingOutcome>());
-  pending->write_set = std::move(write_set);
-  channel_.distribute_mutations(
-      pending->write_set.mutations,
-      [&channel = channel_, gate = gate_, pending, permit = std::move(permit)]() mutable {
-        const std::scoped_lock lock(gate->mutex);
-        if (!gate->is_open) {
-          return;
-        }
-        permit->record_submission();
-        channel.submit_write_set(std::move(pending->write_set),
-                                 [pending, permit = std::move(permit)](Outcome outcome) mutable {
-                                   permit.reset();
-                                   pending->outcome = std::move(outcome);
-                                   pending->completion.signal();
-                                 });
+  pending_.push_back(std::make_shared<PendingOutcome>());
+  channel_.submit_write_set(
+      std::move(write_set),
+      [pending = pending_.back(), permit = std::move(permit)](Outcome outcome) mutable {
+        permit.reset();
+        pending->outcome = std::move(outcome);
+        pending->completion.signal();
       });
 }
 

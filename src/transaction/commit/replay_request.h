@@ -18,39 +18,17 @@ namespace quorate {
 // Commands that start with this are a whole request of release 0.1.0, which retains nothing.
 inline constexpr std::string_view legacy_request_prefix{"\0\2", 2};
 
-// Related commands that are retained unless a key on which they depend has changed.
-struct ConditionalGroup {
-  // Among the request's commands.
-  std::vector<std::uint32_t> command_indexes;
-  // The encoded reads of all keys that they have read or written.
-  std::string dependencies;
-
-  void serialize(auto& archive) { archive(command_indexes, dependencies); }
-};
-
-// Which conditional groups a replay has run. Precedes the executor's result in the log.
-struct ReplaySummary {
-  // The ascending indexes of the request's commands that were retained.
-  std::vector<std::uint32_t> retained_indexes;
-  // The changed keys for which groups were run.
-  std::vector<std::string> conflicting_keys;
-
-  void serialize(auto& archive) { archive(retained_indexes, conflicting_keys); }
-};
-
 struct ReplayRequest {
-  static constexpr std::uint8_t current_format_version = 4;
+  static constexpr std::uint8_t current_format_version = 3;
 
   std::uint8_t format_version = current_format_version;
   // Counted from the arrival at the sequencer.
   Duration timeout{0};
   // Keys that the commands will probably write. Replays that share one run one at a time.
   std::vector<std::string_view> contended_keys;
-  // The dependencies of the commands that are not in `commands`, and the writes of those and of the
-  // conditional groups.
+  // The dependencies and the writes of the retained commands.
   WriteSet retained;
-  std::vector<ConditionalGroup> conditional_groups;
-  // The output of CommandEncoder, which ReplayExecutor runs.
+  // From CommandEncoder, for ReplayExecutor.
   std::string_view commands;
   // The rest of the encoding: what attach_lock_claim() adds to a read-set, or nothing.
   std::string_view lock_claim;
@@ -58,19 +36,31 @@ struct ReplayRequest {
   // The result refers to `bytes`. Throws DecodeError.
   [[nodiscard]] static ReplayRequest from_bytes(std::string_view bytes);
 
-  // Fills `retained` and `conditional_groups`, claiming that their dependencies hold at
-  // `valid_sequence_number`. `replayed_commands` is a subset of `encoded_commands`.
-  void retain_commands(const Workspace& workspace, const CommandList& encoded_commands,
-                       const CommandList& replayed_commands, SequenceNumber valid_sequence_number);
-
   void serialize(auto& archive) {
     archive(format_version);
     if (format_version != current_format_version) {
       throw DecodeError(fmt::format("replay request has format version {}", format_version));
     }
-    archive(timeout, contended_keys, retained.read_set, retained.mutations, conditional_groups,
-            commands);
+    archive(timeout, contended_keys, retained.read_set, retained.mutations, commands);
   }
 };
+
+// Returns the write-set of all commands but `replayed_commands`. It claims that their dependencies
+// hold at `valid_sequence_number`.
+[[nodiscard]] WriteSet make_retained_write_set(const Workspace& workspace,
+                                               const CommandList& replayed_commands,
+                                               SequenceNumber valid_sequence_number);
+
+// Returns the reads of `replayed` with the mutations of both, or nullopt if either depends on a
+// write of the other: neither has seen the other's writes.
+[[nodiscard]] std::optional<WriteSet> combine_write_sets(WriteSet replayed,
+                                                         const WriteSet& retained);
+
+// Ends the request `id`, whose commands produced `replayed` and `result`: orders, rejects or
+// declines it. Returns false instead if the commands lost to a commit that was ordered while they
+// ran, and should run again.
+[[nodiscard]] bool try_finish_replay(OrderingService& service, SubmissionId id,
+                                     const ReplayRequest& request, WriteSet replayed,
+                                     std::string_view result);
 
 }  // namespace quorate

@@ -12,7 +12,7 @@
 namespace quorate {
 namespace {
 
-// Many keys are compared in groups, each with one scan if the rows
+// The written keys of a large transaction are compared in groups, each with one scan if the rows
 // between them are few. The keys of a bulk load then cost almost no read.
 constexpr std::size_t key_group_size = 256;
 constexpr std::size_t max_group_row_count = 4 * key_group_size;
@@ -22,7 +22,7 @@ std::optional<std::vector<RowVersion>> scan_versions(const Snapshot& snapshot,
                                                      std::span<const std::string_view> keys) {
   std::vector<RowVersion> versions(keys.size());
   const auto rows =
-      snapshot.scan_range({keys.front(), std::string(keys.back()) + '\0'}, ScanDirection::forward);
+      snapshot.scan({keys.front(), std::string(keys.back()) + '\0'}, ScanDirection::forward);
   auto key = keys.begin();
   for (std::size_t row_count = 0; const StoredRow* row = read_next_row(*rows); ++row_count) {
     if (row_count == max_group_row_count) {
@@ -62,8 +62,8 @@ std::optional<Verdict> SnapshotComparison::find_conflict(const CertifiedRead& re
 }
 
 std::optional<Verdict> SnapshotComparison::find_range_conflict(KeyRange range) {
-  const auto original_rows = original_.scan_range(range, ScanDirection::forward);
-  const auto later_rows = later_.scan_range(range, ScanDirection::forward);
+  const auto original_rows = original_.scan(range, ScanDirection::forward);
+  const auto later_rows = later_.scan(range, ScanDirection::forward);
   for (;; ++compared_count_) {
     yield_if_time_slice_expired();
     const StoredRow* original_row = read_next_row(*original_rows);
@@ -88,11 +88,11 @@ void SnapshotComparison::validate_transaction(const ReadSet& reads, const WriteB
   for (auto reader = writes.get_index().read_entries(); const auto entry = reader.read_next();) {
     keys.push_back(entry->key);
     if (keys.size() == key_group_size) {
-      throw_if_conflict(find_key_conflict(keys));
+      validate_key_group(keys);
       keys.clear();
     }
   }
-  throw_if_conflict(find_key_conflict(keys));
+  validate_keys(keys);
 }
 
 void SnapshotComparison::throw_if_conflict(const std::optional<Verdict>& verdict) const {
@@ -102,29 +102,20 @@ void SnapshotComparison::throw_if_conflict(const std::optional<Verdict>& verdict
   }
 }
 
-std::optional<Verdict> SnapshotComparison::find_key_conflict(
-    std::span<const std::string_view> keys) {
-  while (!keys.empty()) {
-    const auto group = keys.first(std::min(keys.size(), key_group_size));
-    keys = keys.subspan(group.size());
-    if (group.size() == key_group_size && is_key_group_unchanged(group)) {
-      continue;
-    }
-    for (const std::string_view key : group) {
-      if (std::optional<Verdict> verdict = find_conflict({.key = key})) {
-        return verdict;
-      }
-    }
+void SnapshotComparison::validate_keys(std::span<const std::string_view> keys) {
+  for (const std::string_view key : keys) {
+    throw_if_conflict(find_conflict({.key = key}));
   }
-  return std::nullopt;
 }
 
 // The later snapshot comes first: a scan of the original also steps over the newer rows.
-bool SnapshotComparison::is_key_group_unchanged(std::span<const std::string_view> keys) {
+void SnapshotComparison::validate_key_group(std::span<const std::string_view> keys) {
   compared_count_ += keys.size();
   yield_fiber();
   const auto later_versions = scan_versions(later_, keys);
-  return later_versions && later_versions == scan_versions(original_, keys);
+  if (!later_versions || later_versions != scan_versions(original_, keys)) {
+    validate_keys(keys);
+  }
 }
 
 }  // namespace quorate

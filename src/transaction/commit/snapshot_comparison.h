@@ -22,8 +22,6 @@ class SnapshotComparison final : public CommitHistory {
       : original_(original), later_(later), ignored_entry_(ignored_entry) {}
 
   std::optional<Verdict> find_conflict(const CertifiedRead& read) override;
-  // As find_conflict(), for each of the ascending `keys`.
-  [[nodiscard]] std::optional<Verdict> find_key_conflict(std::span<const std::string_view> keys);
 
   // Throws ConflictError unless the transaction might as well have run on `later`.
   void validate_transaction(const ReadSet& reads, const WriteBuffer& writes);
@@ -35,7 +33,8 @@ class SnapshotComparison final : public CommitHistory {
  private:
   void throw_if_conflict(const std::optional<Verdict>& verdict) const;
   [[nodiscard]] std::optional<Verdict> find_range_conflict(KeyRange range);
-  [[nodiscard]] bool is_key_group_unchanged(std::span<const std::string_view> keys);
+  void validate_keys(std::span<const std::string_view> keys);
+  void validate_key_group(std::span<const std::string_view> keys);
 
   const Snapshot& original_;
   const Snapshot& later_;

@@ -9,6 +9,10 @@
 
 namespace quorate {
 
+// Few enough intervals for one request that contain the rows of `intervals`. Omits the catalog,
+// which many unrelated transactions read.
+[[nodiscard]] std::vector<KeyInterval> cover_rows(std::vector<KeyInterval> intervals);
+
 // The locks that give a transaction its turn without its asking: after it has lost repeatedly, and
 // when its commit meets another's lock. They expire, and no commit depends on them. Not
 // thread-safe.
@@ -19,8 +23,8 @@ class ImplicitLocks {
 
   // Before the first read. May wait, and advance the snapshot.
   void begin_attempt(AttemptKind kind);
-  // Call before each read. A client's retry is recognized by its reading what the last attempt has
-  // used, and may then wait and advance its snapshot. An empty `range.end` selects one key.
+  // Call before each read. A client's retry is recognized by its reading what the last attempt lost
+  // on, and may then wait and advance its snapshot. An empty `range.end` selects one key.
   void observe_read(KeyRange range) {
     if (is_watching_reads_) {
       adopt_matching_history(range);
@@ -28,11 +32,11 @@ class ImplicitLocks {
   }
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
-  // Keeps other commits away from the keys until this attempt ends. Waits.
-  void lock_keys(KeyCover cover, Duration lifetime);
+  // Keeps other commits away from the intervals until this attempt ends. Waits.
+  void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime);
 
-  // Tells the next attempt what to lock. The attempt may have been about to write `locked_keys`.
-  void record_conflict(const ConflictError& conflict, std::vector<KeyInterval> locked_keys = {});
+  // Tells the next attempt what to lock.
+  void record_conflict(const ConflictError& conflict);
   void finish_commit();
 
   // The history that this attempt continues, or that it may yet turn out to continue.
@@ -42,10 +46,10 @@ class ImplicitLocks {
   [[nodiscard]] std::vector<LockHandle*> get_handles() const;
 
  private:
+  // A bounded number of intervals that cover the written keys, and optionally the rows read.
+  [[nodiscard]] std::vector<KeyInterval> cover_keys(bool includes_reads) const;
   void adopt_matching_history(KeyRange range);
   void lock_history(AdvancePoint point);
-  void add_contended_intervals(ConflictHistory& history, std::string_view conflicting_key) const;
-  [[nodiscard]] bool has_outlasted_lock() const;
   [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
   [[nodiscard]] Duration get_attempt_duration() const;
 
@@ -57,8 +61,6 @@ class ImplicitLocks {
   MonotonicTime start_time_;
   std::unique_ptr<ConflictHistory> history_;
   std::unique_ptr<LockHandle> retry_lock_;
-  // The requester's wait duration at the grant of retry_lock_.
-  Duration granted_wait_duration_{0};
   std::unique_ptr<LockHandle> write_turn_;
 };
 

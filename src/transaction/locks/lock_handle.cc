@@ -44,12 +44,12 @@ LockHandle::LockHandle(LockClient& lock_client, LockAcquisition acquisition,
                        TransactionClient* client)
     : lock_client_(lock_client),
       client_(client),
-      reports_revocation_(client != nullptr && acquisition.request.kind == LockKind::advisory) {
+      reports_loss_(client != nullptr && acquisition.request.kind == LockKind::advisory) {
   ticket_ = lock_client.acquire_lock(
       std::move(acquisition), [this, was_granted = false](LockState state) mutable {
-        if (std::exchange(was_granted, state == LockState::granted) && reports_revocation_ &&
+        if (std::exchange(was_granted, state == LockState::granted) && reports_loss_ &&
             state == LockState::lost) {
-          client_->handle_advisory_lock_revocation();
+          client_->handle_advisory_lock_loss();
         }
         const std::scoped_lock lock(mutex_);
         if (waiter_ != nullptr) {
@@ -94,7 +94,7 @@ void throw_if_lock_failed(LockState state) {
       throw LockError("53200", fmt::format("the cluster's locks exceed the limit of {} MiB",
                                            max_lock_table_size >> 20U));
     case LockState::lost:
-      throw ConflictError(std::string(revoked_lock_key), {}, {});
+      throw ConflictError(std::string(lost_lock_key), {}, {});
     default:
       return;
   }

@@ -24,7 +24,7 @@ class LockHandle {
   LockState wait_for_decision();
   // Call before a commit that would release the request. If its report is lost with the epoch, the
   // release looks like a loss, and the commit's outcome tells the client more.
-  void stop_reporting_revocation() { reports_revocation_ = false; }
+  void stop_reporting_loss() { reports_loss_ = false; }
   // Call after a commit whose claim has released the request.
   void mark_released() { lock_client_.forget_lock(ticket_->number); }
 
@@ -35,7 +35,7 @@ class LockHandle {
  private:
   LockClient& lock_client_;
   TransactionClient* client_;
-  std::atomic<bool> reports_revocation_;
+  std::atomic<bool> reports_loss_;
   // Guards waiter_, the event of the running wait.
   std::mutex mutex_;
   OneShotEvent* waiter_ = nullptr;

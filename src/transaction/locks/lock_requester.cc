@@ -18,33 +18,33 @@ SessionLocks& LockRequester::get_session() {
 LockId LockRequester::get_owner() {
   LockId& owner = get_session().owner_;
   if (owner == LockId{}) {
-    owner = transaction_.get_services().lock_client.create_owner();
+    owner = transaction_.services.lock_client.create_owner();
   }
   return owner;
 }
 
 bool LockRequester::can_lock() const {
-  if (transaction_.is_replay()) {
+  if (transaction_.is_replay) {
     throw std::runtime_error("a replay cannot take a lock");
   }
-  return transaction_.get_services().channel->get_cluster_version() >= ClusterVersion::v2;
+  return transaction_.services.channel->get_cluster_version() >= ClusterVersion::v2;
 }
 
 std::unique_ptr<LockHandle> LockRequester::submit_request(LockAcquisition acquisition) {
-  TransactionClient* client = transaction_.get_client();
+  TransactionClient* client = transaction_.client;
   acquisition.request.owner_number = get_owner().number;
   acquisition.request.process_id = client != nullptr ? client->get_process_id() : 0;
-  return std::make_unique<LockHandle>(transaction_.get_services().lock_client,
-                                      std::move(acquisition), client);
+  return std::make_unique<LockHandle>(transaction_.services.lock_client, std::move(acquisition),
+                                      client);
 }
 
 LockState LockRequester::wait_for_decision(LockHandle& handle) {
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
   const LockState state = handle.wait_for_decision();
   wait_duration_ += SystemClock().get_monotonic_time() - start_time;
-  transaction_.get_services().counters.deadlock_count += state == LockState::deadlocked ? 1 : 0;
+  transaction_.services.counters.deadlock_count += state == LockState::deadlocked ? 1 : 0;
   if (state == LockState::lost &&
-      transaction_.get_services().channel->get_state() == NodeState::non_primary) {
+      transaction_.services.channel->get_state() == NodeState::non_primary) {
     throw NotPrimaryError();
   }
   return state;

@@ -9,8 +9,6 @@ namespace {
 
 // The statement then gets ConflictError.
 constexpr int max_restart_count = 64;
-// A few hundred rows.
-constexpr std::size_t max_freely_advanced_size = std::size_t{16} << 10U;
 
 std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
   std::vector<KeyInterval> intervals;
@@ -41,7 +39,7 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acqui
   if (state != LockState::granted) {
     return nullptr;
   }
-  transaction_.get_reader().set_certifies_queries(true);
+  transaction_.certifies_queries = true;
   pending_advance_ = PendingAdvance::required;
   return handle;
 }
@@ -51,9 +49,6 @@ void TransactionLocks::add_lock(HeldLock lock) {
   HeldLock& added = locks_[number] = std::move(lock);
   for (const std::string& key : added.keys) {
     locks_by_key_.try_emplace({added.mode, key}, &added);
-  }
-  for (const KeyInterval& range : added.row_ranges) {
-    row_ranges_by_end_[{added.mode, range.end}] = {range.begin, &added};
   }
 }
 
@@ -65,39 +60,18 @@ auto TransactionLocks::erase_lock(std::map<std::uint64_t, HeldLock>::iterator lo
       locks_by_key_.erase(entry);
     }
   }
-  for (const KeyInterval& range : lock->second.row_ranges) {
-    row_ranges_by_end_.erase({lock->second.mode, range.end});
-  }
   return locks_.erase(lock);
 }
 
 bool TransactionLocks::use_held_lock(std::string_view key, LockMode mode) {
-  if (const auto entry = locks_by_key_.find({mode, key}); entry != locks_by_key_.end()) {
-    entry->second->is_used = true;
-    return true;
-  }
-  const auto range = row_ranges_by_end_.upper_bound({mode, key});
-  if (range == row_ranges_by_end_.end() || range->first.first != mode ||
-      key < range->second.begin) {
+  const auto next = locks_by_key_.upper_bound({mode, key});
+  if (next == locks_by_key_.begin()) {
     return false;
   }
-  range->second.lock->is_used = true;
-  return true;
-}
-
-std::vector<KeyInterval> TransactionLocks::make_row_ranges(std::vector<std::string> keys,
-                                                           LockMode mode) const {
-  std::ranges::sort(keys);
-  std::vector<KeyInterval> ranges;
-  for (auto first = keys.begin(); first != keys.end();) {
-    const auto next_held = row_ranges_by_end_.upper_bound({mode, *first});
-    const auto end = next_held != row_ranges_by_end_.end() && next_held->first.first == mode
-                         ? std::lower_bound(first, keys.end(), next_held->second.begin)
-                         : keys.end();
-    ranges.push_back(KeyInterval::from_keys(*first, *std::prev(end)));
-    first = end;
-  }
-  return ranges;
+  const auto& [start, lock] = *std::prev(next);
+  const bool is_held = start.first == mode && (start.second == key || key <= lock->last_key);
+  lock->is_used |= is_held;
+  return is_held;
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
@@ -117,39 +91,35 @@ void TransactionLocks::release_unused_locks() {
 
 bool TransactionLocks::is_locked_by_other(std::string_view key, LockMode mode) {
   return !locks_by_key_.contains({mode, key}) && !implicit_locks_.holds_key(key) &&
-         transaction_.get_services().lock_client.is_blocked({key, {}}, mode,
-                                                            requester_.get_owner());
+         transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
 }
 
-bool TransactionLocks::is_any_contended(std::vector<std::string> keys, LockMode mode) {
-  std::erase_if(keys, [this](const std::string& key) { return implicit_locks_.holds_key(key); });
-  const WallTime time = transaction_.get_snapshot().get_timestamp();
-  const auto is_contended = [&](const std::string& key) {
-    return implicit_locks_.find_history() != nullptr || is_locked_by_other(key, mode) ||
-           transaction_.get_services().hot_keys.renew_if_hot(key, time);
-  };
-  return std::ranges::any_of(keys, is_contended) || transaction_.has_any_row_changed(keys);
+bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
+  return !implicit_locks_.holds_key(key) &&
+         (implicit_locks_.find_history() != nullptr || is_locked_by_other(key, mode) ||
+          transaction_.services.hot_keys.renew_if_hot(key,
+                                                      transaction_.snapshot->get_timestamp()) ||
+          transaction_.has_row_changed(key));
 }
 
 bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mode,
                                  LockWaitPolicy policy) {
-  transaction_.get_trace().retain_command();
+  transaction_.trace.retain_command();
   HeldLock lock{.mode = mode};
   std::ranges::copy_if(keys, std::back_inserter(lock.keys),
                        [&](const std::string& key) { return !use_held_lock(key, mode); });
-  if (lock.keys.empty()) {
-    return true;
-  }
-  transaction_.get_reader().set_certifies_queries(true);
-  if (!requester_.can_lock()) {
+  transaction_.certifies_queries |= !lock.keys.empty();
+  if (lock.keys.empty() || !requester_.can_lock()) {
     return true;
   }
   const bool awaits_grant =
-      policy == LockWaitPolicy::no_wait || restart_count_ > 0 || is_any_contended(lock.keys, mode);
+      policy == LockWaitPolicy::no_wait || restart_count_ > 0 ||
+      std::ranges::any_of(lock.keys, [&](const auto& key) { return is_contended(key, mode); });
   LockAcquisition acquisition{{.mode = mode, .intervals = make_intervals(lock.keys)}, policy};
   if (locks_by_key_.size() >= max_locked_row_count) {
-    lock.row_ranges = make_row_ranges(std::exchange(lock.keys, {}), mode);
-    acquisition.request.intervals = lock.row_ranges;
+    lock.last_key = std::ranges::max(lock.keys);
+    lock.keys = {std::ranges::min(lock.keys)};
+    acquisition.request.intervals = {KeyInterval::from_keys(lock.keys.front(), lock.last_key)};
   }
   lock.handle = awaits_grant ? acquire_lock(std::move(acquisition))
                              : requester_.submit_request(std::move(acquisition));
@@ -157,21 +127,23 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
     throw LockError("55P03", "could not obtain lock on row");
   }
   add_lock(std::move(lock));
-  if (!transaction_.get_reader().is_serializable()) {
+  if (transaction_.isolation_level != IsolationLevel::serializable) {
     pending_advance_ = std::max(pending_advance_, PendingAdvance::optional);
   }
-  return !awaits_grant || !transaction_.has_any_row_changed(keys);
+  return !awaits_grant || std::ranges::none_of(keys, [&](const std::string& key) {
+    return transaction_.has_row_changed(key);
+  });
 }
 
 std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::string> keys,
                                                           std::size_t group_size,
                                                           std::size_t max_group_count,
                                                           LockMode mode) {
-  transaction_.get_trace().retain_command();
+  transaction_.trace.retain_command();
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
   if (!requester_.can_lock()) {
-    transaction_.get_reader().set_certifies_queries(true);
+    transaction_.certifies_queries = true;
     indexes.resize(std::min(group_count, max_group_count));
     std::iota(indexes.begin(), indexes.end(), 0);
     return indexes;
@@ -185,7 +157,7 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
                               LockWaitPolicy::skip_locked,
                               static_cast<std::uint32_t>(group_size),
                               static_cast<std::uint32_t>(max_group_count),
-                              transaction_.get_snapshot().get_sequence_number()}),
+                              transaction_.snapshot->get_sequence_number()}),
                 mode};
   if (!lock.handle) {
     return indexes;
@@ -197,7 +169,8 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
       continue;
     }
     selected = selected.subspan(group_size);
-    if (!transaction_.has_any_row_changed(group)) {
+    if (std::ranges::none_of(group,
+                             [&](const auto& key) { return transaction_.has_row_changed(key); })) {
       indexes.push_back(index);
       lock.keys.insert(lock.keys.end(), group.begin(), group.end());
     }
@@ -210,8 +183,8 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
 
 void TransactionLocks::lock_range(KeyRange range, LockMode mode, LockWaitPolicy policy) {
   if (!requester_.can_lock()) {
-    transaction_.get_reader().set_certifies_queries(true);
-    transaction_.certify_read({ReadKind::range, range.begin, range.end});
+    transaction_.certifies_queries = true;
+    transaction_.reads.add({ReadKind::range, range.begin, range.end});
     return;
   }
   std::unique_ptr<LockHandle> handle = acquire_lock(
@@ -251,43 +224,26 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
   return true;
 }
 
-std::vector<KeyInterval> TransactionLocks::list_rows_locked_for_update() const {
-  std::vector<KeyInterval> intervals;
-  for (const auto& [number, lock] : locks_) {
-    if (lock.mode >= LockMode::share_row_exclusive && !lock.keys.empty() &&
-        is_valid_key(lock.keys.front())) {
-      std::ranges::move(make_intervals(lock.keys), std::back_inserter(intervals));
-    }
-  }
-  return intervals;
-}
-
 // A lock that was not awaited lets the transaction continue on its snapshot if that cannot move.
 void TransactionLocks::advance_past_grants(AdvancePoint point) {
-  const bool is_required = pending_advance_ == PendingAdvance::required;
-  const std::size_t used_size = transaction_.get_workspace().get_used_size();
-  if (!is_required && used_size < min_advancing_size_) {
-    return;
-  }
-  // An advance compares all that the transaction has used, so their total cost stays linear.
-  min_advancing_size_ = used_size > max_freely_advanced_size ? used_size + used_size / 4 : 0;
   const bool are_all_granted = std::ranges::all_of(
       locks_, [](const auto& entry) { return entry.second.handle->is_granted(); });
+  const bool is_required = pending_advance_ == PendingAdvance::required;
   if (!are_all_granted && !is_required) {
     return;
   }
   try {
     if (transaction_.try_advance_snapshot(point)) {
-      transaction_.get_reader().set_certifies_queries(!are_all_granted);
+      transaction_.certifies_queries = !are_all_granted;
       pending_advance_ = are_all_granted ? PendingAdvance::none : PendingAdvance::optional;
     } else if (point == AdvancePoint::between_commands) {
-      transaction_.set_requires_certification(true);
+      transaction_.requires_certification = true;
     }
   } catch (const ConflictError& conflict) {
     pending_advance_ = PendingAdvance::none;
     if (is_required) {
-      ++transaction_.get_services().counters.conflict_count;
-      implicit_locks_.record_conflict(conflict, list_rows_locked_for_update());
+      ++transaction_.services.counters.conflict_count;
+      implicit_locks_.record_conflict(conflict);
       throw;
     }
   }
@@ -297,18 +253,20 @@ void TransactionLocks::restart_statement() {
   for (auto lock = locks_.upper_bound(statement_position_); lock != locks_.end(); ++lock) {
     lock->second.is_used = false;
   }
-  transaction_.undo_statement();
+  transaction_.writes.roll_back_to(transaction_.statement_start);
+  transaction_.reads.remove_statement_reads();
+  transaction_.query_reads.remove_statement_reads();
   pending_advance_ = PendingAdvance::required;
   advance_past_grants(AdvancePoint::within_command);
   if (pending_advance_ == PendingAdvance::required || ++restart_count_ > max_restart_count) {
-    throw ConflictError({}, {}, transaction_.get_snapshot().get_sequence_number());
+    throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
   }
 }
 
 bool TransactionLocks::try_refresh_snapshot() {
   const ConflictHistory* history = implicit_locks_.find_history();
   if (history == nullptr || !history->has_read_conflict ||
-      transaction_.get_reader().is_serializable()) {
+      transaction_.isolation_level == IsolationLevel::serializable) {
     return false;
   }
   std::ignore = transaction_.wait_for_barrier();
@@ -326,7 +284,7 @@ void TransactionLocks::attach_claim(std::string& read_set) {
   LockClaim claim{requester_.get_owner()};
   for (const auto& [number, lock] : locks_) {
     claim.required_numbers.push_back(number);
-    lock.handle->stop_reporting_revocation();
+    lock.handle->stop_reporting_loss();
   }
   claim.released_numbers = claim.required_numbers;
   for (const auto& [key, lock] : requester_.get_session().advisory_locks_) {

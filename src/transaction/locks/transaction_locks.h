@@ -58,7 +58,7 @@ class TransactionLocks {
   // on a read and the isolation level allows ReadIntent::search. Returns whether it has.
   [[nodiscard]] bool try_refresh_snapshot();
 
-  // Returns the position that a savepoint records.
+  // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
     return locks_.empty() ? 0 : locks_.rbegin()->first;
   }
@@ -88,42 +88,29 @@ class TransactionLocks {
   struct HeldLock {
     std::unique_ptr<LockHandle> handle;
     LockMode mode = LockMode::exclusive;
-    // Rows are locked either by key or by range. A table has neither.
+    // Empty for a table. With `last_key`, the first key of a range of rows.
     std::vector<std::string> keys;
-    std::vector<KeyInterval> row_ranges;
+    std::string last_key;
     bool is_used = true;
-  };
-  struct HeldRange {
-    std::string_view begin;
-    HeldLock* lock = nullptr;
   };
 
   // Whether a request of this transaction covers the key. Marks that request as used.
   [[nodiscard]] bool use_held_lock(std::string_view key, LockMode mode);
-  // Precondition: no held range of `mode` contains one of `keys`. The result overlaps none either,
-  // because the lock table needs one entry for each pair of a range and a key in it.
-  [[nodiscard]] std::vector<KeyInterval> make_row_ranges(std::vector<std::string> keys,
-                                                         LockMode mode) const;
   void add_lock(HeldLock lock);
   std::map<std::uint64_t, HeldLock>::iterator erase_lock(
       std::map<std::uint64_t, HeldLock>::iterator lock);
   // Returns null if the lock is unavailable.
   [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition acquisition);
-  [[nodiscard]] bool is_any_contended(std::vector<std::string> keys, LockMode mode);
-  [[nodiscard]] std::vector<KeyInterval> list_rows_locked_for_update() const;
+  [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   void advance_past_grants(AdvancePoint point);
 
   RunningTransaction& transaction_;
   LockRequester requester_;
   ImplicitLocks implicit_locks_{transaction_, requester_};
-  // Keyed by request number.
+  // By request number.
   std::map<std::uint64_t, HeldLock> locks_;
   absl::btree_map<std::pair<LockMode, std::string_view>, HeldLock*> locks_by_key_;
-  // Those of one mode are disjoint.
-  absl::btree_map<std::pair<LockMode, std::string_view>, HeldRange> row_ranges_by_end_;
   PendingAdvance pending_advance_ = PendingAdvance::none;
-  // An optional advance waits until Workspace::get_used_size() has reached this.
-  std::size_t min_advancing_size_ = 0;
   std::uint64_t statement_position_ = 0;
   int restart_count_ = 0;
 };

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,14 +15,13 @@ class ReplayExecutor {
  public:
   virtual ~ReplayExecutor() = default;
 
-  // Runs `commands`, except those at the ascending `skipped_indexes`, in the serializable
-  // `transaction`, which the caller commits, and returns the bytes for the origin. Nullopt or an
-  // exception declines the replay. Long work must call `check_budget`, which yields or throws.
-  // Fibers of one thread call this concurrently, possibly several times for one request. It must
-  // not wait for another commit.
-  virtual std::optional<std::string> execute_commands(
-      Transaction& transaction, std::string_view commands,
-      std::span<const std::uint32_t> skipped_indexes, absl::FunctionRef<void()> check_budget) = 0;
+  // Runs `commands` in the serializable `transaction`, which the caller commits, and returns the
+  // bytes for the origin. Nullopt or an exception declines the replay. Long work must call
+  // `check_budget`, which yields or throws. Fibers of one thread call this concurrently, possibly
+  // several times for one request. It must not wait for another commit.
+  virtual std::optional<std::string> execute_commands(Transaction& transaction,
+                                                      std::string_view commands,
+                                                      absl::FunctionRef<void()> check_budget) = 0;
 };
 
 }  // namespace quorate

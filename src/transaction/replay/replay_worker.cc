@@ -12,7 +12,7 @@
 namespace quorate {
 namespace {
 
-// See PendingReplay::try_finish_replay() for what causes another execution.
+// An execution loses only to a write-set that is ordered while it runs.
 constexpr int max_execution_count = 8;
 // Each has a fiber and the executor's state.
 constexpr std::size_t max_running_count = 128;
@@ -54,7 +54,7 @@ void ReplayWorker::enqueue_requests(std::shared_ptr<OrderingService> service,
                                     std::vector<ForwardedRequest> requests) {
   std::erase_if(requests, [&](const ForwardedRequest& request) {
     if (queued_cost_ >= max_queued_cost) {
-      service->decline_submission(request.id);
+      service->decline(request.id);
       return true;
     }
     queued_cost_ += get_cost(request);
@@ -63,15 +63,14 @@ void ReplayWorker::enqueue_requests(std::shared_ptr<OrderingService> service,
   thread_.post([this, service = std::move(service), requests = std::move(requests),
                 arrival_time = SystemClock().get_monotonic_time()]() mutable {
     for (ForwardedRequest& forwarded : requests) {
-      auto replay = std::make_unique<Replay>(Replay{service, forwarded.id, get_cost(forwarded)});
+      auto replay = std::make_unique<Replay>(Replay{service, std::move(forwarded)});
       try {
-        const Duration timeout =
-            replay->pending.emplace(std::move(forwarded)).get_request().timeout;
-        replay->deadline = arrival_time + std::clamp(timeout, Duration::zero(), max_replay_delay);
+        replay->request = ReplayRequest::from_bytes(replay->forwarded.payload.get_view());
+        replay->deadline =
+            arrival_time + std::clamp(replay->request.timeout, Duration::zero(), max_replay_delay);
       } catch (const DecodeError& error) {
+        // Its deadline has passed, so it is declined.
         spdlog::debug("malformed replay request: error={:?}", error.what());
-        finish_replay(*replay, /*has_entry=*/false);
-        continue;
       }
       start_replay(std::move(replay));
     }
@@ -89,9 +88,8 @@ void ReplayWorker::start_replay(std::unique_ptr<Replay> replay) {
 
 ReplayWorker::Replay* ReplayWorker::find_predecessor(const Replay& replay) const {
   for (Replay* running : running_replays_) {
-    const std::vector<std::string_view>& keys = running->pending->get_request().contended_keys;
-    if (std::ranges::find_first_of(keys, replay.pending->get_request().contended_keys) !=
-        keys.end()) {
+    const std::vector<std::string_view>& keys = running->request.contended_keys;
+    if (std::ranges::find_first_of(keys, replay.request.contended_keys) != keys.end()) {
       return running;
     }
   }
@@ -111,17 +109,13 @@ void ReplayWorker::run_replay(std::unique_ptr<Replay> replay) {
   --running_count_;
   timed_replay_ = nullptr;
   std::erase(running_replays_, replay.get());
-  finish_replay(*replay, is_finished);
-}
-
-void ReplayWorker::finish_replay(Replay& replay, bool has_entry) {
-  if (!has_entry) {
+  if (!is_finished) {
     ++services_.counters.declined_replay_count;
-    replay.service->decline_submission(replay.id);
+    replay->service->decline(replay->forwarded.id);
   }
-  queued_cost_ -= replay.cost;
-  if (!replay.followers.empty()) {
-    thread_.post([this, followers = std::move(replay.followers)]() mutable {
+  queued_cost_ -= get_cost(replay->forwarded);
+  if (!replay->followers.empty()) {
+    thread_.post([this, followers = std::move(replay->followers)]() mutable {
       for (std::unique_ptr<Replay>& follower : followers) {
         start_replay(std::move(follower));
       }
@@ -131,7 +125,6 @@ void ReplayWorker::finish_replay(Replay& replay, bool has_entry) {
 
 bool ReplayWorker::execute_and_order(Replay& replay) {
   OrderingService& service = *replay.service;
-  PendingReplay& pending = *replay.pending;
   for (int execution_count = 0; execution_count < max_execution_count;) {
     ReplayExecutor* executor = executor_;
     if (executor == nullptr || SystemClock().get_monotonic_time() >= replay.deadline) {
@@ -147,15 +140,15 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
     }
     ++execution_count;
     Transaction transaction(services_, std::move(snapshot), {.is_replay = true});
-    const std::optional<std::string> result =
-        executor->execute_commands(transaction, pending.get_request().commands,
-                                   pending.get_retained_indexes(), [&] { check_budget(replay); });
+    const std::optional<std::string> result = executor->execute_commands(
+        transaction, replay.request.commands, [&] { check_budget(replay); });
     if (!result || result->size() > max_replay_size ||
         transaction.get_written_byte_count() > max_replay_size) {
       return false;
     }
     ++services_.counters.replay_count;
-    if (pending.try_finish_replay(service, transaction.make_write_set(), *result)) {
+    if (try_finish_replay(service, replay.forwarded.id, replay.request,
+                          transaction.make_write_set(), *result)) {
       return true;
     }
   }

@@ -3,12 +3,11 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "replication/submission.h"
 #include "runtime/worker_thread.h"
-#include "transaction/replay/pending_replay.h"
+#include "transaction/commit/replay_request.h"
 #include "transaction/replay/replay_executor.h"
 #include "transaction/replay/tail_overlay.h"
 #include "transaction/transaction_services.h"
@@ -33,9 +32,9 @@ class ReplayWorker {
  private:
   struct Replay {
     std::shared_ptr<OrderingService> service;
-    SubmissionId id;
-    std::size_t cost = 0;
-    std::optional<PendingReplay> pending;
+    ForwardedRequest forwarded;
+    // Refers to forwarded.payload.
+    ReplayRequest request;
     MonotonicTime deadline;
     std::chrono::nanoseconds processor_time{0};
     // Those that start when this one has ended.
@@ -45,7 +44,6 @@ class ReplayWorker {
   void start_replay(std::unique_ptr<Replay> replay);
   [[nodiscard]] Replay* find_predecessor(const Replay& replay) const;
   void run_replay(std::unique_ptr<Replay> replay);
-  void finish_replay(Replay& replay, bool has_entry);
   // Returns false if the request is still to be declined.
   [[nodiscard]] bool execute_and_order(Replay& replay);
   void check_budget(Replay& replay);

@@ -3,14 +3,13 @@
 #include <memory>
 
 #include "replication/submission.h"
+#include "storage/recent_table.h"
 #include "storage/storage.h"
-#include "transaction/replay/tail_index.h"
 
 namespace quorate {
 
 // The sequencer's storage with the commits that are ordered but not yet applied. Each commit is
-// indexed once, and only while snapshots are being requested. Neither it nor its snapshots are
-// thread-safe.
+// indexed once, and only while snapshots are being requested. Not thread-safe.
 class TailOverlay {
  public:
   explicit TailOverlay(const Storage& storage) : storage_(storage) {}
@@ -22,14 +21,16 @@ class TailOverlay {
 
  private:
   void forget_commits();
-  [[nodiscard]] bool add_commits(OrderedTail& tail);
+  [[nodiscard]] bool insert_commits(const OrderedTail& tail);
 
   const Storage& storage_;
   Epoch epoch_;
   // Holds every commit through last_sequence_number_ that the storage may lack.
-  std::shared_ptr<TailIndex> index_;
+  std::shared_ptr<RecentTable> table_;
   std::size_t rebuild_size_ = 0;
   SequenceNumber last_sequence_number_;
+  SequenceNumber last_catalog_change_;
+  SequenceNumber last_expiry_change_;
 };
 
 }  // namespace quorate

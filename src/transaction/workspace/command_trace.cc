@@ -59,7 +59,7 @@ bool CommandTrace::find_access(AccessPredicate predicate) const {
   return false;
 }
 
-// Union-find. A reference to a row is independent of the row's updates; PendingReplay checks
+// Union-find. A reference to a row is independent of the row's updates; combine_write_sets() checks
 // that the row is not removed.
 CommandList CommandTrace::group_commands() const {
   CommandList groups(commands_.size() + 1);

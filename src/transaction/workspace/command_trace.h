@@ -47,8 +47,6 @@ class CommandTrace {
 
   // Calls `predicate` with each access until it returns true, and returns whether it did.
   bool find_access(AccessPredicate predicate) const;
-  // By command: the representative of all commands that are related to it.
-  [[nodiscard]] CommandList group_commands() const;
   // Returns the commands that have an access for which `predicate` holds, and all that depend on
   // them or that they depend on.
   [[nodiscard]] CommandList find_related_commands(AccessPredicate predicate) const;
@@ -65,6 +63,8 @@ class CommandTrace {
   };
 
   void append_access(AccessKind kind, const CertifiedRead& keys);
+  // By command: the representative of all commands that are related to it.
+  [[nodiscard]] CommandList group_commands() const;
   [[nodiscard]] CommandList select_groups(AccessPredicate predicate, bool requires_replay) const;
 
   bool is_enabled_ = false;

@@ -24,7 +24,7 @@ std::string compact_reads(std::string_view reads, const auto& is_redundant) {
           .push_back(KeyInterval::from_read(read));
     }
   }
-  // A widened reference conflicts with updates too, so references may take most of the space.
+  // A widened reference conflicts with updates too, so references may take most of the room.
   std::string compacted;
   KeyIntervalSet(std::move(referenced), 3 * max_read_set_size / 8)
       .append_reads(compacted, ReadKind::existence);
@@ -47,7 +47,7 @@ std::uint32_t& ReadSet::locate_recent_read(std::string_view key) {
   return recent_read_offsets_[KeyHash(key).get_index(recent_read_count)];
 }
 
-void ReadSet::add_read(const CertifiedRead& read) {
+void ReadSet::add(const CertifiedRead& read) {
   if (read.kind == ReadKind::range && read.key >= read.range_end) {
     return;
   }
@@ -84,7 +84,7 @@ void ReadSet::add_read(const CertifiedRead& read) {
 }
 
 void ReadSet::add_all(const ReadSet& other) {
-  other.visit_recorded_reads([this](const CertifiedRead& read) { add_read(read); });
+  other.visit_recorded_reads([this](const CertifiedRead& read) { add(read); });
   add_expiry(other.earliest_expiry_);
 }
 
@@ -136,12 +136,12 @@ void ReadSet::remove_statement_reads() {
   for (Decoder decoder{std::string_view(removed)}; !decoder.is_at_end();) {
     // The readers of the catalog and of sequences remember what they have read.
     if (const CertifiedRead read = decode_read(decoder); !is_row_key(read.key)) {
-      add_read(read);
+      add(read);
     }
   }
 }
 
-std::string ReadSet::encode_reads(SequenceNumber snapshot_sequence_number) const {
+std::string ReadSet::encode(SequenceNumber snapshot_sequence_number) const {
   std::string read_set = begin_read_set({snapshot_sequence_number, earliest_expiry_});
   const std::size_t header_size = read_set.size();
   visit_reads([&](const CertifiedRead& read) {

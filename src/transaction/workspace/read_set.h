@@ -23,7 +23,7 @@ class ReadSet {
                    CommandTrace::AccessKind access_kind = CommandTrace::AccessKind::certified_read)
       : writes_(writes), trace_(trace), access_kind_(access_kind) {}
 
-  void add_read(const CertifiedRead& read);
+  void add(const CertifiedRead& read);
   void add_all(const ReadSet& other);
   // Call when `key` has been written, which covers its reads. Cheap, and keeps
   // the checks of a bulk insert from filling the set.
@@ -34,7 +34,6 @@ class ReadSet {
   // Forgets the rows read since begin_statement(), unless reads have been merged or removed since.
   void remove_statement_reads();
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
-  [[nodiscard]] std::size_t get_encoded_size() const { return reads_.size(); }
   [[nodiscard]] WallTime get_earliest_expiry() const { return earliest_expiry_; }
 
   // Calls `visit` with each read of a key that is not in the write buffer.
@@ -57,7 +56,7 @@ class ReadSet {
   // Appends the reads that a CommandTrace leaves out.
   void append_untraced_reads(std::string& read_set) const;
   // The read-set part of a WriteSet.
-  [[nodiscard]] std::string encode_reads(SequenceNumber snapshot_sequence_number) const;
+  [[nodiscard]] std::string encode(SequenceNumber snapshot_sequence_number) const;
 
  private:
   [[nodiscard]] bool is_covered_by_write(const CertifiedRead& read) const {

@@ -21,7 +21,7 @@ std::span<const T> copy_array(WriteArena& arena, std::span<const T> elements) {
 }  // namespace
 
 SortedRun::SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_next,
-                     const SpillOptions& options) {
+                     const std::filesystem::path& directory) {
   std::vector<Record> records;
   std::string buffer;
   while (const std::optional<WriteIndexEntry> entry = read_next()) {
@@ -30,12 +30,12 @@ SortedRun::SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_ne
       append_segment(records);
       records.clear();
     }
-    arena_.spill_full_regions(options);
+    arena_.spill_full_regions(directory);
   }
   if (!records.empty()) {
     append_segment(records);
   }
-  arena_.spill_all_regions(options);
+  arena_.spill_all_regions(directory);
 }
 
 SortedRun::Record SortedRun::copy_entry(const WriteIndexEntry& entry, std::string& buffer) {

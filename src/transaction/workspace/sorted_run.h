@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,9 +21,9 @@ namespace quorate {
 class SortedRun {
  public:
   // Copies the entries, with their keys and small mutations, until `read_next` returns nullopt.
-  // Blocks on options.directory, and needs about 10 MiB of memory for any number of entries.
+  // Blocks on `directory`, and needs about 10 MiB of memory for any number of entries.
   SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_next,
-            const SpillOptions& options);
+            const std::filesystem::path& directory);
 
   [[nodiscard]] std::size_t get_entry_count() const { return entry_count_; }
   [[nodiscard]] std::string_view get_key(std::size_t index) const {

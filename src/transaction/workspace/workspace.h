@@ -20,7 +20,7 @@ struct Workspace {
 
   // Claims that the certified reads hold at `valid_sequence_number`.
   [[nodiscard]] WriteSet make_write_set(SequenceNumber valid_sequence_number) const {
-    return {reads.encode_reads(valid_sequence_number), writes.encode_mutations()};
+    return {reads.encode(valid_sequence_number), writes.encode_mutations()};
   }
   // Returns, as reads, all that the commands for which `is_included` holds depend on, at any
   // isolation level: the rows that they read or wrote, and the transaction's reads of the catalog.
@@ -29,10 +29,6 @@ struct Workspace {
       absl::FunctionRef<bool(CommandId)> is_included) const;
   // The same for the last command, the accesses outside any command, and all that those relate to.
   [[nodiscard]] std::string encode_last_command_dependencies() const;
-  // Of the encoded reads and writes.
-  [[nodiscard]] std::size_t get_used_size() const {
-    return reads.get_encoded_size() + query_reads.get_encoded_size() + writes.get_encoded_size();
-  }
 
   std::shared_ptr<const Snapshot> snapshot;
   // See TransactionOptions.

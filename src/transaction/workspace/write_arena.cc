@@ -44,9 +44,9 @@ std::string_view WriteArena::copy_bytes(std::string_view bytes) {
   return {copy, bytes.size()};
 }
 
-void WriteArena::spill_next_region(const SpillOptions& options) {
+void WriteArena::spill_next_region(const std::filesystem::path& directory) {
   Region& region = regions_[spilled_region_count_];
-  const absl::Status status = region.memory->spill_to_file(options, region.used_size);
+  const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
   if (absl::IsResourceExhausted(status)) {
     throw DiskFullError(std::string(status.message()));
   }
@@ -56,15 +56,15 @@ void WriteArena::spill_next_region(const SpillOptions& options) {
   ++spilled_region_count_;
 }
 
-void WriteArena::spill_full_regions(const SpillOptions& options) {
+void WriteArena::spill_full_regions(const std::filesystem::path& directory) {
   while (has_full_region()) {
-    spill_next_region(options);
+    spill_next_region(directory);
   }
 }
 
-void WriteArena::spill_all_regions(const SpillOptions& options) {
+void WriteArena::spill_all_regions(const std::filesystem::path& directory) {
   while (spilled_region_count_ < regions_.size()) {
-    spill_next_region(options);
+    spill_next_region(directory);
   }
 }
 

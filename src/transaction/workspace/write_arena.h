@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <filesystem>
 #include <memory>
 #include <memory_resource>
 #include <string_view>
@@ -26,10 +27,10 @@ class WriteArena final : public std::pmr::memory_resource {
 
   [[nodiscard]] bool has_full_region() const { return spilled_region_count_ + 1 < regions_.size(); }
   // Blocks. Makes the full regions read-only, and lets the kernel evict them. Throws
-  // TransactionError if one cannot be written to options.directory.
-  void spill_full_regions(const SpillOptions& options);
+  // TransactionError if one cannot be written to `directory`.
+  void spill_full_regions(const std::filesystem::path& directory);
   // The same for every region. Nothing may be allocated afterwards.
-  void spill_all_regions(const SpillOptions& options);
+  void spill_all_regions(const std::filesystem::path& directory);
 
  private:
   struct Region {
@@ -37,7 +38,7 @@ class WriteArena final : public std::pmr::memory_resource {
     std::size_t used_size = 0;
   };
 
-  void spill_next_region(const SpillOptions& options);
+  void spill_next_region(const std::filesystem::path& directory);
   void* do_allocate(std::size_t size, std::size_t alignment) override;
   void do_deallocate(void*, std::size_t, std::size_t) override {}
   [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {

@@ -94,7 +94,7 @@ void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
   discard_count_ += write.mutation.kind == MutationKind::discard_range ? sign : 0;
 }
 
-void WriteBuffer::add_mutation(Mutation mutation) {
+void WriteBuffer::add(Mutation mutation) {
   if (!is_valid_key(mutation.key)) {
     throw TransactionLimitError(fmt::format("key size {} is outside the range of 1 to {} bytes",
                                             mutation.key.size(), max_key_size));
@@ -135,7 +135,7 @@ void WriteBuffer::roll_back_to(WritePosition position) {
   }
 }
 
-const BufferedWrite* WriteBuffer::find_write(std::string_view key, WritePosition position) const {
+const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition position) const {
   // A transaction's first statement reads none of its writes.
   if (position.write_count == 0) {
     return nullptr;
@@ -144,8 +144,8 @@ const BufferedWrite* WriteBuffer::find_write(std::string_view key, WritePosition
   return entry ? find_version(entry->latest_write, position) : nullptr;
 }
 
-std::unique_ptr<RowIterator> WriteBuffer::scan_range(KeyRange range, ScanDirection direction,
-                                                     WritePosition position) const {
+std::unique_ptr<RowIterator> WriteBuffer::scan(KeyRange range, ScanDirection direction,
+                                               WritePosition position) const {
   return position.write_count > 0 && index_.contains_key_in(range)
              ? std::make_unique<WriteIterator>(index_, range, direction, position)
              : nullptr;
@@ -165,10 +165,11 @@ bool WriteBuffer::intersects(const KeyIntervalSet& keys) const {
   return false;
 }
 
-void WriteBuffer::spill_to_files(const SpillOptions& options, std::size_t max_tree_size) {
-  arena_.spill_full_regions(options);
+void WriteBuffer::spill_to_files(const std::filesystem::path& directory,
+                                 std::size_t max_tree_size) {
+  arena_.spill_full_regions(directory);
   if (index_.get_tree_memory_size() > max_tree_size) {
-    index_.spill_tree(options, next_position_);
+    index_.spill_tree(directory, next_position_);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -26,15 +27,15 @@ inline constexpr SequenceNumber uncommitted_version{~std::uint64_t{0}};
 class WriteBuffer {
  public:
   // Copies the mutation's bytes. Throws TransactionLimitError.
-  void add_mutation(Mutation mutation);
+  void add(Mutation mutation);
   void roll_back_to(WritePosition position);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
 
   // Both see the writes before `position`. The iterator includes removals, as absent rows, and may
   // be null if there are no writes in `range`.
-  [[nodiscard]] const BufferedWrite* find_write(std::string_view key, WritePosition position) const;
-  [[nodiscard]] std::unique_ptr<RowIterator> scan_range(KeyRange range, ScanDirection direction,
-                                                        WritePosition position) const;
+  [[nodiscard]] const BufferedWrite* find(std::string_view key, WritePosition position) const;
+  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
+                                                  WritePosition position) const;
 
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
@@ -66,9 +67,9 @@ class WriteBuffer {
   [[nodiscard]] bool is_spill_due(std::size_t max_tree_size) const {
     return arena_.has_full_region() || index_.get_tree_memory_size() > max_tree_size;
   }
-  // Blocks. Moves all but max_tree_size bytes and a few megabytes to files in options.directory.
-  // That invalidates readers of get_index(), but no write and no result of scan_range().
-  void spill_to_files(const SpillOptions& options, std::size_t max_tree_size);
+  // Blocks. Moves all but max_tree_size bytes and a few megabytes to files in `directory`. That
+  // invalidates readers of get_index(), but no write and no result of scan().
+  void spill_to_files(const std::filesystem::path& directory, std::size_t max_tree_size);
 
  private:
   void count_write(const BufferedWrite& write, int sign);

@@ -172,7 +172,7 @@ std::size_t WriteIndex::estimate_key_count() const {
   return key_count;
 }
 
-void WriteIndex::spill_tree(const SpillOptions& options, std::uint32_t write_count) {
+void WriteIndex::spill_tree(const std::filesystem::path& directory, std::uint32_t write_count) {
   std::size_t first_merged_index = runs_.size();
   std::size_t newer_entry_count = tree_->size();
   for (std::size_t run_index = runs_.size(); run_index > 0; --run_index) {
@@ -183,7 +183,7 @@ void WriteIndex::spill_tree(const SpillOptions& options, std::uint32_t write_cou
     newer_entry_count += entry_count;
   }
   Reader reader(*this, {}, ScanDirection::forward, first_merged_index);
-  auto run = std::make_unique<const SortedRun>([&] { return reader.read_next(); }, options);
+  auto run = std::make_unique<const SortedRun>([&] { return reader.read_next(); }, directory);
   runs_.resize(first_merged_index + 1);
   runs_.back() = std::move(run);
   create_tree();

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <memory_resource>
 #include <optional>
@@ -104,7 +105,7 @@ class WriteIndex {
   [[nodiscard]] std::size_t get_tree_memory_size() const { return arena_->get_requested_size(); }
   // Blocks. Frees the tree's memory. `write_count` exceeds every position inserted so far, and no
   // later one.
-  void spill_tree(const SpillOptions& options, std::uint32_t write_count);
+  void spill_tree(const std::filesystem::path& directory, std::uint32_t write_count);
   // Changes with each spill_tree().
   [[nodiscard]] std::uint64_t get_spill_count() const { return spill_count_; }
 

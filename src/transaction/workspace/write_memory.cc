@@ -8,12 +8,6 @@
 #include "transaction/errors.h"
 
 namespace quorate {
-namespace {
-
-// The unspilled values, the run being written, and the undecided fragments of the commit.
-constexpr std::size_t spilling_buffer_size = std::size_t{16} << 20U;
-
-}  // namespace
 
 WriteMemoryCharge::~WriteMemoryCharge() {
   if (charged_size_ > 0 || is_exempt_) {
@@ -30,14 +24,10 @@ bool WriteMemoryCharge::try_charge_pool(std::size_t size) {
     return true;
   }
   is_exempt_ = !std::exchange(pool_.has_exempt_transaction, true);
-  const std::size_t retained_size =
-      is_exempt_ ? 0 : pool_.get_max_spilling_tree_size() + spilling_buffer_size;
-  is_spilling_ = !pool_.spill_directory.empty() && charged_size_ >= retained_size;
-  if (!is_exempt_ && !is_spilling_) {
-    return false;
+  if (is_exempt_) {
+    pool_.used_size -= std::exchange(charged_size_, 0);
   }
-  pool_.used_size -= std::exchange(charged_size_, retained_size) - retained_size;
-  return true;
+  return is_exempt_;
 }
 
 // The exempt transaction never waits here, so waiters cannot deadlock.

@@ -86,12 +86,13 @@ Value get_index_definition(const FunctionCall& call) {
 }
 
 Value get_constraint_definition(const FunctionCall& call) {
-  const Oid oid = get_oid(call, 0);
-  const Relation* table = get_catalog(call).find_table_of_constraint(oid);
-  return table != nullptr ? Value::from_string(format_constraint_definition(
-                                *table, *table->find_constraint(oid), get_context(call),
-                                get_optional_bool(call, 1)))
-                          : Value();
+  for (const auto& [oid, table] : get_catalog(call).get_relations()) {
+    if (const Constraint* constraint = table->find_constraint(get_oid(call, 0))) {
+      return Value::from_string(format_constraint_definition(*table, *constraint, get_context(call),
+                                                             get_optional_bool(call, 1)));
+    }
+  }
+  return {};
 }
 
 Value get_view_definition(const FunctionCall& call) {
@@ -109,7 +110,7 @@ Value get_serial_sequence(const FunctionCall& call) {
     throw_sql_error(SqlState::undefined_column, R"(column "{}" of relation "{}" does not exist)",
                     call.get_string(1), call.get_string(0));
   }
-  for (const Relation* relation : catalog.list_dependents(table->oid)) {
+  for (const auto& [oid, relation] : catalog.get_relations()) {
     if (relation->sequence && relation->sequence->owning_table_oid == table->oid &&
         relation->sequence->owning_column == *column) {
       return Value::from_string(quote_relation_name(catalog, *relation));
@@ -147,30 +148,13 @@ Value is_type_visible(const FunctionCall& call) {
 
 // OIDs are distinct across classes, so the class argument of obj_description() adds nothing.
 Value find_comment(const FunctionCall& call, std::int64_t column_number) {
-  const Catalog& catalog = get_catalog(call);
-  const Oid oid = get_oid(call, 0);
-  if (column_number != 0) {
-    const Relation* relation = catalog.find_relation(oid);
-    return relation != nullptr && column_number > 0 &&
-                   std::cmp_less_equal(column_number, relation->columns.size())
-               ? make_nullable_text(
-                     relation->columns[static_cast<std::size_t>(column_number - 1)].comment)
-               : Value();
-  }
-  if (const Relation* relation = catalog.find_relation(oid)) {
-    return make_nullable_text(relation->comment);
-  }
-  if (const Relation* table = catalog.find_table_of_index(oid)) {
-    return make_nullable_text(table->find_index(oid)->comment);
-  }
-  if (const Relation* table = catalog.find_table_of_constraint(oid)) {
-    return make_nullable_text(table->find_constraint(oid)->comment);
-  }
-  if (const Schema* schema = catalog.find_schema(oid)) {
-    return make_nullable_text(schema->comment);
-  }
-  const EnumDescriptor* enumeration = catalog.find_enum(oid);
-  return enumeration != nullptr ? make_nullable_text(enumeration->comment) : Value();
+  Value result;
+  visit_comments(get_catalog(call), [&](Oid oid, Oid, int number, const std::string& comment) {
+    if (oid == get_oid(call, 0) && number == column_number) {
+      result = Value::from_string(comment);
+    }
+  });
+  return result;
 }
 
 Value get_default_access_list(const FunctionCall& call) {

@@ -263,12 +263,6 @@ void scan_table_summaries(SystemScan& scan, const Relation& relation) {
   }
 }
 
-void scan_table_io_statistics(SystemScan& scan, const Relation& relation) {
-  if (get_kind_code(relation) == 'r') {
-    scan.emit_row({relation.oid, scan.get_schema_name(relation), relation.name});
-  }
-}
-
 void scan_view_summaries(SystemScan& scan, const Relation& relation) {
   if (relation.kind == RelationKind::view) {
     scan.emit_row({scan.get_schema_name(relation), relation.name,
@@ -353,12 +347,6 @@ std::vector<SystemTable> list_relation_tables() {
        "schemaname name, tablename name, tableowner name, tablespace name=, hasindexes bool, "
        "hasrules bool=f, hastriggers bool=f, rowsecurity bool=f",
        nullptr, scan_table_summaries},
-      // Sequelize joins it to describe a table. Reads are not counted per table.
-      {0, "pg_statio_all_tables",
-       "relid oid, schemaname name, relname name, heap_blks_read int8=, heap_blks_hit int8=, "
-       "idx_blks_read int8=, idx_blks_hit int8=, toast_blks_read int8=, toast_blks_hit int8=, "
-       "tidx_blks_read int8=, tidx_blks_hit int8=",
-       nullptr, scan_table_io_statistics},
       {0, "pg_views", "schemaname name, viewname name, viewowner name, definition text", nullptr,
        scan_view_summaries},
       {0, "pg_indexes",

@@ -1,8 +1,5 @@
 #include "sql/catalog/system/system_tables.h"
 
-#include <algorithm>
-#include <array>
-
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
@@ -14,51 +11,6 @@
 
 namespace quorate::sql {
 namespace {
-
-// The virtual tables that have no fixed OID in PostgreSQL are numbered in this order. Views and
-// regclass values store the numbers, so a new name belongs at the end.
-constexpr Oid first_numbered_table_oid = 12000;
-constexpr auto numbered_table_names = std::to_array<std::string_view>({"pg_settings",
-                                                                       "pg_prepared_statements",
-                                                                       "pg_cursors",
-                                                                       "pg_stat_activity",
-                                                                       "sessions",
-                                                                       "conflicting_keys",
-                                                                       "nodes",
-                                                                       "pg_tables",
-                                                                       "pg_views",
-                                                                       "pg_indexes",
-                                                                       "pg_sequences",
-                                                                       "pg_roles",
-                                                                       "pg_user",
-                                                                       "pg_timezone_names",
-                                                                       "pg_timezone_abbrevs",
-                                                                       "pg_matviews",
-                                                                       "pg_seclabels",
-                                                                       "schemata",
-                                                                       "tables",
-                                                                       "columns",
-                                                                       "views",
-                                                                       "sequences",
-                                                                       "table_privileges",
-                                                                       "role_table_grants",
-                                                                       "table_constraints",
-                                                                       "key_column_usage",
-                                                                       "constraint_column_usage",
-                                                                       "referential_constraints",
-                                                                       "check_constraints",
-                                                                       "routines",
-                                                                       "triggers",
-                                                                       "pg_locks",
-                                                                       "pg_stat_statements",
-                                                                       "pg_available_extensions",
-                                                                       "pg_statio_all_tables"});
-
-Oid get_numbered_table_oid(std::string_view name) {
-  const auto* const found = std::ranges::find(numbered_table_names, name);
-  QUORATE_ASSERT(found != numbered_table_names.end(), "numbered_table_names lacks name={}", name);
-  return first_numbered_table_oid + static_cast<Oid>(found - numbered_table_names.begin());
-}
 
 Relation make_system_table(Oid schema_oid, const SystemTable& definition) {
   std::vector<RecordField> columns;
@@ -130,11 +82,6 @@ void add_system_tables(std::vector<Relation>& tables) {
   }
   for (const SystemTable& definition : list_information_schema_tables()) {
     tables.push_back(make_system_table(information_schema_oid, definition));
-  }
-  for (Relation& table : tables) {
-    if (table.oid == 0) {
-      table.oid = get_numbered_table_oid(table.name);
-    }
   }
 }
 

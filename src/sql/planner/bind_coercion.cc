@@ -1,0 +1,218 @@
+#include <algorithm>
+
+#include "sql/executor/evaluator.h"
+#include "sql/planner/binder.h"
+#include "sql/types/comparison.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+// Larger results of functions are computed per execution, to keep cached plans small.
+constexpr std::size_t max_folded_value_size = std::size_t{64} << 10U;
+
+// An expression that fails is not folded: it raises its error only if execution reaches it.
+std::optional<Value> try_fold(const Expression& expression, EvaluationContext& context) {
+  if (expression.volatility != Volatility::immutable || !expression.is_invariant ||
+      !std::ranges::all_of(expression.arguments, &Expression::is_constant)) {
+    return std::nullopt;
+  }
+  try {
+    Frame frame{.evaluation = &context};
+    Value value = evaluate_expression(expression, frame);
+    if (expression.kind == ExpressionKind::function &&
+        value.get_heap_size() > max_folded_value_size) {
+      return std::nullopt;
+    }
+    return value;
+  } catch (const SqlError& error) {
+    rethrow_if_interruption(error);
+    return std::nullopt;
+  }
+}
+
+// True if a literal of `type` is resolved through the search path.
+bool is_object_name_type(Type type) {
+  const Type scalar_type = is_array_type(type) ? get_element_type(type) : type;
+  return scalar_type.is(types::regclass) || scalar_type.is(types::regtype);
+}
+
+// True if the literal would have another value in another time zone or at another time.
+bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
+                        const EvaluationContext& context) {
+  if (!is_input_context_dependent(cast.target_type)) {
+    return false;
+  }
+  EvaluationContext other_context;
+  other_context.catalog = context.catalog;
+  other_context.settings.time_zone = TimeZone::from_offset(12'345);
+  other_context.transaction_time = context.transaction_time - std::chrono::hours(4'001);
+  other_context.statement_time = other_context.transaction_time;
+  try {
+    return !are_values_identical(value, cast.apply(text, other_context));
+  } catch (const SqlError&) {
+    return true;
+  }
+}
+
+}  // namespace
+
+ExpressionPtr Binder::finish_expression(Expression expression) {
+  const std::shared_ptr<Expression> result = make_expression(std::move(expression));
+  // Field selection needs a row constructor's arguments.
+  if (result->kind != ExpressionKind::row_constructor) {
+    if (std::optional<Value> value = try_fold(*result, *context_.evaluation)) {
+      return make_constant(std::move(*value), result->type);
+    }
+  }
+  const bool has_invariant_array =
+      result->kind == ExpressionKind::any_element && result->arguments[1]->is_invariant;
+  if (!is_standalone_ && (result->is_invariant || has_invariant_array)) {
+    result->cache_index = body_.cache_count++;
+  }
+  return result;
+}
+
+ExpressionPtr Binder::finish_expression(ExpressionKind kind, Type type, ExpressionList arguments) {
+  return finish_expression({.kind = kind, .type = type, .arguments = std::move(arguments)});
+}
+
+ExpressionPtr Binder::try_coerce(const ExpressionPtr& expression, Type type,
+                                 CastContext cast_context) {
+  if (expression->type.is(type) && (type.typmod < 0 || type.typmod == expression->type.typmod)) {
+    return expression;
+  }
+  if (expression->type.is(types::unknown) && expression->kind == ExpressionKind::parameter) {
+    untyped_parameters_.erase(expression);
+    literal_input_types_.resize(parameter_types_.size(), types::unknown);
+    literal_input_types_[expression->index] = get_literal_input_type(type);
+    return try_coerce(infer_parameter_type(*expression, type.drop_typmod()), type, cast_context);
+  }
+  const std::optional<Cast> cast = find_cast(expression->type, type, cast_context);
+  if (!cast) {
+    return nullptr;
+  }
+  if (expression->type.is(types::unknown) && expression->is_constant()) {
+    return coerce_literal(expression, *cast);
+  }
+  if (cast->is_identity()) {
+    return relabel_expression(expression, type);
+  }
+  return finish_expression(
+      {.kind = ExpressionKind::cast, .type = type, .arguments = {expression}, .cast = *cast});
+}
+
+ExpressionPtr Binder::coerce(const ExpressionPtr& expression, Type type, CastContext cast_context) {
+  if (ExpressionPtr result = try_coerce(expression, type, cast_context)) {
+    return result;
+  }
+  throw_sql_error(SqlState::cannot_coerce, "cannot cast type {} to {}",
+                  describe_type(expression->type), describe_type(type));
+}
+
+ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& cast) {
+  const Type type = cast.target_type;
+  // A value that is too long for its column is an error only if a row receives it.
+  if (const Type input_type = get_literal_input_type(type); input_type != type) {
+    return coerce(coerce(literal, input_type), type,
+                  cast.is_explicit ? CastContext::explicit_cast : CastContext::assignment);
+  }
+  Value value;
+  try {
+    value = cast.apply(literal->value, *context_.evaluation);
+  } catch (SqlError& error) {
+    set_error_position(error, literal->location);
+    throw;
+  }
+  if (value.is_null()) {
+    return make_constant({}, type);
+  }
+  if (type.is(types::regclass)) {
+    record_dependency(static_cast<Oid>(value.get_integer()));
+  }
+  // Stored definitions are bound without a source text.
+  const bool is_new_definition = context_.resolved_literals != nullptr && !source_text_.empty();
+  if (!(is_new_definition && is_object_name_type(type)) &&
+      !depends_on_session(literal->value, cast, value, *context_.evaluation)) {
+    return make_constant(std::move(value), type);
+  }
+  if (is_new_definition) {
+    const ScopedAssignment qualified_names(context_.search_path, {});
+    const std::string text = format_value(value, type, *context_.evaluation);
+    const auto key = std::pair(literal->location, std::string(literal->value.get_string()));
+    if (context_.resolved_literals->try_emplace(key, text).first->second != text) {
+      throw_unsupported("reading one literal as two types in a definition");
+    }
+    return make_constant(std::move(value), type);
+  }
+  if (literal_context_ != nullptr) {
+    EvaluationContext context = *literal_context_;
+    context.catalog = context_.evaluation->catalog;
+    return make_constant(cast.apply(literal->value, context), type);
+  }
+  has_session_literals_ = true;
+  Cast stable_cast = cast;
+  stable_cast.volatility = Volatility::stable;
+  return finish_expression(
+      {.kind = ExpressionKind::cast, .type = type, .arguments = {literal}, .cast = stable_cast});
+}
+
+ExpressionPtr Binder::infer_parameter_type(const Expression& parameter, Type type) {
+  Type& inferred_type = parameter_types_[parameter.index];
+  if (!inferred_type.is(types::unknown) && !inferred_type.is(type)) {
+    throw SqlError(SqlState::ambiguous_parameter,
+                   fmt::format("inconsistent types deduced for parameter ${}", parameter.index + 1))
+        .with_detail(
+            fmt::format("{} versus {}", describe_type(inferred_type), describe_type(type)));
+  }
+  inferred_type = type;
+  return make_expression(
+      {.kind = ExpressionKind::parameter, .type = type, .index = parameter.index});
+}
+
+ExpressionPtr Binder::coerce_argument(const ExpressionPtr& expression, Type type,
+                                      std::string_view construct) {
+  if (ExpressionPtr result = try_coerce(expression, type, CastContext::assignment)) {
+    return result;
+  }
+  throw_sql_error(SqlState::datatype_mismatch, "argument of {} must be type {}, not type {}",
+                  construct, describe_type(type), describe_type(expression->type));
+}
+
+ExpressionPtr Binder::coerce_to_column(const ExpressionPtr& expression, const Column& column) {
+  if (ExpressionPtr result = try_coerce(expression, column.type, CastContext::assignment)) {
+    return result;
+  }
+  throw SqlError(
+      SqlState::datatype_mismatch,
+      fmt::format("column \"{}\" is of type {} but expression is of type {}", column.name,
+                  describe_type(column.type), describe_type(expression->type)))
+      .with_hint("You will need to rewrite or cast the expression.");
+}
+
+ExpressionPtr Binder::resolve_unknown_type(const ExpressionPtr& expression) {
+  return expression->type.is(types::unknown) ? coerce(expression, types::text) : expression;
+}
+
+Type Binder::coerce_to_common_type(ExpressionList& expressions, std::string_view construct) {
+  const Type type = select_common_type(get_types(expressions), construct, get_type_catalog());
+  for (ExpressionPtr& expression : expressions) {
+    expression = coerce(expression, type);
+  }
+  return type;
+}
+
+void Binder::coerce_arguments(ExpressionList& arguments, const ResolvedFunction& function) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    arguments[index] = coerce(arguments[index], function.argument_types[index].drop_typmod());
+  }
+}
+
+void Binder::require_comparable_type(Type type, std::string_view operator_kind) const {
+  if (!is_comparable_type(type)) {
+    throw_sql_error(SqlState::undefined_function, "could not identify an {} operator for type {}",
+                    operator_kind, describe_type(type));
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,196 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/planner/binder.h"
+
+namespace quorate::sql {
+namespace {
+
+bool ends_with_star(NodeList parts) {
+  return parts.back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+}
+
+}  // namespace
+
+ScopeColumn Binder::bind_column_reference(const PgQuery__ColumnRef& reference) {
+  const NodeList parts = QUORATE_NODES(reference, fields);
+  const std::string_view name = get_string(*parts.back());
+  const auto select_column = [&](const ScopeColumn& column) {
+    use_column(column);
+    return column;
+  };
+  if (parts.size() > 1) {
+    const RangeEntry& entry = resolve_entry(parts.first(parts.size() - 1));
+    if (ends_with_star(parts)) {
+      return {.expression = bind_whole_row(entry)};
+    }
+    if (const ScopeColumn* column = find_named_column(entry.columns, name)) {
+      return select_column(*column);
+    }
+    if (ExpressionPtr expression = bind_system_column(entry, name)) {
+      return {.expression = std::move(expression)};
+    }
+    throw_sql_error(SqlState::undefined_column, "column {}.{} does not exist", entry.alias, name);
+  }
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    if (const ScopeColumn* column = scope->find_column(name)) {
+      return select_column(*column);
+    }
+    if (scope->entries.size() == 1 && !scope->hides_entries) {
+      if (ExpressionPtr expression = bind_system_column(scope->entries[0], name)) {
+        return {.expression = std::move(expression)};
+      }
+    }
+  }
+  for (const Scope* scope = scope_; scope != nullptr && !name.empty(); scope = scope->parent) {
+    if (const RangeEntry* entry = scope->find_entry(name)) {
+      return {.expression = bind_whole_row(*entry)};
+    }
+  }
+  if (is_standalone_ && scope_->entries.empty()) {
+    throw_sql_error(SqlState::feature_not_supported, "cannot use column reference in {}",
+                    scope_->clause.name);
+  }
+  throw_sql_error(SqlState::undefined_column, "column \"{}\" does not exist", name);
+}
+
+const RangeEntry& Binder::resolve_entry(NodeList qualifiers) {
+  if (qualifiers.size() > 3) {
+    throw SqlError(SqlState::syntax_error, "improper qualified name (too many dotted names)");
+  }
+  if (qualifiers.size() == 3 && get_string(*qualifiers[0]) != database_name) {
+    throw_unsupported("a cross-database reference");
+  }
+  const std::string_view alias = get_string(*qualifiers.back());
+  const Schema* schema = qualifiers.size() > 1
+                             ? catalog_.find_schema(get_string(*qualifiers[qualifiers.size() - 2]))
+                             : nullptr;
+  bool is_out_of_reach = false;
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    if (qualifiers.size() == 1) {
+      if (const RangeEntry* entry = scope->find_entry(alias)) {
+        return *entry;
+      }
+    }
+    for (const RangeEntry& entry : scope->entries) {
+      const bool names_relation = entry.relation != nullptr && entry.relation->name == alias;
+      if (names_relation && schema != nullptr && entry.relation->schema_oid == schema->oid &&
+          !entry.has_explicit_alias && !scope->hides_entries) {
+        return entry;
+      }
+      is_out_of_reach |= names_relation || entry.alias == alias;
+    }
+  }
+  throw_sql_error(SqlState::undefined_table, "{} FROM-clause entry for table \"{}\"",
+                  is_out_of_reach ? "invalid reference to" : "missing", alias);
+}
+
+ExpressionPtr Binder::bind_whole_row(const RangeEntry& entry) {
+  if (entry.is_scalar_function) {
+    return entry.columns[0].expression;
+  }
+  std::vector<ScopeColumn> fields = entry.columns;
+  for (ScopeColumn& field : fields) {
+    use_column(field);
+    // Column aliases do not rename the fields of a table's row type.
+    if (entry.relation != nullptr) {
+      field.name = entry.relation->columns[field.column_index].name;
+    }
+  }
+  ExpressionPtr row = make_row(fields);
+  if (entry.presence_test == nullptr) {
+    return row;
+  }
+  return finish_expression({.kind = ExpressionKind::case_when,
+                            .type = types::record,
+                            .arguments = {entry.presence_test, row, make_constant({}, row->type)},
+                            .record_shape = row->record_shape});
+}
+
+ExpressionPtr Binder::bind_system_column(const RangeEntry& entry, std::string_view name) {
+  if (entry.table == nullptr) {
+    return nullptr;
+  }
+  if (name == "tableoid") {
+    ExpressionPtr oid = make_constant(Value::from_integer(entry.relation->oid), types::oid);
+    return entry.presence_test == nullptr
+               ? oid
+               : finish_expression(ExpressionKind::case_when, types::oid,
+                                   {entry.presence_test, oid, make_constant({}, types::oid)});
+  }
+  constexpr std::array<std::string_view, 5> heap_columns = {"ctid", "xmin", "xmax", "cmin", "cmax"};
+  if (std::ranges::count(heap_columns, name) > 0) {
+    throw_unsupported(fmt::format("system column \"{}\"", name));
+  }
+  return nullptr;
+}
+
+void Binder::append_expanded_columns(std::vector<ScopeColumn>& columns, const Node& node) {
+  const auto append_entry = [&](const RangeEntry& entry) {
+    // A view keeps the columns that `*` had when it was created.
+    for (const ScopeColumn& column : entry.columns) {
+      const bool is_newer_than_view =
+          !open_views_.empty() && column.relation != nullptr &&
+          std::ranges::any_of(open_views_.back()->view_dependencies,
+                              [&](const ViewDependency& used) {
+                                return used.relation_oid == column.relation->oid &&
+                                       column.column_index >= used.column_count;
+                              });
+      if (!is_newer_than_view) {
+        use_column(column);
+        columns.push_back(column);
+      }
+    }
+  };
+  if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
+    const NodeList parts = QUORATE_NODES(*node.column_ref, fields);
+    try {
+      if (!ends_with_star(parts)) {
+        columns.push_back(bind_column_reference(*node.column_ref));
+        columns.back().name = get_string(*parts.back());
+      } else if (parts.size() > 1) {
+        append_entry(resolve_entry(parts.first(parts.size() - 1)));
+      } else if (scope_->entries.empty()) {
+        throw SqlError(SqlState::syntax_error, "SELECT * with no tables specified is not valid");
+      } else {
+        for (const RangeEntry& entry : scope_->entries) {
+          if (entry.exposes_columns) {
+            append_entry(entry);
+          }
+        }
+      }
+    } catch (SqlError& error) {
+      set_error_position(error, node.column_ref->location);
+      throw;
+    }
+    return;
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) {
+    const NodeList steps = QUORATE_NODES(*node.a_indirection, indirection);
+    if (ends_with_star(steps)) {
+      const ExpressionPtr record =
+          bind_indirection(*node.a_indirection->arg, steps.first(steps.size() - 1));
+      if (record->record_shape == nullptr) {
+        throw_sql_error(SqlState::wrong_object_type, "type {} is not composite",
+                        describe_type(record->type));
+      }
+      for (std::size_t index = 0; index < record->record_shape->size(); ++index) {
+        columns.push_back({(*record->record_shape)[index].name, select_field(record, index)});
+      }
+      return;
+    }
+  }
+  ScopeColumn& column =
+      columns.emplace_back(ScopeColumn{derive_column_name(node), bind_expression(node)});
+  // The syntax alone does not name `(SELECT * ...)`.
+  if (!column.name.empty()) {
+    return;
+  }
+  visit_expression(*column.expression, [&](const Expression& part) {
+    if (column.name.empty() && part.subquery != nullptr) {
+      column.name = part.subquery->column_name;
+    }
+  });
+}
+
+}  // namespace quorate::sql

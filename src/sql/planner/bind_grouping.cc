@@ -1,0 +1,255 @@
+#include <algorithm>
+#include <set>
+
+#include "sql/planner/binder.h"
+
+namespace quorate::sql {
+namespace {
+
+using GroupingSets = std::vector<std::vector<std::size_t>>;
+
+constexpr std::size_t max_cube_element_count = 12;
+
+void check_grouping_set_count(std::size_t set_count) {
+  if (set_count > max_grouping_set_count) {
+    throw_sql_error(SqlState::statement_too_complex, "too many grouping sets present (maximum {})",
+                    max_grouping_set_count);
+  }
+}
+
+// Every union of a set of `left` with a set of `right`.
+GroupingSets multiply_sets(const GroupingSets& left, const GroupingSets& right) {
+  check_grouping_set_count(left.size() * right.size());
+  GroupingSets product;
+  for (const std::vector<std::size_t>& first : left) {
+    for (const std::vector<std::size_t>& second : right) {
+      std::ranges::set_union(first, second, std::back_inserter(product.emplace_back()));
+    }
+  }
+  return product;
+}
+
+// In `SELECT a x, a y ... GROUP BY x, ROLLUP (y)`, the column that PostgreSQL 15 sets to NULL
+// depends on its plan.
+void reject_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets) {
+  for (std::size_t position = 0; position < keys.size(); ++position) {
+    const std::size_t first = find_expression(keys, *keys[position]).value_or(position);
+    if (first != position && std::ranges::any_of(sets, [&](const std::vector<std::size_t>& set) {
+          return std::ranges::binary_search(set, first) !=
+                 std::ranges::binary_search(set, position);
+        })) {
+      throw_unsupported("a grouping set with only one of two equal output columns");
+    }
+  }
+}
+
+// True if the keys include the primary key of the table that `slot` belongs to.
+bool is_functionally_dependent(Slot slot, const SlotSet& common_key_slots, const Scope& scope) {
+  return std::ranges::any_of(scope.entries, [&](const RangeEntry& entry) {
+    const TableReference* table = entry.table.get();
+    if (table == nullptr || slot < table->first_slot ||
+        slot >= table->first_slot + table->relation->columns.size()) {
+      return false;
+    }
+    const Constraint* primary_key = table->relation->find_primary_key();
+    return primary_key != nullptr &&
+           std::ranges::all_of(primary_key->columns, [&](ColumnIndex column) {
+             return common_key_slots.contains(table->first_slot + column);
+           });
+  });
+}
+
+}  // namespace
+
+Binder::Grouping Binder::bind_group_clause(const PgQuery__SelectStmt& select, TargetList& targets) {
+  Grouping grouping;
+  if (select.n_group_clause == 0) {
+    return grouping;
+  }
+  GroupingSets sets(1);
+  for (const Node* item : QUORATE_NODES(select, group_clause)) {
+    sets = multiply_sets(sets, expand_grouping_item(*item, targets, grouping));
+  }
+  reject_ambiguous_keys(grouping.keys, sets);
+  if (grouping.has_folded_key && sets.size() > 1) {
+    throw_unsupported("a constant expression as a key of grouping sets");
+  }
+  std::set<std::vector<std::size_t>> seen_sets;
+  for (std::vector<std::size_t>& set : sets) {
+    if (select.group_distinct == 0 || seen_sets.insert(set).second) {
+      grouping.sets.push_back(std::move(set));
+    }
+  }
+  return grouping;
+}
+
+GroupingSets Binder::expand_grouping_item(const Node& item, TargetList& targets,
+                                          Grouping& grouping) {
+  GroupingSets sets(1);
+  if (item.node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
+      item.row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
+    for (const Node* element : QUORATE_NODES(*item.row_expr, args)) {
+      sets = multiply_sets(sets, expand_grouping_item(*element, targets, grouping));
+    }
+    return sets;
+  }
+  if (item.node_case != PG_QUERY__NODE__NODE_GROUPING_SET) {
+    const std::size_t index =
+        find_target(targets, item, {.name = "GROUP BY", .allows_set_functions = true});
+    const ExpressionPtr& expression = targets.columns[index].expression;
+    if (expression->slots.intersects(scope_->collect_aggregate_slots())) {
+      throw SqlError(SqlState::grouping_error, "aggregate functions are not allowed in GROUP BY");
+    }
+    if (expression->slots.intersects(scope_->collect_window_slots())) {
+      throw SqlError(SqlState::windowing_error, "window functions are not allowed in GROUP BY");
+    }
+    require_comparable_type(expression->type, "equality");
+    grouping.has_folded_key |= expression->is_constant() &&
+                               item.node_case != PG_QUERY__NODE__NODE_A_CONST &&
+                               item.node_case != PG_QUERY__NODE__NODE_COLUMN_REF;
+    const auto position = static_cast<std::size_t>(
+        std::ranges::find(grouping.target_indexes, index) - grouping.target_indexes.begin());
+    if (position == grouping.keys.size()) {
+      grouping.keys.push_back(expression);
+      grouping.target_indexes.push_back(index);
+    }
+    return {{position}};
+  }
+
+  const NodeList elements = QUORATE_NODES(*item.grouping_set, content);
+  const PgQuery__GroupingSetKind kind = item.grouping_set->kind;
+  if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_CUBE &&
+      elements.size() > max_cube_element_count) {
+    throw_sql_error(SqlState::too_many_columns, "CUBE is limited to {} elements",
+                    max_cube_element_count);
+  }
+  if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_SETS) {
+    sets.clear();
+  }
+  for (const Node* element : elements) {
+    GroupingSets element_sets = expand_grouping_item(*element, targets, grouping);
+    if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_ROLLUP) {
+      sets.insert(sets.begin(), multiply_sets({sets[0]}, element_sets)[0]);
+    } else if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_CUBE) {
+      element_sets.emplace_back();
+      sets = multiply_sets(sets, element_sets);
+    } else {
+      sets.insert(sets.end(), element_sets.begin(), element_sets.end());
+    }
+    check_grouping_set_count(sets.size());
+  }
+  return sets;
+}
+
+ExpressionPtr Binder::add_group_key(AggregateNode& aggregate, const ExpressionPtr& expression,
+                                    const PlanNode& input) {
+  if (!expression->is_slot() || !input.produced_slots.contains(expression->index)) {
+    return assign_to_new_slot(expression, aggregate.keys);
+  }
+  if (std::ranges::count(aggregate.keys, expression->index, &Assignment::slot) == 0) {
+    aggregate.keys.push_back({expression->index, expression});
+  }
+  return expression;
+}
+
+PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
+                                    TargetList& targets, ExpressionPtr having) {
+  Scope& scope = *scope_;
+  if (scope.has_recursive_reference && !scope.aggregates.empty()) {
+    throw SqlError(SqlState::invalid_recursion,
+                   "aggregate functions are not allowed in a recursive query's recursive term");
+  }
+  // Set-returning functions that the keys read run before grouping.
+  SlotSet key_input_slots = collect_slots(grouping.keys);
+  std::vector<PendingSetFunction> early_functions;
+  for (std::size_t index = scope.set_functions.size(); index-- > 0;) {
+    const SetFunctionCall& call = scope.set_functions[index].call;
+    if (scope.set_functions[index].is_read_by(key_input_slots)) {
+      key_input_slots.insert_all(collect_slots(call.arguments));
+      early_functions.push_back(std::move(scope.set_functions[index]));
+      scope.set_functions.erase(scope.set_functions.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
+  input = add_set_function_nodes(input, std::move(early_functions));
+
+  AggregateNode aggregate{.calls = scope.aggregates};
+  ExpressionList key_references;
+  SlotSet available_slots;
+  SlotSet common_key_slots;
+  for (std::size_t position = 0; position < grouping.keys.size(); ++position) {
+    const ExpressionPtr& key = grouping.keys[position];
+    const bool needs_copy =
+        grouping.sets.size() > 1 && find_expression(grouping.keys, *key) != position;
+    key_references.push_back(needs_copy ? assign_to_new_slot(key, aggregate.keys)
+                                        : add_group_key(aggregate, key, *input));
+    available_slots.insert(key_references.back()->index);
+    if (std::ranges::all_of(grouping.sets, [&](const std::vector<std::size_t>& set) {
+          return std::ranges::binary_search(set, position);
+        })) {
+      common_key_slots.insert(key_references.back()->index);
+    }
+  }
+  if (grouping.sets.size() > 1) {
+    aggregate.grouping_sets = grouping.sets;
+  }
+  for (const auto& [slot, arguments] : scope.grouping_calls) {
+    GroupingCall& call = aggregate.grouping_calls.emplace_back(GroupingCall{slot});
+    for (const ExpressionPtr& argument : arguments) {
+      const std::optional<std::size_t> position = find_expression(grouping.keys, *argument);
+      if (!position) {
+        throw SqlError(SqlState::grouping_error,
+                       "arguments to GROUPING must be grouping expressions of the associated query "
+                       "level");
+      }
+      call.key_positions.push_back(*position);
+    }
+  }
+
+  const auto rewrite_above_grouping = [&](ExpressionPtr& expression) {
+    expression = rewrite_expression(expression, [&](const ExpressionPtr& part) -> ExpressionPtr {
+      // A constant key is replaced only in its own column, as in GROUP BY 1.
+      const std::optional<std::size_t> position =
+          part->is_constant() ? std::nullopt : find_expression(grouping.keys, *part);
+      return position ? key_references[*position] : nullptr;
+    });
+    for (const Slot slot : expression->slots) {
+      if (!input->produced_slots.contains(slot) || available_slots.contains(slot)) {
+        continue;
+      }
+      if (!is_functionally_dependent(slot, common_key_slots, scope)) {
+        throw_sql_error(SqlState::grouping_error,
+                        "column \"{}\" must appear in the GROUP BY clause or be used in an "
+                        "aggregate function",
+                        body_.slot_names[slot]);
+      }
+      available_slots.insert(slot);
+      aggregate.dependent_slots.push_back(slot);
+    }
+  };
+  for (std::size_t index = 0; index < targets.columns.size(); ++index) {
+    ExpressionPtr& expression = targets.columns[index].expression;
+    if (const auto key = std::ranges::find(grouping.target_indexes, index);
+        key != grouping.target_indexes.end()) {
+      expression = key_references[key - grouping.target_indexes.begin()];
+    } else if (!expression->type.is(types::unknown)) {
+      rewrite_above_grouping(expression);
+    }
+  }
+  for (WindowNode& window : scope.windows) {
+    NodeDetails details = std::move(window);
+    visit_node_expressions(details, rewrite_above_grouping);
+    window = std::get<WindowNode>(std::move(details));
+  }
+  for (PendingSetFunction& function : scope.set_functions) {
+    std::ranges::for_each(function.call.arguments, rewrite_above_grouping);
+  }
+  FilterNode filter;
+  if (having != nullptr) {
+    rewrite_above_grouping(having);
+    append_conjuncts(filter.conditions, having);
+  }
+  PlanNodePtr root = make_node(std::move(aggregate), {input});
+  return filter.conditions.empty() ? root : make_node(std::move(filter), {root});
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,60 @@
+#include <algorithm>
+
+#include "common/assert.h"
+#include "transaction/snapshot_reads.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+
+Cursor::State::~State() {
+  if (transaction != nullptr) {
+    record_passed_range();
+    auto& cursors = transaction->cursors;
+    cursors.erase(std::ranges::find(cursors, this));
+  }
+}
+
+void Cursor::State::record_passed_range() const {
+  if (read_set == nullptr || !is_started) {
+    return;
+  }
+  CertifiedRead read{ReadKind::range, begin, end};
+  std::string successor;
+  if (current_row != nullptr && direction == ScanDirection::forward) {
+    read.range_end = successor.append(current_row->key).append(1, '\0');
+  } else if (current_row != nullptr) {
+    read.key = current_row->key;
+  }
+  read_set->add(read);
+}
+
+Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Cursor::Cursor(Cursor&&) noexcept = default;
+Cursor& Cursor::operator=(Cursor&&) noexcept = default;
+Cursor::~Cursor() = default;
+
+bool Cursor::next() {
+  State& state = *state_;
+  QUORATE_ASSERT(state.transaction != nullptr, "cursor is used after its transaction ended");
+  if (state.is_started && state.current_row == nullptr) {
+    return false;
+  }
+  state.is_started = true;
+  RowVersion version;
+  while (!version.is_present()) {
+    // If the read throws, the previous row is no longer valid.
+    state.current_row = nullptr;
+    state.current_row = read_next_row(*state.rows);
+    if (state.current_row == nullptr) {
+      return false;
+    }
+    version = state.transaction->observe_deadline(state.current_row->key,
+                                                  state.current_row->version, state.read_set);
+  }
+  key_ = state.current_row->key;
+  value_ = state.current_row->value;
+  expiry_ = version.expiry;
+  return true;
+}
+
+}  // namespace quorate

@@ -1,0 +1,132 @@
+"""State transfer when donors, joiners and power fail in the middle of it."""
+
+import pytest
+from cluster import wait_until
+from fault_cluster import SCALE
+
+SLOW_TRANSFER = {"transfer_rate_limit": "16MiB"}
+SHORT_LOG = SLOW_TRANSFER | {"log_retention_size": "64MiB"}
+
+
+def wait_for_transfer(node, kind):
+    def get_transfer():
+        status = node.get_status()
+        transfer = status.get("last_transfer")
+        assert status["state"] != "synced", f"the transfer ended before it was seen: {transfer}"
+        return (
+            transfer if transfer and transfer["kind"] == kind and transfer["byte_count"] else None
+        )
+
+    return wait_until(get_transfer, f"{node.name} receives a transfer of kind {kind}")
+
+
+def evict_missed_entries(cluster, joiner, sequence_number):
+    others = cluster.list_others(joiner)
+    for _ in range(40):
+        statuses = [node.get_status() for node in others]
+        if all(status["first_retained_sequence_number"] > sequence_number for status in statuses):
+            return
+        cluster.write_bulk_rows(others[0], 32)
+    raise AssertionError(f"the logs still hold sequence_number={sequence_number}")
+
+
+def miss_entries(cluster, joiner, kind):
+    """Stops `joiner` until it needs a transfer of the given kind, and restarts it."""
+    cluster.cut_power([joiner])
+    others = cluster.list_others(joiner)
+    cluster.wait_for_commits(others)
+    if kind == "snapshot":
+        evict_missed_entries(cluster, joiner, others[0].get_status()["durable_sequence_number"])
+    else:
+        cluster.write_bulk_rows(others[0], 64)
+    cluster.restart_nodes([joiner])
+
+
+BOTH_KINDS = pytest.mark.parametrize(
+    ("cluster", "kind"),
+    [(SLOW_TRANSFER, "incremental"), (SHORT_LOG, "snapshot")],
+    indirect=["cluster"],
+    ids=["incremental", "snapshot"],
+)
+
+
+@BOTH_KINDS
+def test_another_donor_takes_over(cluster, kind):
+    joiner = cluster.get_node("east-1")
+    miss_entries(cluster, joiner, kind)
+    donor = cluster.get_node(wait_for_transfer(joiner, kind)["donor"])
+    cluster.cut_power([donor])
+    joiner.wait_for_state("synced")
+    transfer = joiner.get_status()["last_transfer"]
+    assert (transfer["kind"], transfer["donor"] != donor.name) == (kind, True)
+    cluster.restart_nodes([donor])
+    cluster.check_history()
+
+
+@BOTH_KINDS
+def test_power_loss_during_a_transfer(cluster, kind):
+    joiner = cluster.get_node("west-1")
+
+    def has_transfer_started():
+        assert joiner.is_running(), joiner.read_log()[-4000:]
+        status = joiner.get_status()
+        return status.get("last_transfer") or status["state"] == "synced"
+
+    miss_entries(cluster, joiner, kind)
+    for round_index in range(3 * SCALE):
+        wait_until(has_transfer_started, "the transfer starts")
+        if joiner.get_status()["state"] == "synced":
+            cluster.wait_for_commits()
+            miss_entries(cluster, joiner, kind)
+            continue
+        cluster.wait_for_commits(cluster.list_others(joiner))
+        powered_off_nodes = cluster.nodes if round_index % 3 else [joiner]
+        cluster.cut_power(powered_off_nodes)
+        cluster.restart_nodes(powered_off_nodes)
+    cluster.check_history()
+
+
+@pytest.mark.parametrize("cluster", [SHORT_LOG], indirect=True)
+def test_a_snapshot_converges_although_it_outlasts_the_retention(cluster):
+    joiner = cluster.get_node("east-1")
+    miss_entries(cluster, joiner, "snapshot")
+    wait_for_transfer(joiner, "snapshot")
+    cluster.write_bulk_rows(cluster.get_node("west-1"), 256)
+    cluster.check_history()
+    wait_until(lambda: "snapshot installed" in joiner.read_log(), "the snapshot is logged")
+    assert joiner.read_log().count("snapshot installed") == 1
+
+
+@pytest.mark.parametrize("cluster", [SHORT_LOG], indirect=True)
+def test_the_donor_keeps_a_range_that_reaches_the_retention_boundary(cluster):
+    joiner = cluster.get_node("east-1")
+    cluster.cut_power([joiner])
+    cluster.write_bulk_rows(cluster.get_node("west-1"), 40)
+    cluster.restart_nodes([joiner])
+    wait_for_transfer(joiner, "incremental")
+    cluster.write_bulk_rows(cluster.get_node("west-1"), 256)
+    cluster.check_history()
+    assert joiner.get_status()["last_transfer"]["kind"] == "incremental"
+
+
+@pytest.mark.parametrize("cluster", [{"log_retention_size": "64MiB"}], indirect=True)
+def test_a_joiner_discards_its_data_if_the_snapshot_needs_the_space(cluster):
+    mebibyte = 1 << 20
+    reserved_size = 384 * mebibyte
+    joiner = cluster.get_node("east-1")
+    other = cluster.get_node("east-2")
+
+    cluster.write_bulk_rows(joiner, 320)
+    joiner.stop_process()
+    evict_missed_entries(cluster, joiner, other.get_status()["durable_sequence_number"])
+    snapshot_size = other.execute_sql("SELECT count(*) FROM bulk")[0][0] << 16
+    # A start may free everything but the rows. The joiner then still lacks 32 MiB.
+    used_size = sum(path.stat().st_size for path in joiner.data_directory.rglob("*"))
+    freeable_size = used_size - 320 * mebibyte
+    free_size = max(reserved_size + snapshot_size - freeable_size - 32 * mebibyte, 16 * mebibyte)
+    with cluster.volumes[joiner].fill_disk(free_size):
+        cluster.restart_nodes([joiner])
+        joiner.wait_for_state("synced")
+    cluster.check_history()
+    assert joiner.read_log().count("discarding the outdated data") == 1
+    assert "taking a new incarnation" in joiner.read_log()

@@ -1,0 +1,188 @@
+// Nodes' clients and a sequencer's service, connected by a log that the test advances.
+
+#include "locking/lock_service.h"
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "locking/lock_client.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+using Ticket = std::shared_ptr<const LockTicket>;
+
+class LockServiceTest : public testing::Test {
+ protected:
+  LockServiceTest() { open_epoch(); }
+
+  void open_epoch() {
+    service.emplace(stored_locks);
+    service->set_members({{BootId{1}, "east"}, {BootId{2}, "west"}});
+    apply_effects();
+    order_commands();
+  }
+  void apply_effects() {
+    const LockEffects effects = service->take_effects();
+    for (const Mutation& mutation : MutationReader(effects.mutations)) {
+      stored_locks.erase(std::string(mutation.key));
+      if (mutation.kind == MutationKind::put) {
+        stored_locks.emplace(mutation.key, decode_stored_lock(mutation.value));
+      }
+    }
+    EXPECT_TRUE(east.handle_marker(effects.report) && west.handle_marker(effects.report));
+  }
+  void order_commands() {
+    for (; !commands.empty(); commands.pop_front()) {
+      service->execute_command(commands.front().second, commands.front().first, conflict_index);
+      apply_effects();
+    }
+  }
+  void advance_clock(Duration duration) {
+    service->advance_clock(current_time += duration);
+    apply_effects();
+  }
+  Ticket acquire_keys(LockClient& client, std::string_view keys, LockAcquisition acquisition = {}) {
+    for (const char key : keys) {
+      acquisition.request.intervals.push_back({{key}, {key, '\0'}});
+    }
+    Ticket ticket = client.acquire_lock(std::move(acquisition), [](LockState) {});
+    order_commands();
+    return ticket;
+  }
+  VerdictKind check_write(const Mutation& mutation, const LockClaim& claim = {}) {
+    std::string mutations;
+    append_mutation(mutations, mutation);
+    std::string read_set = begin_read_set({});
+    attach_lock_claim(read_set, claim);
+    return service->decide_commit(conflict_index, read_set, mutations, {}, {}).kind;
+  }
+  LockClient::SubmitFunction make_submit_function(BootId boot) {
+    return [this, boot](std::string payload, auto) {
+      commands.emplace_back(boot, std::move(payload));
+    };
+  }
+
+  std::deque<std::pair<BootId, std::string>> commands;
+  StoredLocks stored_locks;
+  ConflictIndex conflict_index{{}, std::size_t{1} << 20U};
+  MonotonicTime current_time;
+  std::optional<LockService> service;
+  LockClient east{1, make_submit_function(BootId{1})};
+  LockClient west{2, make_submit_function(BootId{2})};
+};
+
+TEST_F(LockServiceTest, OnlyAdvisoryLocksAndWaitingRequestsOutliveAnEpoch) {
+  const Ticket row = acquire_keys(east, "r");
+  const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
+  const Ticket row_waiter = acquire_keys(west, "r");
+  const Ticket advisory_waiter = acquire_keys(west, "a", {{.kind = LockKind::advisory}});
+  open_epoch();
+  EXPECT_EQ(row->state, LockState::lost);
+  EXPECT_EQ(row_waiter->state, LockState::granted);
+  EXPECT_EQ(check_write({.key = "x"}, {{1, 0}, {row->number}}), VerdictKind::conflict);
+  EXPECT_EQ(check_write({.key = "x"}, {{1, 0}, {advisory->number}}), VerdictKind::commit);
+  EXPECT_EQ(check_write({.key = "x"}, {{2, 0}, {advisory_waiter->number}}), VerdictKind::locked);
+  acquire_keys(west, "b", {{.kind = LockKind::advisory}});
+  EXPECT_EQ(stored_locks.size(), 2U);
+}
+
+TEST_F(LockServiceTest, LocksOfAnAbsentNodeEndAfterTheirTimeouts) {
+  const Ticket row = acquire_keys(east, "r");
+  const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
+  service->set_members({{BootId{2}, "west"}});
+  advance_clock(1s);
+  EXPECT_EQ(row->state, LockState::granted);
+  advance_clock(4900ms);
+  EXPECT_EQ(row->state, LockState::lost);
+  EXPECT_EQ(advisory->state, LockState::granted);
+  advance_clock(100ms);
+  EXPECT_EQ(advisory->state, LockState::lost);
+  EXPECT_TRUE(stored_locks.empty());
+}
+
+TEST_F(LockServiceTest, LocksOfAMemberEndIfItKeepsLagging) {
+  const Ticket row = acquire_keys(east, "r");
+  const Ticket advisory = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
+  for (const bool is_lagging : {true, false, true}) {
+    service->set_lagging(BootId{1}, is_lagging);
+    advance_clock(900ms);
+  }
+  EXPECT_EQ(row->state, LockState::granted);
+  advance_clock(59s);
+  EXPECT_EQ(row->state, LockState::lost);
+  EXPECT_EQ(advisory->state, LockState::granted);
+  advance_clock(100ms);
+  EXPECT_EQ(advisory->state, LockState::lost);
+}
+
+TEST_F(LockServiceTest, EarlierLagDoesNotCountAgainstANewLock) {
+  service->set_lagging(BootId{1}, true);
+  advance_clock(5s);
+  const Ticket row = acquire_keys(east, "r");
+  service->set_lagging(BootId{1}, true);
+  advance_clock(500ms);
+  EXPECT_EQ(row->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, LostReleaseIsRepeatedAfterAListing) {
+  east.release_lock(acquire_keys(east, "a", {{.kind = LockKind::advisory}})->number);
+  commands.clear();
+  east.request_listing();
+  order_commands();
+  EXPECT_TRUE(stored_locks.empty() && west.list_locks().empty());
+}
+
+TEST_F(LockServiceTest, LifetimeCountsFromTheGrant) {
+  const LockAcquisition retry{{.kind = LockKind::retry, .lifetime = 1s}};
+  acquire_keys(east, "a", retry);
+  const Ticket second = acquire_keys(west, "a", retry);
+  advance_clock(1s);
+  advance_clock(999ms);
+  EXPECT_EQ(second->state, LockState::granted);
+  advance_clock(1ms);
+  EXPECT_EQ(second->state, LockState::lost);
+}
+
+TEST_F(LockServiceTest, SkipLockedSelectsFreeAndUnchangedCandidates) {
+  acquire_keys(east, "a");
+  std::string mutations;
+  append_mutation(mutations, {.key = "d"});
+  conflict_index.record(mutations, SequenceNumber{2});
+  const Ticket ticket =
+      acquire_keys(west, "abcdefgh", {{}, LockWaitPolicy::skip_locked, 2, 1, SequenceNumber{1}});
+  ASSERT_EQ(ticket->selected_intervals.size(), 2U);
+  EXPECT_EQ(ticket->selected_intervals[0].begin, "e");
+}
+
+TEST_F(LockServiceTest, KeyShareLockPreventsOnlyRemoval) {
+  acquire_keys(east, "a", {{.mode = LockMode::row_share}});
+  EXPECT_EQ(check_write({MutationKind::put, "a"}), VerdictKind::commit);
+  EXPECT_EQ(check_write({MutationKind::remove, "a"}), VerdictKind::locked);
+  EXPECT_EQ(check_write({MutationKind::remove, "a"}, {{1, 0}}), VerdictKind::commit);
+}
+
+TEST_F(LockServiceTest, TurnOfAWriterDelaysLocksButNoOtherWriter) {
+  for (const MutationKind kind : {MutationKind::put, MutationKind::remove}) {
+    acquire_keys(east, "a", {{.kind = LockKind::write, .mode = get_write_lock_mode(kind)}});
+    EXPECT_EQ(check_write({MutationKind::put, "a"}), VerdictKind::commit);
+    EXPECT_EQ(check_write({MutationKind::remove, "a"}), VerdictKind::commit);
+    EXPECT_EQ(acquire_keys(west, "a", {{}, LockWaitPolicy::no_wait})->state,
+              LockState::unavailable);
+  }
+}
+
+TEST_F(LockServiceTest, FullTableRefusesRequestsAndMalformedOnesHaveNoEffect) {
+  EXPECT_THROW(acquire_keys(east, ""), DecodeError);
+  commands.clear();
+  const std::string key(max_lock_table_size / 2, 'k');
+  const Ticket large = acquire_keys(east, "", {{.intervals = {{key, key + '\0'}}}});
+  EXPECT_EQ(acquire_keys(west, "a")->state, LockState::table_full);
+  east.release_lock(large->number);
+  EXPECT_EQ(acquire_keys(west, "a")->state, LockState::granted);
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,201 @@
+// A donor and a snapshot receiver, connected directly and driven by a manual clock.
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "log/log.h"
+#include "replication/commit_tracer.h"
+#include "replication/donor.h"
+#include "replication/origin.h"
+#include "replication/snapshot_receiver.h"
+#include "simulated_file_system.h"
+#include "support/memory_storage.h"
+#include "transport/compression.h"
+#include "transport/network.h"
+
+namespace quorate::simulation {
+namespace {
+
+constexpr LogPosition checkpoint_position{{1}, {10}};
+
+struct ManualExecutor final : Executor {
+  void post(Task task) override { tasks.push_back(std::move(task)); }
+  void post_after(Duration, Task task) override { post(std::move(task)); }
+  void run_tasks() {
+    for (; !tasks.empty(); tasks.pop_front()) {
+      tasks.front()();
+    }
+  }
+
+  std::deque<Task> tasks;
+};
+
+struct RecordingNetwork final : Network {
+  void send(std::span<const NodeId>, Channel, SharedBytes message) override {
+    sent_byte_count += message.size();
+    messages.push_back(decode<Envelope>(decompress_message(message)).message);
+  }
+  void set_peers(std::vector<PeerAddress>) override {}
+  void set_receiver(Receiver) override {}
+  [[nodiscard]] bool is_peer_silent(NodeId) const override { return false; }
+  [[nodiscard]] std::uint32_t get_message_version(NodeId) const override {
+    return peer_message_version;
+  }
+
+  std::uint32_t peer_message_version = base_message_version;
+  std::size_t sent_byte_count = 0;
+  std::vector<PeerMessage> messages;
+};
+
+// Its log has entries 1 to 20. Nothing runs apply_executor, so an installation never ends.
+struct TestNode {
+  TestNode(const std::string& name, const std::string& peer_name) : id(make_node_id(name)) {
+    group.add_peer(peer_name);
+  }
+
+  NodeId id;
+  SystemClock clock;
+  RecordingNetwork network;
+  SimulatedFileSystem file_system{1};
+  std::unique_ptr<Log> log = Log::open(file_system).value();
+  std::unique_ptr<Storage> storage = make_memory_storage();
+  ManualExecutor executor;
+  ManualExecutor apply_executor;
+  ReplicaOptions options{.transfer_chunk_size = 2000};
+  ProtocolThread thread{.post_event = [this](Task task) { executor.post(std::move(task)); }};
+  GroupMember group{{.node = id},
+                    {},
+                    {.promised_epoch = {1}},
+                    LogIndex({}, {{{1}, {1}}}, {{1}, {20}}, {View{}}, {}),
+                    {},
+                    {}};
+  MessageSender sender{network, {}};
+  BatchCache cache{0};
+  LagMeter lag_meter{{}, options.max_lag};
+  ReplicaCounters counters;
+};
+
+class SnapshotTransferTest : public testing::Test {
+ protected:
+  SnapshotTransferTest() {
+    std::string mutations;
+    append_mutation(mutations, {MutationKind::put, "key", std::string(200'000, 'v')});
+    EXPECT_EQ(donor_node.storage->apply({{{checkpoint_position.sequence_number, mutations}}},
+                                        {.position = checkpoint_position}),
+              absl::OkStatus());
+    restart_receiver();
+  }
+
+  void restart_receiver() {
+    receiver = std::make_shared<SnapshotReceiver>(
+        SnapshotReceiver::Dependencies{joiner_node.options, joiner_node.thread, joiner_node.group,
+                                       joiner_node.sender, *joiner_node.storage,
+                                       joiner_node.executor},
+        applier, progress, donor_node.id);
+  }
+  // Each round is one exchange of messages, and takes 100 ms.
+  void run_rounds(std::int64_t round_count) {
+    for (; round_count > 0; --round_count) {
+      joiner_node.thread.current_time = donor_node.thread.current_time += round_duration;
+      receiver->send_due_requests();
+      for (const PeerMessage& message : std::exchange(joiner_node.network.messages, {})) {
+        if (const auto* request = std::get_if<ManifestRequest>(&message)) {
+          donor.handle_request(joiner_node.id, *request, checkpoint_position.sequence_number);
+        } else {
+          donor.handle_request(joiner_node.id, std::get<ChunkRequest>(message));
+        }
+      }
+      pinned_sequence_number = donor.update_pins();
+      donor_node.executor.run_tasks();
+      for (const PeerMessage& message : std::exchange(donor_node.network.messages, {})) {
+        if (const auto* reply = std::get_if<ManifestReply>(&message)) {
+          manifest = reply->manifest.value_or(CheckpointManifest{});
+          receiver->handle_reply(*reply);
+        } else {
+          receiver->handle_reply(std::get<ChunkReply>(message));
+        }
+      }
+      joiner_node.executor.run_tasks();
+    }
+  }
+  std::uint64_t get_missing_size() {
+    return manifest.get_total_size() - joiner_node.storage->begin_staging(manifest).value();
+  }
+  [[nodiscard]] absl::Status get_error() const {
+    return receiver->get_result().value_or(absl::OkStatus());
+  }
+
+  static constexpr Duration round_duration = std::chrono::milliseconds(100);
+
+  TestNode donor_node{"donor", "joiner"};
+  TestNode joiner_node{"joiner", "donor"};
+  Donor donor{{donor_node.options, donor_node.thread, donor_node.group, donor_node.sender,
+               donor_node.network, *donor_node.log, *donor_node.storage, donor_node.executor,
+               donor_node.cache, donor_node.counters}};
+  Origin origin{joiner_node.options, joiner_node.group, {}};
+  CommitTracer tracer{joiner_node.counters.stage_histograms};
+  Applier applier{{joiner_node.options, joiner_node.thread, joiner_node.group, *joiner_node.log,
+                   *joiner_node.storage, joiner_node.apply_executor, joiner_node.cache,
+                   joiner_node.lag_meter, joiner_node.counters},
+                  origin,
+                  tracer,
+                  nullptr};
+  TransferProgress progress{{joiner_node.options, joiner_node.thread, joiner_node.group}};
+  std::shared_ptr<SnapshotReceiver> receiver;
+  CheckpointManifest manifest;
+  std::optional<SequenceNumber> pinned_sequence_number;
+};
+
+TEST_F(SnapshotTransferTest, TheLogStaysPinnedDuringAnInstallationLongerThanThePinTimeout) {
+  run_rounds(3 * donor_node.options.pin_timeout / round_duration);
+  EXPECT_EQ(get_missing_size(), 0U);
+  EXPECT_EQ(pinned_sequence_number, checkpoint_position.sequence_number + 1);
+}
+
+TEST_F(SnapshotTransferTest, ChunksAreCompressedForAJoinerThatCanDecompressThem) {
+  run_rounds(8);
+  EXPECT_GT(std::exchange(donor_node.network.sent_byte_count, 0),
+            donor_node.counters.donated_byte_count);
+  const std::uint64_t missing_size = get_missing_size();
+  donor_node.network.peer_message_version = compressed_message_version;
+  run_rounds(30);
+  EXPECT_EQ(get_missing_size(), 0U);
+  EXPECT_LT(donor_node.network.sent_byte_count, missing_size / 10);
+}
+
+TEST_F(SnapshotTransferTest, ARestartedJoinerResumesAfterTheReleasedBytes) {
+  run_rounds(8);
+  const std::uint64_t missing_size = get_missing_size();
+  EXPECT_GT(missing_size, 0U);
+  const std::uint64_t donated_size = donor_node.counters.donated_byte_count;
+  restart_receiver();
+  run_rounds(30);
+  EXPECT_EQ(get_missing_size(), 0U);
+  EXPECT_EQ(donor_node.counters.donated_byte_count, donated_size + missing_size);
+}
+
+TEST_F(SnapshotTransferTest, AJoinerThatLostReleasedBytesGetsANewCheckpoint) {
+  run_rounds(8);
+  ASSERT_EQ(joiner_node.storage->begin_staging({}).value(), 0U);
+  restart_receiver();
+  run_rounds(2);
+  EXPECT_TRUE(absl::IsUnavailable(get_error()));
+  restart_receiver();
+  run_rounds(30);
+  EXPECT_EQ(get_missing_size(), 0U);
+}
+
+TEST_F(SnapshotTransferTest, TheDonorEndsTheTransferOnceTheLogAfterTheCheckpointIsEvicted) {
+  run_rounds(4);
+  donor_node.group.handle_log_eviction(checkpoint_position);
+  run_rounds(2);
+  EXPECT_EQ(get_error(), absl::OkStatus());
+  donor_node.group.handle_log_eviction({{1}, checkpoint_position.sequence_number + 1});
+  run_rounds(2);
+  EXPECT_TRUE(absl::IsUnavailable(get_error()));
+  EXPECT_EQ(pinned_sequence_number, std::nullopt);
+}
+
+}  // namespace
+}  // namespace quorate::simulation

@@ -1,0 +1,47 @@
+#include "storage/layer_stack.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/row_cache.h"
+#include "support/memory_storage.h"
+
+namespace quorate {
+namespace {
+
+TEST(LayerStackTest, CachedRowsOfADiscardedRangeAreAbsentBeforeAndAfterTheSweep) {
+  const auto database = make_memory_storage();
+  const auto cache = std::make_shared<RowCache>(std::size_t{1} << 20U);
+  WritePacer pacer;
+  const DiskStorageOptions options{.memory_budget = std::size_t{8} << 20U};
+  RetiredTables retired({}, MemoryPlan(options).recent_table_size, pacer);
+  LayerStack layers(options, retired, pacer);
+  StorageState state;
+  layers.reset(database->get_snapshot(), cache, state, std::make_shared<ExpiryHistory>());
+  const auto apply_and_flush = [&](const Mutation& mutation) {
+    std::string mutations;
+    append_mutation(mutations, mutation);
+    state.position.sequence_number = state.position.sequence_number + 1;
+    const CommittedMutations commit{state.position.sequence_number, mutations};
+    ASSERT_TRUE(layers.apply({&commit, 1}, state).ok() &&
+                database->apply({&commit, 1}, state).ok());
+    layers.request_flush();
+    layers.wait_for_sealed_table({});
+    layers.finish_flush(database->get_snapshot());
+  };
+  std::string value;
+  const auto is_visible = [&] { return layers.get_snapshot()->get("a1", &value)->is_present(); };
+  const auto is_cached = [&] { return cache->find("a1", KeyHash("a1"), {2}, &value).has_value(); };
+
+  apply_and_flush({MutationKind::put, "a1", "value"});
+  EXPECT_TRUE(is_visible());
+  apply_and_flush({MutationKind::discard_range, "a", "b"});
+  EXPECT_TRUE(is_cached());
+  EXPECT_FALSE(is_visible());
+  layers.sweep_cache();
+  apply_and_flush({MutationKind::put, "b", "value"});
+  EXPECT_FALSE(is_cached());
+  EXPECT_FALSE(is_visible());
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,174 @@
+// Counts the bytes written, the disk space and the reads of typical workloads.
+
+#include "store_fixture.h"
+
+namespace quorate::tables {
+namespace {
+
+class CostTest : public StoreFixture {
+ protected:
+  static constexpr std::size_t row_size = 108;
+
+  CostTest() { create_store(); }
+  static std::string make_key(std::uint64_t index, char table = 'a') {
+    return fmt::format("{}{:07}", table, index);
+  }
+  [[nodiscard]] ModelRow make_row(WallTime expiry = no_expiry) const {
+    return {std::string(100, 'v'), make_version(expiry)};
+  }
+  void write_rows(std::uint64_t begin, std::uint64_t end, const ModelRow& row, char table = 'a') {
+    Rows rows;
+    for (std::uint64_t index = begin; index < end; ++index) {
+      rows[make_key(index, table)] = row;
+    }
+    ASSERT_OK(flush_rows(rows));
+    merge_until_idle();
+  }
+  std::uint64_t count_reads(const auto& operation) {
+    const std::uint64_t initial_count = store->get_statistics().read_count;
+    operation();
+    return store->get_statistics().read_count - initial_count;
+  }
+};
+
+TEST_F(CostTest, RandomUpdatesBoundTheWrittenBytesTheSpaceAndTheRuns) {
+  constexpr std::uint64_t row_count = 100'000;
+  options.max_file_size = 256 << 10U;
+  ASSERT_OK(open_store());
+  write_rows(0, row_count, make_row());
+  ASSERT_OK(open_store());
+  for (int flush_count = 0; flush_count < 450; ++flush_count) {
+    Rows rows;
+    while (rows.size() < 400) {
+      rows[make_key(random.draw_below(row_count))] = make_row();
+    }
+    ASSERT_OK(flush_rows(rows));
+    // A merge proceeds by key range, so it needs no room for a second copy.
+    disk->set_capacity(row_count * row_size * 8 / 5);
+    merge_until_idle();
+    ASSERT_LT(disk->get_used_bytes(), row_count * row_size * 3 / 2);
+    ASSERT_LE(store->get_layout()->find_partition("a").runs.size(), 18U);
+  }
+  const TableStoreStatistics statistics = store->get_statistics();
+  EXPECT_LT(statistics.written_byte_count, 6 * statistics.flushed_byte_count);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, AscendingLoadIsWrittenOnce) {
+  for (std::uint64_t begin = 0; begin < 50'000; begin += 500) {
+    write_rows(begin, begin + 500, make_row());
+  }
+  EXPECT_EQ(store->get_statistics().written_byte_count, store->get_statistics().disk_byte_count);
+  EXPECT_LE(store->get_layout()->find_partition("a").runs.size(), 12U);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, BusySmallTableDoesNotRewriteALargeOne) {
+  write_rows(0, 10'000, make_row(), 'b');
+  const std::shared_ptr<const Layout> original = store->get_layout();
+  for (int count = 0; count < 200; ++count) {
+    write_rows(0, 100, make_row());
+  }
+  EXPECT_EQ(store->get_layout()->find_partition("b").runs.back().front().file,
+            original->find_partition("b").runs.back().front().file);
+}
+
+TEST_F(CostTest, DiscardFreesFilesWithoutWriting) {
+  write_rows(0, 10'000, make_row());
+  disk->set_capacity(disk->get_used_bytes());
+  ASSERT_OK(flush_rows({}, KeyRange{"a", "b"}));
+  EXPECT_EQ(store->get_statistics().disk_byte_count, 0U);
+}
+
+TEST_F(CostTest, RemovedRowsFreeTheirSpaceWithoutFurtherWrites) {
+  write_rows(0, 10'000, make_row());
+  write_rows(0, 9000, {});
+  EXPECT_LT(store->get_statistics().disk_byte_count, 1000 * row_size * 3 / 2);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, ExpiredRowsFreeTheirSpaceInEveryRun) {
+  write_rows(0, 1000, make_row(WallTime(Duration(4))));
+  write_rows(1000, 20'000, make_row());
+  write_rows(20'000, 22'000, make_row(WallTime(Duration(4))));
+  const std::uint64_t initial_size = store->get_statistics().disk_byte_count;
+  write_rows(0, 0, {});
+  EXPECT_LT(store->get_statistics().disk_byte_count, initial_size - 2900 * row_size);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, ScanOverRemovedRowsMakesTheNextOneCheap) {
+  write_rows(0, 50'000, make_row());
+  write_rows(0, 5000, {});
+  store->resize_caches(0);
+  const auto read_first_row = [&] {
+    EXPECT_EQ(scan_rows(*take_snapshot(), {"a", make_key(5001)})->size(), 1U);
+  };
+  EXPECT_GT(count_reads(read_first_row), 10U);
+  merge_until_idle();
+  read_first_row();
+  EXPECT_LE(count_reads(read_first_row), 5U);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, OpeningReadsOnlyTheManifests) {
+  write_rows(0, 20'000, make_row());
+  const std::uint64_t initial_size = disk->get_read_bytes();
+  ASSERT_OK(open_store());
+  EXPECT_EQ(disk->get_read_bytes() - initial_size, 2 * disk->copy_contents()["MANIFEST-a"].size());
+}
+
+TEST_F(CostTest, WideRowsWasteLittleSpace) {
+  write_rows(0, 1000, {std::string(2100, 'v'), make_version()});
+  EXPECT_LT(store->get_statistics().disk_byte_count, 1000 * 2100 * 11 / 10U);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, PrefixScanReadsOnlyTheRunsWithThatPrefix) {
+  for (const char* key : {"abb1", "acc1", "add1", "aee1"}) {
+    ASSERT_OK(flush_rows({{"aaa1", make_row()}, {key, make_row()}, {"azz1", make_row()}}));
+  }
+  EXPECT_EQ(
+      count_reads([&] { EXPECT_EQ(scan_rows(*take_snapshot(), {"acc", "acc9"})->size(), 1U); }),
+      1U);
+}
+
+TEST_F(CostTest, ScarceFilterMemoryGoesToTheTableWhoseReadsFindNothing) {
+  options.max_file_size = 4 << 20U;
+  cache_size = 100'000;  // Both filters would take 280,000 bytes.
+  ASSERT_OK(open_store());
+  write_rows(0, 100'000, {"", make_version()}, 'a');
+  write_rows(0, 100'000, {"", make_version()}, 'b');
+  const auto read_keys = [&](char table, std::string_view suffix) {
+    const auto snapshot = take_snapshot();
+    for (int count = 0; count < 5000; ++count) {
+      const std::string key = make_key(random.draw_below(100'000), table).append(suffix);
+      ASSERT_EQ(snapshot->get(key, nullptr)->is_present(), suffix.empty());
+    }
+  };
+  read_keys('a', "");
+  const std::uint64_t initial_count = count_reads([&] { read_keys('b', "absent"); });
+  store->run_maintenance();
+  EXPECT_LT(count_reads([&] { read_keys('b', "absent"); }), initial_count / 4);
+  EXPECT_LT(initial_count, 1500U);
+}
+
+TEST(RibbonFilterTest, EachPlaneHalvesTheFalsePositives) {
+  constexpr int key_count = 200'000;
+  std::vector<KeyHash> hashes;
+  std::vector<KeyHash> absent_hashes;
+  for (int index = 0; index < key_count; ++index) {
+    hashes.emplace_back(std::to_string(index));
+    absent_hashes.emplace_back(std::to_string(-index - 1));
+  }
+  RibbonFilter filter(hashes);
+  const auto may_contain = [&](KeyHash hash) { return filter.may_contain(hash); };
+  for (; filter.get_plane_count() > 0; filter.pop_plane()) {
+    EXPECT_TRUE(std::ranges::all_of(hashes, may_contain));
+    EXPECT_LT(std::ranges::count_if(absent_hashes, may_contain),
+              (key_count >> filter.get_plane_count()) * 11 / 10 + 100);
+  }
+}
+
+}  // namespace
+}  // namespace quorate::tables

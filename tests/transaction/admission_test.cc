@@ -1,0 +1,155 @@
+#include <thread>
+#include <vector>
+
+#include <gmock/gmock.h>
+
+#include "runtime/fiber.h"
+#include "support/local_database.h"
+#include "transaction/admission/admission_queue.h"
+#include "transaction/limits.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t mebibyte = std::size_t{1} << 20U;
+constexpr MonotonicTime start_time{1h};
+
+// The mebibytes that are admitted in ten seconds if every outcome arrives at once.
+int count_admissions(double pressure) {
+  BulkPacer pacer;
+  pacer.set_pressure(pressure, start_time);
+  int admission_count = 0;
+  for (MonotonicTime time = start_time; time < start_time + 10s; time += 100us) {
+    if (pacer.try_admit(mebibyte, time)) {
+      pacer.record_outcome(mebibyte, 1us, time);
+      ++admission_count;
+    }
+  }
+  return admission_count;
+}
+
+TEST(BulkPacerTest, TheRateFallsSmoothlyWithThePressure) {
+  EXPECT_EQ(count_admissions(0), count_admissions(0.25));
+  for (int percent = 30; percent < 90; percent += 5) {
+    const int higher_count = count_admissions(percent / 100.0);
+    const int lower_count = count_admissions((percent + 5) / 100.0);
+    EXPECT_LT(lower_count, higher_count);
+    EXPECT_GT(lower_count, higher_count / 2);
+  }
+  EXPECT_NEAR(count_admissions(0.9), 10, 1);
+  EXPECT_EQ(count_admissions(1), 0);
+}
+
+TEST(BulkPacerTest, UndecidedWriteSetsFillTheWindowForALimitedTime) {
+  BulkPacer pacer;
+  ASSERT_TRUE(pacer.try_admit(16 * mebibyte, start_time));
+  EXPECT_FALSE(pacer.try_admit(mebibyte, start_time + 100ms));
+  pacer.record_outcome(16 * mebibyte, 1ms, start_time + 100ms);
+  ASSERT_TRUE(pacer.try_admit(16 * mebibyte, start_time + 100ms));
+  EXPECT_FALSE(pacer.try_admit(mebibyte, start_time + 200ms));
+  EXPECT_TRUE(pacer.try_admit(mebibyte, start_time + 1s));
+}
+
+TEST(BulkWindowTest, FillsALinkAndKeepsItsQueueShort) {
+  constexpr Duration round_trip_time = 20ms;
+  constexpr std::size_t write_set_size = mebibyte / 4;
+  BulkWindow window;
+  for (const double bytes_per_second : {200e6, 50e6, 125e6}) {
+    Duration latency{0};
+    for (int index = 0; index < 1000; ++index) {
+      const std::chrono::duration<double> transmission_time(static_cast<double>(window.get_size()) /
+                                                            bytes_per_second);
+      latency = std::max(round_trip_time, std::chrono::ceil<Duration>(transmission_time));
+      window.record_outcome(write_set_size, window.get_size(), latency, start_time);
+    }
+    EXPECT_GT(latency, round_trip_time);
+    EXPECT_LE(latency, round_trip_time + BulkWindow::target_queue_delay + 1ms);
+  }
+}
+
+class AdmissionTest : public testing::Test {
+ protected:
+  struct CanceledError {};
+  struct CancelableClient final : TransactionClient {
+    [[nodiscard]] bool is_interrupted() const override { return is_canceled; }
+    [[noreturn]] void throw_interruption() override { throw CanceledError(); }
+
+    std::atomic<bool> is_canceled = false;
+  };
+
+  SequenceNumber commit_row(std::string_view key, std::size_t value_size) {
+    Transaction transaction = manager.begin({.client = &client});
+    transaction.put(key, std::string(value_size, 'v'));
+    return transaction.commit();
+  }
+  void wait_for_waiter_count(std::uint64_t expected_count) const {
+    while (admission.get_statistics().waiter_count != expected_count) {
+      sleep_for(1ms);
+    }
+  }
+
+  LocalDatabase database;
+  TransactionManager& manager = database.get_transaction_manager();
+  AdmissionQueue& admission = manager.get_admission_queue();
+  CancelableClient client;
+};
+
+TEST_F(AdmissionTest, SmallerCommitsPassLargerOnesThatWait) {
+  admission.set_cluster_load({.pressure = 1});
+  SequenceNumber large_number;
+  SequenceNumber medium_number;
+  {
+    const std::jthread large([&] { large_number = commit_row("large", staging_threshold - 100); });
+    wait_for_waiter_count(1);
+    const std::jthread medium([&] { medium_number = commit_row("medium", 100'000); });
+    wait_for_waiter_count(2);
+    commit_row("small", 1000);
+    EXPECT_EQ(admission.get_statistics().admitted_byte_count, 0U);
+    admission.set_cluster_load({});
+  }
+  EXPECT_LT(medium_number, large_number);
+}
+
+TEST_F(AdmissionTest, ACommitThatIsCanceledWhileItWaitsWritesNothing) {
+  admission.set_cluster_load({.pressure = 1});
+  for (const std::size_t value_size : {mebibyte, 2 * staging_threshold}) {
+    client.is_canceled = false;
+    const std::jthread canceler([&] {
+      wait_for_waiter_count(1);
+      client.is_canceled = true;
+    });
+    EXPECT_THROW(commit_row("key", value_size), CanceledError);
+  }
+  EXPECT_EQ(admission.get_statistics().waiter_count, 0U);
+  EXPECT_FALSE(manager.begin().contains("key"));
+}
+
+TEST_F(AdmissionTest, TheDiskReserveIsForRemovalsAndTheCatalog) {
+  commit_row("key", 1);
+  Transaction staged = manager.begin();
+  staged.put("large", std::string(2 * staging_threshold, 'v'));
+  admission.set_cluster_load(
+      {.new_data_capacity = 0, .log_capacity = 100 * mebibyte, .fullest_node = "east-1"});
+  EXPECT_THAT([&] { commit_row("key", 1); },
+              testing::ThrowsMessage<DiskFullError>(testing::HasSubstr("disk of node east-1")));
+  EXPECT_THROW(staged.commit(), DiskFullError);
+
+  commit_row(std::string(2, catalog_key_prefix), 100);
+  const auto remove_rows = [&] {
+    Transaction transaction = manager.begin();
+    transaction.remove("key");
+    for (int index = 0; index < 1000; ++index) {
+      transaction.remove(fmt::format("{:04000}", index));
+    }
+    transaction.commit();
+  };
+  remove_rows();
+  EXPECT_FALSE(manager.begin().contains("key"));
+  admission.set_cluster_load({.new_data_capacity = 0, .log_capacity = mebibyte});
+  EXPECT_THROW(remove_rows(), DiskFullError);
+}
+
+}  // namespace
+}  // namespace quorate
