@@ -10,8 +10,9 @@ namespace quorate {
 enum class ClusterVersion : std::uint32_t {
   v1 = 1,  // Release 0.1.
   v2 = 2,
+  v3 = 3,
 };
 
-inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v2;
+inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v3;
 
 }  // namespace quorate

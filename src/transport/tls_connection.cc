@@ -177,7 +177,7 @@ ClusterVersion TlsConnection::get_common_cluster_version() {
   const unsigned char* protocol = nullptr;
   unsigned byte_count = 0;
   SSL_get0_alpn_selected(stream_.native_handle(), &protocol, &byte_count);
-  return byte_count == 0 ? ClusterVersion::v1 : ClusterVersion::v2;
+  return byte_count == 0 ? ClusterVersion::v1 : ClusterVersion(protocol[byte_count - 1] - '0');
 }
 
 void TlsConnection::throw_if_failed(const boost::system::error_code& error) const {
