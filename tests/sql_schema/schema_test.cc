@@ -148,6 +148,52 @@ TEST_F(SchemaTest, SchemaChangeAbortsOnlyUsersOfItsTable) {
   EXPECT_THAT(check_indexes(), IsEmpty());
 }
 
+TEST_F(SchemaTest, RolledBackCatalogLeavesNoTraceInTheNext) {
+  run_sql(client, "CREATE TABLE a (v int); CREATE TABLE b (v int)");
+  // Each gives the OID of the later index, and some its name too, to another object.
+  for (const char* aborted_change :
+       {"CREATE TABLE public.c ()", "CREATE TABLE public.i ()", "CREATE INDEX i ON public.b (v)"}) {
+    SchemaService remote_service(node.database.get_transaction_manager());
+    ManualSession(remote_service).run_statement(aborted_change);
+    run_sql(client, "CREATE INDEX i ON a (v)");
+    for (int count = 0; count < 100; ++count) {
+      run_sql(client, "TRUNCATE a");
+    }
+    Transaction transaction = begin_transaction();
+    const auto catalog = remote_service.get_catalog(transaction);
+    const Relation* table =
+        catalog->find_table_of_index(catalog->find_class_oid({"public", "i"}, {}));
+    EXPECT_EQ(table != nullptr ? table->name : "", "a") << aborted_change;
+    run_sql(client, "DROP INDEX i");
+  }
+}
+
+TEST_F(SchemaTest, RolledBackSequenceHasNoCurrentValue) {
+  for (const std::string rollback : {"ROLLBACK; BEGIN", "ROLLBACK TO p"}) {
+    run_sql(client, "BEGIN; SAVEPOINT p; CREATE SEQUENCE s; SELECT nextval('s')");
+    run_sql(client, rollback + "; CREATE SEQUENCE t; COMMIT");
+    EXPECT_EQ(query_value("SELECT currval('t')"), "55000");
+    EXPECT_EQ(query_value("SELECT lastval()"), "55000");
+    run_sql(client, "DROP SEQUENCE t");
+  }
+  run_sql(client, "CREATE SEQUENCE s; SELECT nextval('s')");
+  run_sql(client, "BEGIN; CREATE SEQUENCE t; SELECT nextval('s'); ROLLBACK");
+  EXPECT_EQ(query_value("SELECT currval('s')"), "2");
+}
+
+TEST_F(SchemaTest, DeferredChecksFollowSavepointsAndSchemaChanges) {
+  run_sql(client,
+          "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int);"
+          "INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)");
+  const std::string add_key = "ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES p INITIALLY DEFERRED;";
+  run_sql(client, "BEGIN; SAVEPOINT s;" + add_key +
+                      "DELETE FROM p; ROLLBACK TO s; ALTER TABLE c ADD CHECK (id > 0); COMMIT");
+  run_sql(client, add_key);
+  const std::string empty_child = "BEGIN; DELETE FROM p; SAVEPOINT s; DELETE FROM c; TRUNCATE c;";
+  EXPECT_THAT(client.run_query(empty_child + "ROLLBACK TO s; COMMIT"), HasSubstr("E(23503)"));
+  run_sql(client, empty_child + "COMMIT");
+}
+
 TEST_F(SchemaTest, ConstraintsAreCertifiedUnderSnapshotIsolation) {
   run_sql(client,
           "CREATE TABLE p (id int PRIMARY KEY, code int UNIQUE, note text);"

@@ -33,7 +33,7 @@ bool reset_administrator_login(Transaction& transaction, std::string_view admin_
     return false;
   }
   Catalog catalog;
-  load_descriptors(transaction, catalog);
+  load_descriptors(transaction, catalog, list_differing_oids(transaction, catalog));
   Role role = *catalog.find_role(administrator_role_oid);
   role.can_login = true;
   role.scram_verifier = make_scram_verifier(admin_password);

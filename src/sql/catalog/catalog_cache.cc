@@ -82,9 +82,10 @@ std::shared_ptr<const Catalog> CatalogCache::load_catalog(Transaction& transacti
   std::unique_lock lock(mutex_);
   const auto cached = catalogs_;
   lock.unlock();
-  const auto derive_catalog = [&](const Catalog& base) {
+  const auto derive_catalog = [&](const Catalog& base, const std::set<Oid>& oids) {
     std::shared_ptr<Catalog> catalog = base.make_shared_copy();
     catalog->set_header(header);
+    load_descriptors(transaction, *catalog, oids);
     return catalog;
   };
   std::set<Oid> changed_oids;
@@ -92,17 +93,11 @@ std::shared_ptr<const Catalog> CatalogCache::load_catalog(Transaction& transacti
     changed_oids.insert(change.oids.begin(), change.oids.end());
     const auto base = std::ranges::find(cached, change.old_version, &Catalog::get_version);
     if (base != cached.end()) {
-      const std::shared_ptr<Catalog> catalog = derive_catalog(**base);
-      for (const Oid oid : changed_oids) {
-        load_descriptor(transaction, *catalog, oid);
-      }
-      return catalog;
+      return derive_catalog(**base, changed_oids);
     }
   }
-  const std::shared_ptr<Catalog> catalog =
-      derive_catalog(cached.empty() ? *system_catalog_ : *cached.front());
-  load_descriptors(transaction, *catalog);
-  return catalog;
+  const Catalog& base = cached.empty() ? *system_catalog_ : *cached.front();
+  return derive_catalog(base, list_differing_oids(transaction, base));
 }
 
 }  // namespace quorate::sql

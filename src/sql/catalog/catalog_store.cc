@@ -1,7 +1,5 @@
 #include "sql/catalog/catalog_store.h"
 
-#include <set>
-
 #include "common/codec.h"
 #include "runtime/fiber.h"
 #include "sql/table/sequences.h"
@@ -99,20 +97,26 @@ std::optional<std::string> encode_descriptor(const Catalog& catalog, Oid oid) {
   return value;
 }
 
-void load_descriptor(Transaction& transaction, Catalog& catalog, Oid oid) {
-  if (std::string value; transaction.get(make_descriptor_key(oid), value, catalog_read_mode)) {
-    add_descriptor(catalog, decode<StoredDescriptor>(value));
-  } else {
+void load_descriptors(Transaction& transaction, Catalog& catalog, const std::set<Oid>& oids) {
+  // While old and new descriptors coexist, two of them can have the same name or index OID.
+  for (const Oid oid : oids) {
     catalog.remove_descriptor(oid);
+    yield_if_time_slice_expired();
+  }
+  for (const Oid oid : oids) {
+    if (std::string value; transaction.get(make_descriptor_key(oid), value, catalog_read_mode)) {
+      add_descriptor(catalog, decode<StoredDescriptor>(value));
+    }
+    yield_if_time_slice_expired();
   }
 }
 
-void load_descriptors(Transaction& transaction, Catalog& catalog) {
-  std::set<Oid> removed_oids;
+std::set<Oid> list_differing_oids(Transaction& transaction, const Catalog& catalog) {
+  std::set<Oid> oids;
   const auto add_stored_oids = [&](const auto& descriptors) {
     for (const auto& [oid, descriptor] : descriptors) {
       if (oid >= first_user_oid || oid == public_schema_oid || oid == administrator_role_oid) {
-        removed_oids.insert(oid);
+        oids.insert(oid);
       }
     }
   };
@@ -124,14 +128,13 @@ void load_descriptors(Transaction& transaction, Catalog& catalog) {
                                           ScanDirection::forward, catalog_read_mode);
   for (; cursor.next(); yield_if_time_slice_expired()) {
     const auto oid = static_cast<Oid>(Decoder(cursor.get_key().substr(1)).read_varint());
-    removed_oids.erase(oid);
-    if (oid != catalog_header_oid && encode_descriptor(catalog, oid) != cursor.get_value()) {
-      add_descriptor(catalog, decode<StoredDescriptor>(cursor.get_value()));
+    if (oid == catalog_header_oid || encode_descriptor(catalog, oid) == cursor.get_value()) {
+      oids.erase(oid);
+    } else {
+      oids.insert(oid);
     }
   }
-  for (const Oid oid : removed_oids) {
-    catalog.remove_descriptor(oid);
-  }
+  return oids;
 }
 
 }  // namespace quorate::sql

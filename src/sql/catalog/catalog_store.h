@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -42,10 +43,11 @@ struct CatalogChange {
 void write_catalog_change(Transaction& transaction, CatalogChange change);
 
 void add_descriptor(Catalog& catalog, StoredDescriptor descriptor);
-// Makes one descriptor of `catalog` equal to the stored one, without certifying the read.
-void load_descriptor(Transaction& transaction, Catalog& catalog, Oid oid);
-// The same for all descriptors. Those that are unchanged stay shared with other catalogs.
-void load_descriptors(Transaction& transaction, Catalog& catalog);
+// Makes these descriptors of `catalog` equal to the stored ones, without certifying the reads.
+// Precondition: all others are equal already.
+void load_descriptors(Transaction& transaction, Catalog& catalog, const std::set<Oid>& oids);
+// Compares every descriptor. `catalog` may be that of a transaction that was rolled back.
+[[nodiscard]] std::set<Oid> list_differing_oids(Transaction& transaction, const Catalog& catalog);
 // Nullopt if `catalog` has no such descriptor.
 [[nodiscard]] std::optional<std::string> encode_descriptor(const Catalog& catalog, Oid oid);
 

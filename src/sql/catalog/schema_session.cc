@@ -1,5 +1,6 @@
 #include "sql/catalog/schema_session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/privileges.h"
@@ -32,11 +33,13 @@ void SchemaSession::record_read(std::string_view key) {
 }
 
 void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog) {
+  first_uncommitted_oid_ = first_uncommitted_oid_.value_or(catalog->get_header().next_oid);
   replaced_catalogs_.push_back(std::exchange(catalog_, std::move(catalog)));
   context_.catalog = catalog_.get();
 }
 
 void SchemaSession::defer_check(DeferredCheck check) {
+  check.write_position = context_.transaction->create_savepoint();
   deferred_checks_.push_back(std::move(check));
 }
 
@@ -55,15 +58,19 @@ void SchemaSession::run_deferred_checks() {
 }
 
 void SchemaSession::run_deferred_checks(Oid table_oid) {
-  run_selected_checks([&](const DeferredCheck& check) {
-    return check.child_table_oid == table_oid || check.parent_table_oid == table_oid;
-  });
+  for (DeferredCheck& check : deferred_checks_) {
+    if (!check.completion_position &&
+        (check.child_table_oid == table_oid || check.parent_table_oid == table_oid)) {
+      check.run_check(context_);
+      check.completion_position = context_.transaction->create_savepoint();
+    }
+  }
 }
 
 // The checks are kept: a rollback to a savepoint can undo the writes that satisfied them.
 void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected) {
   for (const DeferredCheck& check : deferred_checks_) {
-    if (is_selected(check)) {
+    if (!check.completion_position && is_selected(check)) {
       check.run_check(context_);
     }
   }
@@ -71,7 +78,10 @@ void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredChe
 
 void SchemaSession::finish_commit() {
   const TaskList tasks = std::move(post_commit_tasks_);
+  first_uncommitted_oid_.reset();
   finish_rollback();
+  // The tasks change the catalog in transactions of their own.
+  const absl::Cleanup forget_task_changes = [&] { first_uncommitted_oid_.reset(); };
   for (const auto& task : tasks) {
     task(context_);
   }
@@ -93,6 +103,33 @@ void SchemaSession::finish_rollback() {
   post_commit_tasks_ = TaskList();
   sequence_reset_counts.clear();
   constraint_timing = {};
+  if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
+    forget_freed_oids(*first_oid);
+  }
+}
+
+void SchemaSession::finish_rollback_to(WritePosition savepoint) {
+  std::erase_if(deferred_checks_, [&](const DeferredCheck& check) {
+    return check.write_position.write_count > savepoint.write_count;
+  });
+  for (DeferredCheck& check : deferred_checks_) {
+    if (check.completion_position.value_or(savepoint).write_count > savepoint.write_count) {
+      check.completion_position.reset();
+    }
+  }
+  if (first_uncommitted_oid_) {
+    forget_freed_oids(catalog_->get_header().next_oid);
+  }
+}
+
+void SchemaSession::forget_freed_oids(Oid first_oid) {
+  SequenceValues& sequences = context_.evaluation->variables.sequences;
+  std::erase_if(sequences.entries, [&](const SequenceValues::Entry& entry) {
+    return entry.sequence_oid >= first_oid;
+  });
+  if (sequences.last_sequence_oid >= first_oid) {
+    sequences.last_sequence_oid = 0;
+  }
 }
 
 std::span<const EnumLabel> SchemaSession::get_enum_labels(Oid enum_oid) const {

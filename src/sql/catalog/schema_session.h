@@ -12,6 +12,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/schema_service.h"
 #include "sql/executor/statement_context.h"
+#include "transaction/options.h"
 
 namespace quorate::sql {
 
@@ -33,6 +34,10 @@ struct DeferredCheck {
   Oid child_table_oid = 0;
   Oid parent_table_oid = 0;
   std::function<void(StatementContext&)> run_check;
+  // After the write that needs the check.
+  WritePosition write_position;
+  // Where it passed before a schema change, after which its keys may no longer fit the table.
+  std::optional<WritePosition> completion_position;
 };
 
 // One connection's schema state. Not thread-safe. The session calls, per transaction:
@@ -59,13 +64,15 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   }
   // Checks deferred foreign keys, and the membership that SET ROLE needed. Throws SqlError.
   void run_deferred_checks();
-  // Checks the foreign keys that involve one table, before it is altered.
+  // Checks the foreign keys that involve one table for the last time, before it is altered.
   void run_deferred_checks(Oid table_oid);
   void run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected);
   // Completes online index builds and validations in transactions of their own. Waits. Throws
   // SqlError if one fails, after undoing the statement that started it.
   void finish_commit();
   void finish_rollback();
+  // Call after the transaction has returned to `savepoint`, and after refresh_catalog().
+  void finish_rollback_to(WritePosition savepoint);
 
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const override;
   [[nodiscard]] std::optional<std::string> find_object_name(Type reference_type,
@@ -99,6 +106,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   using TaskList = std::vector<std::function<void(StatementContext&)>>;
 
   void record_read(std::string_view key) override;
+  // Later objects reuse the OIDs from `first_oid` on, which a rollback has freed.
+  void forget_freed_oids(Oid first_oid);
 
   SchemaService& service_;
   StatementContext& context_;
@@ -106,6 +115,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // A copy of *catalog_ that this object observes, as of the last refresh_catalog().
   std::optional<Catalog> certified_catalog_;
   std::vector<std::shared_ptr<const Catalog>> replaced_catalogs_;
+  // The next OID before the transaction's first schema change.
+  std::optional<Oid> first_uncommitted_oid_;
   std::vector<DeferredCheck> deferred_checks_;
   TaskList post_commit_tasks_;
   std::vector<std::function<void()>> cleanup_tasks_;

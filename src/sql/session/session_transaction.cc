@@ -206,6 +206,7 @@ std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) 
     attempt_->roll_back_to(savepoint.write_position);
     attempt_->get_locks().release_locks_after(savepoint.lock_position);
     environment_.attach_transaction(*attempt_);
+    environment_.get_schema().finish_rollback_to(savepoint.write_position);
   }
   if (initial_settings_) {
     environment_.use_settings(savepoint.settings);

@@ -173,11 +173,6 @@ void defer_check(ForeignKeyEvent event, SchemaSession& session) {
     if (constraint == nullptr) {
       return;
     }
-    std::string_view row_key = event.child_row_key;
-    if (!row_key.empty() &&
-        read_storage_prefix(row_key) != child->get_clustered_index().storage_id) {
-      return;  // TRUNCATE and table rewrites run the deferred checks first.
-    }
     const ForeignKey foreign_key(*context.catalog, *child, *constraint);
     event.foreign_key = &foreign_key;
     if (const std::optional<Row> orphan = find_orphan(event, context)) {
