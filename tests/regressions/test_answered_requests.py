@@ -1,0 +1,181 @@
+"""Every request gets its result or an error, also without a quorum or a disk."""
+
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from dev_cluster import require_root
+from disk_damage import (
+    mount_freezable_disk,
+)
+from node_operations import (
+    get_data_directory,
+    restart_node,
+    stop_node,
+    wait_for_state,
+)
+from outcomes import (
+    poll_until,
+    try_execute,
+)
+
+
+def get_sequencer(cluster):
+    """Returns the index of the synced sequencer, or None."""
+    for node in range(len(cluster.nodes)):
+        status = cluster.get_status(node)
+        if status.get("is_sequencer") and status["state"] == "synced":
+            return node
+    return None
+
+
+@pytest.mark.known_bug("the request hangs", strict=False)
+@pytest.mark.parametrize("is_catching_up", [True, False], ids=["catching_up", "control"])
+def test_write_is_answered_while_disk_is_full_and_third_node_catches_up(
+    start_cluster, is_catching_up
+):
+    """A follower's disk fills. Node 2 is 60 MiB behind, or down. A write must end within 10 s."""
+    cluster = start_cluster(memory_budget_mib=256, transfer_rate_limit="1MiB")
+    cluster.limit_disk_size(512)
+    connection = cluster.execute_setup("CREATE TABLE bulk (body bytea)")
+    stop_node(cluster, 2)
+    for _ in range(60):
+        connection.execute("INSERT INTO bulk VALUES (%b)", [os.urandom(1 << 20)])
+    if is_catching_up:
+        restart_node(cluster, 2)
+        assert wait_for_state(cluster, 2, "catching_up")
+    follower = 1 - get_sequencer(cluster)
+    connections = [cluster.open_connection(node) for node in (0, 1)]
+    directory = cluster.directory / "data" / cluster.nodes[follower]["name"]
+    with (directory / "filler").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - (20 << 20))
+    assert poll_until(lambda: cluster.get_status(follower)["is_disk_stalled"], 10)
+    time.sleep(5)
+    for connection in connections:
+        outcome = try_execute(
+            connection, "SET statement_timeout = '15s'; INSERT INTO bulk VALUES ('')"
+        )
+        assert outcome.duration_s < 10, f"{outcome}, {cluster.get_states()=}"
+
+
+@pytest.mark.known_bug("the request hangs", strict=False)
+@pytest.mark.parametrize("is_node_down", [True, False], ids=["third_node_down", "control"])
+def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_down):
+    """The storage directory of one follower is on a full file system, so its applier stalls."""
+    require_root()
+    cluster = start_cluster(memory_budget_mib=256)
+    cluster.execute_setup("CREATE TABLE t (body text)")
+    roles = sorted(range(3), key=lambda node: cluster.get_status(node)["is_sequencer"])
+    stopped_node, full_node, sequencer = roles
+    stop_node(cluster, full_node)
+    path = get_data_directory(cluster, full_node) / "storage"
+    path.rename(cluster.directory / "storage")
+    path.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m,mode=700", "tmpfs", path], check=True)
+    cluster.cleanup_stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+    shutil.copytree(cluster.directory / "storage", path, dirs_exist_ok=True)
+    restart_node(cluster, full_node)
+    assert wait_for_state(cluster, full_node)
+    if is_node_down:
+        stop_node(cluster, stopped_node)
+
+    def insert_row(connection):
+        statement = "SET statement_timeout = '15s'; INSERT INTO t VALUES (repeat('x', 1700))"
+        return try_execute(connection, statement)
+
+    with cluster.run_loops(insert_row, [sequencer] * 16) as outcomes:
+        assert wait_for_state(cluster, full_node, "catching_up", timeout_s=90)
+    max_latency_s = max(outcome.duration_s for outcome in outcomes)
+    assert max_latency_s < 10, f"{max_latency_s=:.1f}, {cluster.get_states()=}"
+
+
+@pytest.mark.known_bug("the request hangs", strict=False)
+@pytest.mark.parametrize(
+    "row_count", [pytest.param(150, id="running"), pytest.param(10, id="control_committing")]
+)
+@pytest.mark.parametrize("statement_kind", ["copy", "insert"])
+def test_write_in_progress_is_refused_within_5_seconds(start_cluster, statement_kind, row_count):
+    """The statement writes row_count rows, one every 100 ms."""
+    cluster = start_cluster()
+    connection = cluster.execute_setup("CREATE TABLE scans (note text)")
+
+    def write_rows():
+        if statement_kind == "insert":
+            rows = f"SELECT pg_sleep(0.1)::text FROM generate_series(1, {row_count})"
+            connection.execute(f"INSERT INTO scans {rows}")
+            return
+        # The raw interface, because Copy.write() does not read an error before the end of the data.
+        connection.pgconn.exec_(b"COPY scans FROM STDIN")
+        for _ in range(row_count):
+            connection.pgconn.put_copy_data(b"x\n")
+            connection.pgconn.flush()
+            if select.select([connection.fileno()], [], [], 0.1)[0]:
+                break
+        connection.pgconn.put_copy_end()
+        connection.pgconn.get_result()
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(write_rows)
+        time.sleep(0.5)
+        for node in (1, 2):
+            cluster.send_signal(node, signal.SIGSTOP)
+        quorum_loss_time = time.monotonic()
+    refusal_delay_s = time.monotonic() - quorum_loss_time
+
+    assert 0.3 < refusal_delay_s < 5, f"{refusal_delay_s=:.1f}"
+
+
+@pytest.mark.known_bug("the request hangs", strict=False)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param("UPDATE parcels SET weight = 2 WHERE id = 1", id="commit_behind_lock"),
+        pytest.param("SELECT * FROM parcels WHERE id = 1 FOR UPDATE", id="for_update"),
+        pytest.param(
+            "UPDATE parcels SET weight = 2 WHERE id = 2; SELECT pg_sleep(1.5)", id="control_commit"
+        ),
+    ],
+)
+def test_lock_wait_ends_on_node_with_stalled_disk(start_cluster, statement):
+    cluster = start_cluster()
+    with ThreadPoolExecutor(1) as executor, mount_freezable_disk(cluster, 2) as freeze_disk:
+        holder = cluster.execute_setup(
+            "CREATE TABLE parcels (id int PRIMARY KEY, weight int)",
+            "INSERT INTO parcels VALUES (1, 1), (2, 1)",
+        )
+        holder.execute("BEGIN; SELECT * FROM parcels WHERE id = 1 FOR UPDATE NOWAIT")
+        time.sleep(0.2)
+        outcome = executor.submit(try_execute, cluster.open_connection(2), statement)
+        time.sleep(1)
+        assert not outcome.done()
+
+        freeze_disk()
+        holder.execute("COMMIT")
+
+        is_answered = poll_until(outcome.done, 20)
+        assert is_answered, f"no answer 20 s after the lock ended: {cluster.get_states()=}"
+
+
+@pytest.mark.known_bug("the request hangs", strict=False)
+@pytest.mark.parametrize(
+    "row_count", [pytest.param(500_000, id="spill"), pytest.param(100, id="control_in_memory")]
+)
+def test_sort_on_stalled_disk_does_not_block_other_connections(start_cluster, row_count):
+    cluster = start_cluster(sql_thread_count=1)
+    with ThreadPoolExecutor(2) as executor, mount_freezable_disk(cluster, 2) as freeze_disk:
+        cluster.execute_setup("CREATE TABLE scans (id int)")
+        writer, reader = cluster.open_connection(2), cluster.open_connection(2)
+        reader.execute("SET quorate.statement_memory_limit = '8MB'")
+        sort = f"SELECT id FROM generate_series(1, {row_count}) id ORDER BY md5(id::text)"
+
+        freeze_disk()
+        outcome = executor.submit(try_execute, writer, "INSERT INTO scans VALUES (1)")
+        executor.submit(try_execute, reader, sort)
+
+        is_answered = poll_until(outcome.done, 20)
+        assert is_answered, f"INSERT has no answer after 20 s: {cluster.get_states()=}"

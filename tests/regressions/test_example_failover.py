@@ -1,0 +1,95 @@
+"""The example scanner and proxy do what the manual says."""
+
+import re
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import psycopg
+import pytest
+from cluster import REPOSITORY_DIRECTORY
+from dev_cluster import BASE_PORT
+from outcomes import try_execute
+from sql_workloads import format_connection_string
+
+EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
+
+
+def start_scanner(cluster, *nodes):
+    command = [sys.executable, EXAMPLE_DIRECTORY / "scanner.py"]
+    process = subprocess.Popen(
+        [*command, format_connection_string(cluster, *nodes), "1", "1"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    cluster.cleanup_stack.callback(process.kill)
+    return process
+
+
+def format_scans(scan_count):
+    return "".join(f"{sequence} {sequence}\n" for sequence in range(1, scan_count + 1))
+
+
+@pytest.mark.known_bug("the example misbehaves", strict=False)
+@pytest.mark.parametrize("resend_count", [6, 5], ids=["six_resends", "control_five_resends"])
+def test_scanner_accepts_resent_scans(start_cluster, resend_count):
+    cluster = start_cluster(node_count=1)
+    cluster.execute_setup((EXAMPLE_DIRECTORY / "scanner_schema.sql").read_text())
+    start_scanner(cluster, 0).communicate(format_scans(resend_count), timeout=30)
+    scanner = start_scanner(cluster, 0)
+    output, errors = scanner.communicate(format_scans(10), timeout=30)
+    assert (scanner.returncode, output.count("recorded")) == (0, 10), errors[-200:]
+
+
+@pytest.mark.known_bug("the example misbehaves", strict=False)
+@pytest.mark.parametrize("is_connected", [False, True], ids=["before_connect", "while_connected"])
+@pytest.mark.parametrize(
+    "signal_number", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "control_killed"]
+)
+def test_scanner_fails_over_from_first_host(start_cluster, signal_number, is_connected):
+    cluster = start_cluster()
+    cluster.execute_setup((EXAMPLE_DIRECTORY / "scanner_schema.sql").read_text())
+    scanner = start_scanner(cluster, 2, 1, 0)
+    if is_connected:
+        print("1 1", file=scanner.stdin, flush=True)
+        assert scanner.stdout.readline() == "recorded 1\n"
+    cluster.send_signal(2, signal_number)
+    # The scanner's own timeout is 120 s.
+    output, errors = scanner.communicate("2 2\n", timeout=130)
+    assert output == "recorded 2\n", errors[-200:]
+
+
+@pytest.mark.known_bug("the example misbehaves", strict=False)
+@pytest.mark.parametrize("connection_count", [20, 10], ids=["full", "control_not_full"])
+def test_scanner_fails_over_from_full_node(start_cluster, connection_count):
+    cluster = start_cluster(max_connections=20)
+    cluster.execute_setup((EXAMPLE_DIRECTORY / "scanner_schema.sql").read_text())
+    for _ in range(connection_count):
+        cluster.open_connection(2)
+    output, errors = start_scanner(cluster, 2, 1, 0).communicate("1 1\n", timeout=15)
+    assert output == "recorded 1\n", errors[-200:]
+
+
+@pytest.mark.known_bug("the example misbehaves", strict=False)
+@pytest.mark.parametrize("local_node_count", [2, 1], ids=["two_nodes", "control_one_node"])
+def test_cancel_request_passes_example_proxy(start_cluster, tmp_path, local_node_count):
+    cluster = start_cluster()
+    proxy_port = BASE_PORT + 29
+    configuration = (EXAMPLE_DIRECTORY / "haproxy.cfg").read_text()
+    configuration = re.sub(r"(?m)^ +server .*\n", "", configuration).replace("9000", "100")
+    configuration = configuration.replace("bind :5432", f"bind {cluster.host}:{proxy_port}")
+    for node in cluster.nodes[:local_node_count]:
+        configuration += "    server {name} {host}:{port} port {http_port}\n".format(**node)
+    (tmp_path / "haproxy.cfg").write_text(configuration)
+    proxy = subprocess.Popen(["haproxy", "-db", "-f", tmp_path / "haproxy.cfg"])
+    cluster.cleanup_stack.callback(proxy.kill)
+    time.sleep(1)
+    with psycopg.connect(
+        format_connection_string(cluster, 0), port=proxy_port, autocommit=True
+    ) as connection:
+        threading.Timer(0.5, connection.cancel).start()
+        assert try_execute(connection, "SELECT pg_sleep(5)").sqlstate == "57014"

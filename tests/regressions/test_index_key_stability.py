@@ -1,0 +1,50 @@
+"""Index keys are equal on all nodes and in all releases."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from node_operations import signal_until_exit, start_node, wait_until_synced
+from outcomes import SUCCESS, try_execute
+from release_upgrades import start_old_cluster, upgrade_nodes
+from sql_workloads import read_linearizable
+
+
+@pytest.mark.known_bug("index keys depend on tzdata or on the release", strict=False)
+@pytest.mark.parametrize("digit_count", [0, 1], ids=["other_setting", "control"])
+def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, digit_count):
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
+        "CREATE UNIQUE INDEX ON parcels ((weight::text))",
+        f"SET extra_float_digits = {digit_count}",
+        "INSERT INTO parcels VALUES (1, 0.30000000000000004)",
+    )
+    upgrade_nodes(cluster, [0])
+    connection = cluster.execute_setup("DELETE FROM parcels")
+    outcome = try_execute(connection, "INSERT INTO parcels VALUES (2, 0.3)")
+    assert outcome.sqlstate == SUCCESS, outcome
+
+
+@pytest.mark.known_bug("index keys depend on tzdata or on the release", strict=False)
+@pytest.mark.parametrize(
+    "zone_name", ["America/Regina", "America/Edmonton"], ids=["different_tzdata", "control"]
+)
+def test_unique_index_holds_with_different_tzdata(start_cluster, tmp_path, zone_name):
+    """Node 2 has a tzdata version in which America/Edmonton has the transitions of zone_name."""
+    cluster = start_cluster()
+    zone_directory = tmp_path / "zoneinfo"
+    (zone_directory / "America").mkdir(parents=True)
+    shutil.copy(Path("/usr/share/zoneinfo") / zone_name, zone_directory / "America/Edmonton")
+    key = "(scanned_at AT TIME ZONE 'America/Edmonton')"
+    cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz)",
+        f"CREATE UNIQUE INDEX ON scans ({key})",
+        "INSERT INTO scans VALUES (1, '2027-01-04 12:00Z')",
+    )
+    signal_until_exit(cluster, 2)
+    start_node(cluster, 2, environment={"TZDIR": str(zone_directory)})
+    wait_until_synced(cluster, [2], timeout_s=15)  # A refusal to join is correct too.
+    insert = cluster.try_execute(2, "INSERT INTO scans VALUES (2, '2027-01-04 12:00Z')")
+    rows = read_linearizable(cluster, 0, f"SELECT id, {key}::text FROM scans")
+    assert len(rows) == 1, f"{insert=}, {rows=}"

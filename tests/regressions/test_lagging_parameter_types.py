@@ -1,0 +1,104 @@
+"""A lagging node types parameters from the current schema."""
+
+import asyncio
+import contextlib
+import datetime
+import time
+
+import psycopg
+import pytest
+from node_operations import delay_lagging_node, get_sequencer_and_followers
+from outcomes import SUCCESS, fetch_value, try_execute
+from psycopg import pq
+from sql_workloads import JOBS_SCHEMA, LAGGING_NODE
+
+LINEARIZABLE = {"quorate.read_consistency": "linearizable"}
+
+
+@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
+@pytest.mark.parametrize(
+    ("settings", "statement_cache_size", "delay_s"),
+    [
+        pytest.param({}, 100, 0, id="default"),
+        pytest.param(LINEARIZABLE, 0, 0, id="linearizable_unnamed_statement"),
+        pytest.param(LINEARIZABLE, 100, 0, id="control_linearizable_named_statement"),
+        pytest.param({}, 100, 1, id="control_change_applied"),
+    ],
+)
+def test_insert_on_lagging_node_uses_new_column_types(
+    start_cluster, settings, statement_cache_size, delay_s
+):
+    asyncpg = pytest.importorskip("asyncpg")
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE TABLE scans (id int PRIMARY KEY, at date, weight real)")
+    delay_lagging_node(cluster)
+    row = (1, datetime.datetime(2026, 1, 2, 18, 30), 1234.56789)
+
+    async def insert_after_type_change():
+        node = cluster.nodes[LAGGING_NODE]
+        client = await asyncpg.connect(
+            f"postgresql://admin:{cluster.password}@{node['host']}:{node['port']}/quorate",
+            statement_cache_size=statement_cache_size,
+            server_settings=settings,
+        )
+        admin.execute("ALTER TABLE scans ALTER at TYPE timestamp, ALTER weight TYPE float8")
+        time.sleep(delay_s)
+        with contextlib.suppress(asyncpg.FeatureNotSupportedError):
+            await client.execute("INSERT INTO scans VALUES ($1, $2, $3)", *row)
+        await client.close()
+
+    asyncio.run(insert_after_type_change())
+    admin.execute("SET quorate.read_consistency = 'linearizable'")
+    assert admin.execute("SELECT * FROM scans").fetchall() in ([row], [])
+
+
+@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
+@pytest.mark.parametrize("prepare", [True, pytest.param(False, id="control_unnamed_statement")])
+def test_retried_block_on_lagging_node_uses_new_column_type(start_cluster, prepare):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE TABLE scans (at date)")
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE)
+    client.prepare_threshold = 5
+    admin.execute("ALTER TABLE scans ALTER at TYPE timestamp")
+    for _ in range(5):
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            with client.transaction():
+                client.execute(
+                    "INSERT INTO scans VALUES (%s)", ["2026-01-02 18:30"], prepare=prepare
+                )
+            break
+    assert fetch_value(client, "SELECT at::text FROM scans") == "2026-01-02 18:30:00"
+
+
+@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
+@pytest.mark.parametrize(
+    ("statement", "parameters"),
+    [
+        pytest.param("INSERT INTO scans VALUES (%s)", ["3000000000"], id="parameter"),
+        pytest.param("INSERT INTO scans VALUES ('3000000000')", None, id="control_literal"),
+    ],
+)
+def test_bind_on_lagging_node_accepts_value_of_widened_column(start_cluster, statement, parameters):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE TABLE scans (id int)")
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE)
+    admin.execute("ALTER TABLE scans ALTER id TYPE bigint")
+    assert try_execute(client, statement, parameters).sqlstate in (SUCCESS, "40001")
+
+
+@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
+@pytest.mark.parametrize("delay_s", [0, 1], ids=["lagging_node", "control"])
+def test_statement_prepared_after_schema_change_executes(start_cluster, delay_s):
+    cluster = start_cluster(emulate_network=True)
+    cluster.execute_setup(*JOBS_SCHEMA)
+    sequencer, _, lagging_node = get_sequencer_and_followers(cluster)
+    cluster.set_network("--site", cluster.nodes[lagging_node]["site"], "--round-trip-ms", "300")
+    client = cluster.open_connection(lagging_node).pgconn
+    cluster.open_connection(sequencer).execute("ALTER TABLE jobs ADD COLUMN note text")
+    time.sleep(delay_s)
+    client.prepare(b"insert_job", b"INSERT INTO jobs VALUES (2) RETURNING *")
+    column_count = client.describe_prepared(b"insert_job").nfields
+    result = client.exec_prepared(b"insert_job", [])
+    assert result.status == pq.ExecStatus.TUPLES_OK, f"{column_count=}, {result.error_message}"

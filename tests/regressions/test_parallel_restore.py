@@ -1,0 +1,19 @@
+"""pg_restore --jobs loads every table."""
+
+import pytest
+from outcomes import fetch_value
+from sql_workloads import dump_and_restore
+
+
+@pytest.mark.known_bug("concurrent schema changes abort each other", strict=False)
+@pytest.mark.parametrize("job_count", [4, 1], ids=["four_jobs", "control_one_job"])
+def test_parallel_restore_loads_every_table(start_cluster, tmp_path, job_count):
+    cluster = start_cluster(node_count=1)
+    tables = [f"depot.scans_{index}" for index in range(6)]
+    connection = cluster.execute_setup(
+        "CREATE SCHEMA depot",
+        *[f"CREATE TABLE {table} AS SELECT generate_series(1, 20000) AS id" for table in tables],
+    )
+    restore = dump_and_restore(cluster, tmp_path / "dump", f"--jobs={job_count}")
+    row_counts = [fetch_value(connection, f"SELECT count(*) FROM {table}") for table in tables]
+    assert row_counts == [20000] * 6, restore.stderr

@@ -1,0 +1,150 @@
+"""Short scripts give the result of PostgreSQL 15."""
+
+import pytest
+from outcomes import SUCCESS, try_execute
+from sql_workloads import fetch_rows
+
+PARENT_AND_CHILD = """
+    CREATE TABLE parents (id numeric PRIMARY KEY); INSERT INTO parents VALUES (1.0);
+    CREATE TABLE children (id numeric REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE);"""
+GENERATED_TABLE = (
+    "CREATE TABLE t (a int, b int GENERATED ALWAYS AS (a * 2) STORED); INSERT INTO t VALUES (2);"
+)
+JOB_CURSOR = """
+    CREATE TABLE jobs AS SELECT 1 AS id;
+    BEGIN; DECLARE c CURSOR FOR SELECT * FROM jobs FOR UPDATE;"""
+ENUM_TYPE = "CREATE TYPE state AS ENUM ('new');"
+DEFAULT_TEXT = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 't'::regclass"
+EXCEPT_QUERY = "SELECT count(*) FROM (SELECT x FROM a EXCEPT SELECT x FROM b) s WHERE {}"
+EXCEPT_TABLES = "CREATE TABLE a AS SELECT 1.0 AS x; CREATE TABLE b AS SELECT 1.00 AS x;"
+
+
+# Maps a test ID to a script and PostgreSQL 15's answer: its last rows, or its SQLSTATE.
+POSTGRESQL_RESULTS = {
+    # ActiveRecord sends this for `validates :name, uniqueness: {case_sensitive: false}`.
+    "activerecord_case_insensitive_lookup": (
+        "SELECT exists(SELECT * FROM pg_proc WHERE proname = 'lower'"
+        " AND proargtypes = ARRAY['text'::regtype]::oidvector)",
+        [(True,)],
+    ),
+    "control_oidvector_literal": ("SELECT '25'::oidvector::text", [("25",)]),
+    # ActiveRecord parses these texts to find the defaults of a new record.
+    "activerecord_backslash_default": (
+        rf"CREATE TABLE t (path text DEFAULT 'a\b'); {DEFAULT_TEXT}",
+        [(r"'a\b'::text",)],
+    ),
+    "activerecord_bytea_default": (
+        rf"CREATE TABLE t (data bytea DEFAULT '\x61'); {DEFAULT_TEXT}",
+        [(r"'\x61'::bytea",)],
+    ),
+    "activerecord_interval_default": (
+        "SET intervalstyle = iso_8601; CREATE TABLE t (ttl interval DEFAULT 'P1D');" + DEFAULT_TEXT,
+        [("'P1D'::interval",)],
+    ),
+    "control_plain_default": (
+        f"CREATE TABLE t (path text DEFAULT 'ab'); {DEFAULT_TEXT}",
+        [("'ab'::text",)],
+    ),
+    # TypeORM casts udt_schema and udt_name of every column to regtype.
+    "typeorm_enum_array_type": (
+        ENUM_TYPE + """SELECT '"public"."_state"'::regtype::text""",
+        [("state[]",)],
+    ),
+    "control_enum_type": (ENUM_TYPE + """SELECT '"public"."state"'::regtype::text""", [("state",)]),
+    "insert_beside_deleted_parent": (
+        PARENT_AND_CHILD + "WITH d AS (DELETE FROM parents) INSERT INTO children VALUES (1)",
+        "23503",
+    ),
+    "control_insert_after_deleted_parent": (
+        PARENT_AND_CHILD + "DELETE FROM parents; INSERT INTO children VALUES (1)",
+        "23503",
+    ),
+    "cascade_of_equal_key": (
+        PARENT_AND_CHILD + "INSERT INTO children VALUES (1.0); UPDATE parents SET id = 1.00;"
+        "SELECT id::text FROM children",
+        [("1.00",)],
+    ),
+    "control_cascade_of_different_key": (
+        PARENT_AND_CHILD + "INSERT INTO children VALUES (1.0); UPDATE parents SET id = 2.00;"
+        "SELECT id::text FROM children",
+        [("2.00",)],
+    ),
+    "generated_column_using": (
+        GENERATED_TABLE + "ALTER TABLE t ALTER b TYPE bigint USING 99",
+        "42611",
+    ),
+    "control_generated_column_type": (
+        GENERATED_TABLE + "ALTER TABLE t ALTER b TYPE bigint; SELECT b FROM t",
+        [(4,)],
+    ),
+    "check_after_type_change": (
+        "CREATE TABLE t (s text CHECK (s > '10')); ALTER TABLE t ALTER s TYPE int USING s::int",
+        "42883",
+    ),
+    "for_update_cursor_after_own_delete": (JOB_CURSOR + "DELETE FROM jobs; FETCH ALL c", []),
+    "control_for_update_cursor": (JOB_CURSOR + "FETCH ALL c", [(1,)]),
+    "cursor_with_unfetched_insert": (
+        "CREATE TABLE t (id int); BEGIN;"
+        "DECLARE c CURSOR FOR WITH i AS (INSERT INTO t VALUES (1)) SELECT 1;"
+        "COMMIT; SELECT * FROM t",
+        "0A000",
+    ),
+    "current_setting_after_set_config": (
+        "SELECT set_config('a.b', g::text, true), current_setting('a.b')"
+        " FROM generate_series(1, 2) g",
+        [("1", "1"), ("2", "2")],
+    ),
+    "record_field_names": (
+        "CREATE TABLE t AS SELECT 1 AS id; SELECT json_agg(t), json_agg(ROW(t.id)) FROM t",
+        [([{"id": 1}], [{"f1": 1}])],
+    ),
+    "control_record_field_names": (
+        "CREATE TABLE t AS SELECT 1 AS id; SELECT json_agg(ROW(t.id)) FROM t",
+        [([{"f1": 1}],)],
+    ),
+    "condition_over_except": (EXCEPT_TABLES + EXCEPT_QUERY.format("scale(x) = 1"), [(0,)]),
+    "control_condition_over_except": (EXCEPT_TABLES + EXCEPT_QUERY.format("x = 1"), [(0,)]),
+    "nullif_result_type": (
+        "SELECT nullif(date '2020-01-01', timestamp '2020-01-02')::text",
+        [("2020-01-01",)],
+    ),
+    "json_interval_field": (
+        """SELECT a::text FROM jsonb_to_record('{"a": "5"}') r(a interval minute)""",
+        [("00:05:00",)],
+    ),
+    "control_interval_literal": ("SELECT interval '5' minute::text", [("00:05:00",)]),
+    "ntile_after_null": (
+        "SELECT ntile(n) OVER (ORDER BY id) FROM (VALUES (1, NULL), (2, 2)) v(id, n)",
+        [(None,), (1,)],
+    ),
+    "read_only_after_release": (
+        "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; SHOW transaction_read_only",
+        [("off",)],
+    ),
+    "isolation_level_after_lock_table": (
+        "CREATE TABLE t (id int); COMMIT; BEGIN; LOCK TABLE t;"
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1",
+        [(1,)],
+    ),
+}
+
+
+@pytest.mark.known_bug("the result differs from PostgreSQL's")
+@pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
+def test_script_matches_postgresql(start_cluster, name):
+    script, expected = POSTGRESQL_RESULTS[name]
+    outcome = try_execute(start_cluster(node_count=1).open_connection(), script)
+    actual = outcome.rows if outcome.sqlstate == SUCCESS else outcome.sqlstate
+    assert actual in (expected, "0A000"), outcome.message
+
+
+@pytest.mark.known_bug("the result differs from PostgreSQL's")
+@pytest.mark.parametrize("label", [pytest.param("", id="empty"), pytest.param("x", id="control")])
+def test_rename_value_renames_label(start_cluster, label):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        f"CREATE TYPE status AS ENUM ('{label}', 'sent')",
+        f"CREATE TABLE parcels AS SELECT '{label}'::status AS status",
+        f"ALTER TYPE status RENAME VALUE '{label}' TO 'unknown'",
+    )
+    assert fetch_rows(connection, "SELECT status::text FROM parcels") == [("unknown",)]

@@ -1,0 +1,33 @@
+"""Large queries spill to temporary files."""
+
+import pytest
+from sql_workloads import fetch_rows
+
+
+@pytest.mark.known_bug("the query gets 53200")
+@pytest.mark.parametrize(
+    ("query", "row_count", "expected_value"),
+    [
+        ("SELECT count(DISTINCT g) FROM {} GROUP BY g % 3000", 3_000_000, 1000),
+        ("SELECT length(string_agg(md5(g::text), '')) FROM {} GROUP BY g % 3000", 3_000_000, 32000),
+        ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY g) FROM {}", 3_000_000, 1_500_000),
+        ("SELECT row_number() OVER (ORDER BY g) FROM {}", 9_000_000, 9_000_000),
+        ("SELECT count(*) FROM {} GROUP BY md5(g::text)", 7_000_000, 1),
+        ("SELECT count(DISTINCT g) FROM {} GROUP BY g % 3", 3_000_000, 1_000_000),
+        ("SELECT g FROM {} ORDER BY g DESC", 9_000_000, 9_000_000),
+    ],
+    ids=[
+        "count_distinct",
+        "string_agg",
+        "median",
+        "row_number",
+        "many_groups",
+        "control_few_groups",
+        "control_sort",
+    ],
+)
+def test_large_query_spills_to_temporary_files(start_cluster, query, row_count, expected_value):
+    """No single value exceeds 32 KiB, so memory_budget = 512 MiB must not cause 53200."""
+    connection = start_cluster(node_count=1, memory_budget_mib=512).open_connection()
+    source = query.format(f"generate_series(1, {row_count}) g")
+    assert fetch_rows(connection, f"SELECT max(n) FROM ({source}) s (n)") == [(expected_value,)]

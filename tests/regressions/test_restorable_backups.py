@@ -1,0 +1,139 @@
+"""A backup or archive that succeeds can be restored."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from disk_damage import flip_bit, invert_table_file_byte
+from node_operations import (
+    evict_closed_segments,
+    get_data_directory,
+    read_log_tail,
+    restart_node,
+    restart_until_synced,
+    restore_backup,
+    run_archiver,
+    run_command,
+    signal_until_exit,
+    wait_for_state,
+)
+from outcomes import SUCCESS, fetch_value, poll_until
+from sql_workloads import create_wide_table, insert_wide_rows, load_keyed_rows
+
+
+def replace_authority(cluster, administrator_directory):
+    """Performs steps 1 to 4 of "Renew certificates", without the restarts of step 4."""
+    administrator_directory.mkdir()
+    config_path = shutil.copy(cluster.config_path, administrator_directory)
+    cluster.run_quorate("certs", "create", "--config", config_path)
+    new_directory = administrator_directory / "credentials"
+    directory = cluster.directory / "credentials"
+    new_authority = (new_directory / "ca.crt").read_text()
+
+    def reload_nodes():
+        for node in range(len(cluster.nodes)):
+            cluster.send_signal(node, signal.SIGHUP)
+        time.sleep(1)
+
+    (directory / "ca.crt").write_text(new_authority + (directory / "ca.crt").read_text())
+    reload_nodes()
+    shutil.copytree(
+        new_directory, directory, ignore=shutil.ignore_patterns("ca.crt"), dirs_exist_ok=True
+    )
+    reload_nodes()
+    (directory / "ca.crt").write_text(new_authority)
+
+
+@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
+@pytest.mark.parametrize("is_corrupted", [True, False], ids=["corrupted_block", "control"])
+def test_successful_backup_can_be_restored(start_cluster, tmp_path, is_corrupted):
+    cluster = start_cluster()
+    cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
+        "INSERT INTO parcels SELECT id, md5(id::text) FROM generate_series(1, 20000) id",
+    )
+    restart_until_synced(cluster, 2)  # The shutdown flushes the rows to a table file.
+    table_paths = get_data_directory(cluster, 2).rglob("*.table")
+    table_path = max(table_paths, key=lambda path: path.stat().st_size)
+    if is_corrupted:
+        flip_bit(table_path, table_path.stat().st_size // 2)
+    arguments = ["--config", cluster.config_path, "--directory", tmp_path / "backup"]
+    arguments += ["--node", cluster.nodes[2]["name"]]
+    backup = cluster.run_quorate("backup", *arguments, check=not is_corrupted)
+    if backup.returncode != 0:
+        return
+    for node in range(3):
+        signal_until_exit(cluster, node)
+    shutil.rmtree(cluster.directory / "data")
+    restore = cluster.run_quorate("restore", *arguments, check=False)
+    assert restore.returncode == 0, f"{backup.stdout=}, {restore.stderr=}"
+
+
+@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_footer", "control"])
+def test_recover_forms_cluster_from_survivor_that_passes_verify(start_cluster, is_damaged):
+    """The last byte of one table file of the survivor is inverted. No query reads that byte."""
+    cluster = start_cluster(memory_budget_mib=256)
+    load_keyed_rows(cluster, 20)
+    cluster.run_dev("down")
+    if is_damaged:
+        invert_table_file_byte(cluster, 0, fraction=1)
+    cluster.run_dev("up")
+    if run_command(cluster, "verify", check=False).returncode != 0:
+        return  # The damage was reported while the other nodes could repair it.
+    cluster.run_dev("down")
+    for node in (1, 2):
+        shutil.rmtree(get_data_directory(cluster, node))
+    run_command(cluster, "recover", "--node", cluster.nodes[0]["name"], "--confirm", "dev")
+    for node in range(3):
+        restart_node(cluster, node)
+    assert wait_for_state(cluster, 0, timeout_s=40), (
+        f"{cluster.get_states()=}\n{read_log_tail(cluster, 1, 4)}"
+    )
+
+
+@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
+@pytest.mark.parametrize("runs_archive", [True, False], ids=["archive", "control_no_archive"])
+def test_archive_keeps_segments_after_a_missing_one(start_cluster, tmp_path, runs_archive):
+    cluster = start_cluster(node_count=1, log_retention_size="1MiB")
+    backup_directory = tmp_path / "backup"
+    connection = create_wide_table(cluster)
+    run_command(cluster, "backup", "--directory", backup_directory)
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+    insert_wide_rows(connection, range(800))
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+    evict_closed_segments(cluster)
+
+    # As in a copy of the backup that is not complete yet.
+    segment_path = sorted(backup_directory.glob("log/*.segment"))[1]
+    moved_path = segment_path.rename(tmp_path / segment_path.name)
+    if runs_archive:
+        run_command(cluster, "archive", "--once", "--directory", backup_directory, check=False)
+    moved_path.rename(segment_path)
+
+    restore_backup(cluster, backup_directory)
+    assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM wide") == 800
+
+
+@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "control_same_authority"])
+def test_archiver_continues_or_exits_after_authority_replacement(
+    start_cluster, tmp_path, is_replaced
+):
+    """An exit is sufficient, because quorate-archive@.service restarts the archiver."""
+    cluster = start_cluster()
+    cluster.execute_setup("CREATE TABLE probe (id int PRIMARY KEY)")
+    run_command(cluster, "backup", "--directory", tmp_path / "backup")
+    with run_archiver(cluster, tmp_path / "backup") as archiver:
+        if is_replaced:
+            replace_authority(cluster, tmp_path / "administrator")
+        for node in cluster.nodes:
+            cluster.run_dev("restart", "--node", node["name"])
+            run_command(cluster, "status", "--wait", 30)
+        assert cluster.try_execute(0, "INSERT INTO probe VALUES (1)").sqlstate == SUCCESS
+        if poll_until(lambda: archiver.poll() is not None, 15):
+            run_command(cluster, "archive", "--once", "--directory", tmp_path / "backup")
+
+    restore_backup(cluster, tmp_path / "backup")
+    assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM probe") == 1

@@ -1,0 +1,77 @@
+"""SKIP LOCKED returns only current rows."""
+
+import collections
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from outcomes import (
+    SUCCESS,
+    fetch_value,
+    try_execute,
+)
+from sql_workloads import (
+    LOCK_DEPOT,
+    QUEUE_TABLES,
+    execute_all,
+    lose_conflict_on_depot,
+)
+
+CLAIM_JOB = """
+    SELECT j.id FROM jobs j JOIN depots d ON d.id = j.depot
+    WHERE j.id = {job} AND j.state = 'new' AND d.is_open FOR UPDATE OF j {policy}"""
+
+
+@pytest.mark.known_bug("SKIP LOCKED returns a row of an older snapshot", strict=False)
+@pytest.mark.parametrize(
+    "policy", [pytest.param("SKIP LOCKED", id="skip_locked"), pytest.param("", id="control_wait")]
+)
+def test_workers_complete_each_job_once(start_cluster, policy):
+    """Six SERIALIZABLE workers try to claim every job, and retry after 40001."""
+    cluster = start_cluster()
+    reader = cluster.execute_setup(QUEUE_TABLES)
+
+    def run_worker(connection):
+        job = 0
+        while job < 300:
+            connection.execute("BEGIN")
+            outcome = try_execute(connection, CLAIM_JOB.format(job=job, policy=policy))
+            if outcome.rows:
+                outcome = try_execute(
+                    connection,
+                    f"""UPDATE jobs SET state = 'done' WHERE id = {job};
+                    INSERT INTO completions VALUES ({job});
+                    UPDATE depots SET job_count = job_count + 1 WHERE id = {job % 3}""",
+                )
+            commit = try_execute(connection, "COMMIT")
+            job += outcome.sqlstate == commit.sqlstate == SUCCESS
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(run_worker, [cluster.open_connection(index % 3) for index in range(6)]))
+    reader.execute("SET quorate.read_consistency = 'linearizable'")
+    counts = collections.Counter(job for (job,) in reader.execute("TABLE completions"))
+    assert [job for job, count in counts.items() if count > 1] == []
+
+
+@pytest.mark.known_bug("SKIP LOCKED returns a row of an older snapshot", strict=False)
+@pytest.mark.parametrize(
+    "has_conflict", [pytest.param(True, id="after_conflict"), pytest.param(False, id="control")]
+)
+def test_skip_locked_does_not_return_completed_job(start_cluster, has_conflict):
+    cluster = start_cluster(node_count=1)
+    first = cluster.execute_setup(QUEUE_TABLES)
+    second = cluster.open_connection()
+    claim_job = CLAIM_JOB.format(job=0, policy="SKIP LOCKED")
+    complete_job = "UPDATE jobs SET state = 'done' WHERE id = 0; INSERT INTO completions VALUES (0)"
+    if has_conflict:
+        lose_conflict_on_depot(second, first)
+    execute_all(first, "BEGIN", LOCK_DEPOT, claim_job, complete_job)
+    second.execute("BEGIN")
+    with ThreadPoolExecutor(1) as executor:
+        claim = executor.submit(try_execute, second, claim_job)
+        time.sleep(0.3)
+        first.execute("COMMIT")
+    if claim.result().rows:
+        try_execute(second, complete_job)
+    try_execute(second, "COMMIT")
+    assert fetch_value(first, "SELECT count(*) FROM completions") == 1

@@ -1,0 +1,182 @@
+"""Every statement yields to others and obeys statement_timeout."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from node_operations import (
+    get_sequencer_and_followers,
+)
+from outcomes import (
+    SUCCESS,
+    fetch_value,
+    poll_until,
+    try_execute,
+)
+from sql_workloads import (
+    JOBS_SCHEMA,
+    QUERY_CANCELED,
+    wait_for_constraint,
+)
+
+
+@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param(
+            "SELECT repeat('ab', 300000) ~ '(?:[ab]{200}){5}a(?:[ab]{200}){5}c'", id="match"
+        ),
+        pytest.param("SELECT 'a' ~ repeat('[[:alpha:]]', 60000)", id="compile"),
+        pytest.param(
+            "CREATE TYPE codes AS ENUM (" + ", ".join(f"'{i:06}'" for i in range(90000)) + ")",
+            id="enum",
+        ),
+        pytest.param("ALTER ROLE admin PASSWORD 'a" + "\u0301\u0316" * 100000 + "'", id="password"),
+        pytest.param(
+            f"SELECT ARRAY[{', '.join(['md5(body)'] * 100)}] "
+            "FROM (SELECT repeat('x', 50000000 + n) body FROM generate_series(1, 1) n) texts",
+            id="md5",
+        ),
+        pytest.param(
+            "SELECT repeat('a', 1000000) LIKE '%' || repeat('a_', 20000) || 'b%'", id="control_like"
+        ),
+    ],
+)
+def test_long_statement_yields_to_other_clients(start_cluster, statement):
+    cluster = start_cluster(node_count=1, sql_thread_count=1)
+    connection = cluster.open_connection()
+    connection.execute("SET statement_timeout = '500ms'")
+
+    with cluster.check_small_writes(latency_limit_s=2):
+        outcome = try_execute(connection, statement)
+
+    assert outcome.duration_s < 3 and outcome.sqlstate in {QUERY_CANCELED, SUCCESS, "2201B"}
+
+
+@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
+@pytest.mark.parametrize("table_count", [5000, 500], ids=["5000_tables", "control_500_tables"])
+def test_drop_schema_yields_to_other_clients(start_cluster, table_count):
+    cluster = start_cluster(node_count=1, sql_thread_count=1)
+    connection = cluster.execute_setup("CREATE SCHEMA archive")
+    for first_index in range(0, table_count, 500):
+        indexes = range(first_index, first_index + 500)
+        connection.execute(
+            ";".join(f"CREATE TABLE archive.t{i} (id serial PRIMARY KEY)" for i in indexes)
+        )
+    connection.execute("SET statement_timeout = '1s'")
+
+    with cluster.check_small_writes(latency_limit_s=2):
+        outcome = try_execute(connection, "DROP SCHEMA archive CASCADE")
+
+    assert outcome.duration_s < 3 and outcome.sqlstate in {QUERY_CANCELED, SUCCESS}
+
+
+@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        pytest.param(
+            "repeat('ab', 200000 + n % 2) ~ '(?:[ab]{200}){5}a(?:[ab]{200}){5}c'", id="match"
+        ),
+        pytest.param("regexp_count(repeat('a', 50000 + n % 2), 'a(.*b)?') < 0", id="control_count"),
+    ],
+)
+def test_slow_replay_does_not_block_other_nodes(start_cluster, condition):
+    """A slow UPDATE on node 2 loses a conflict. Nodes 0 and 1 contend for another table's row."""
+    cluster = start_cluster()
+    connection = cluster.execute_setup(
+        "CREATE TABLE reports (id int PRIMARY KEY, n int); INSERT INTO reports VALUES (1, 0)",
+        "CREATE TABLE counters (id int PRIMARY KEY, n int); INSERT INTO counters VALUES (1, 0)",
+    )
+    slow_statement = f"UPDATE reports SET n = n + 1 WHERE id = 1 AND NOT {condition}"
+
+    def increment_counter(client):
+        return try_execute(client, "UPDATE counters SET n = n + 1 WHERE id = 1")
+
+    with (
+        cluster.run_loops(increment_counter, [0, 0, 1, 1], interval_s=0.002) as outcomes,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        slow_outcome = executor.submit(try_execute, cluster.open_connection(2), slow_statement)
+        time.sleep(1)
+        connection.execute("UPDATE reports SET n = n + 1")
+
+    assert slow_outcome.result().sqlstate == SUCCESS
+    assert max(outcome.duration_s for outcome in outcomes) < 2
+
+
+@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
+@pytest.mark.parametrize(
+    "preparation, statement",
+    [
+        pytest.param("BEGIN; SELECT * FROM scans FOR UPDATE", "COMMIT", id="commit_with_row_lock"),
+        pytest.param("BEGIN; DELETE FROM scans", "COMMIT", id="control_commit_without_lock"),
+        pytest.param("SELECT 1", "SELECT last_value FROM numbers", id="sequence_relation"),
+        pytest.param("SELECT 1", "SELECT count(*) FROM pg_locks", id="pg_locks"),
+        pytest.param("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)", id="unlock"),
+        pytest.param(
+            "SET quorate.read_consistency = linearizable", "SELECT * FROM scans", id="control_table"
+        ),
+    ],
+)
+def test_statement_timeout_ends_wait_for_quorum(start_cluster, preparation, statement):
+    cluster = start_cluster()
+    connection = cluster.execute_setup(
+        "CREATE SEQUENCE numbers; CREATE TABLE scans (id int); INSERT INTO scans VALUES (1)"
+    )
+    connection.execute(preparation)
+    connection.execute("SET statement_timeout = '100ms'")
+    for node in (1, 2):
+        cluster.send_signal(node, signal.SIGSTOP)
+
+    outcome = try_execute(connection, statement)
+
+    assert outcome.duration_s < 1, f"statement_timeout=100ms, {outcome=}"
+
+
+@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
+@pytest.mark.parametrize(
+    "statement",
+    ["SELECT nextval('job_ids')", "INSERT INTO jobs VALUES (2)"],
+    ids=["nextval", "control"],
+)
+def test_statement_timeout_ends_wait_for_sequence_reservation(start_cluster, statement):
+    cluster = start_cluster()
+    cluster.execute_setup(*JOBS_SCHEMA, "CREATE SEQUENCE job_ids")
+    sequencer, *followers = get_sequencer_and_followers(cluster)
+    connection = cluster.open_connection(sequencer)
+    connection.execute("SET statement_timeout = '100ms'")
+    for node in followers:
+        cluster.send_signal(node, signal.SIGSTOP)
+    outcome = try_execute(connection, statement)
+    assert outcome.sqlstate != SUCCESS and outcome.duration_s < 1, outcome
+
+
+@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
+@pytest.mark.parametrize("has_slow_change", [True, pytest.param(False, id="control")])
+def test_takeover_of_index_build_ignores_change_of_other_table(start_cluster, has_slow_change):
+    cluster = start_cluster()
+    monitor = cluster.execute_setup(
+        "CREATE TABLE notes (id int PRIMARY KEY)",
+        "INSERT INTO notes SELECT generate_series(1, 20000)",
+        "CREATE TABLE parcels (id int PRIMARY KEY, code int)",
+        "INSERT INTO parcels SELECT g, g FROM generate_series(1, 400000) g",
+    )
+    slow_check = "ALTER TABLE notes ADD CONSTRAINT c CHECK (md5(repeat(id::text, 2000000)) <> '')"
+    query = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('by_code')"
+    with ThreadPoolExecutor(2) as executor:
+        if has_slow_change:
+            client = cluster.open_connection()
+            pid = fetch_value(client, "SELECT pg_backend_pid()")
+            executor.submit(try_execute, client, slow_check)
+            wait_for_constraint(monitor, "c")
+            monitor.execute(f"SELECT pg_terminate_backend({pid})")
+            time.sleep(11)
+        create_index = "CREATE INDEX by_code ON parcels (code)"
+        executor.submit(try_execute, cluster.open_connection(2), create_index)
+        while not try_execute(monitor, query).rows:
+            time.sleep(0.005)
+        cluster.send_signal(2, signal.SIGKILL)
+    assert poll_until(lambda: try_execute(monitor, query).rows == [(True,)], 25)

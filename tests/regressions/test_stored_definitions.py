@@ -1,0 +1,350 @@
+"""No schema change alters the meaning of a view, check or default."""
+
+import os
+import subprocess
+
+import pytest
+from outcomes import SUCCESS, try_execute
+from sql_workloads import PARCEL_TABLES, create_user, dump_and_restore, fetch_rows, run_client
+
+JOIN_ALIAS_VIEW = "SELECT j.d FROM (depots CROSS JOIN cards) j(a, b, c, d)"
+SWAP_COLUMNS = "ALTER TABLE cards RENAME holder TO old; ALTER TABLE cards RENAME pin TO holder"
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize("column_name", ["name", pytest.param("region", id="control")])
+def test_natural_join_view_survives_add_column(start_cluster, column_name):
+    """A column that both tables have only after CREATE VIEW is not a join column of the view."""
+    cluster = start_cluster(node_count=3)
+    cluster.execute_setup(
+        *PARCEL_TABLES,
+        "CREATE VIEW located AS SELECT * FROM parcels NATURAL JOIN depots",
+        f"ALTER TABLE parcels ADD COLUMN {column_name} text",
+    )
+    results = [cluster.try_execute(node, "SELECT * FROM located ORDER BY id") for node in range(3)]
+    cluster.assert_synced()
+    for outcome in results:
+        assert outcome.rows == [(1, 10, "lost", "north"), (2, 20, "sorted", "south")]
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize("column_name", ["name", pytest.param("label", id="control")])
+@pytest.mark.parametrize(
+    ("view_query", "expected_rows"),
+    [
+        pytest.param(
+            "SELECT id FROM parcels NATURAL JOIN depots", [(10,), (20,)], id="natural_join"
+        ),
+        pytest.param(
+            "SELECT depot_id FROM depots d WHERE EXISTS"
+            " (SELECT FROM parcels p WHERE p.depot_id = d.depot_id AND name = 'north')",
+            [(1,)],
+            id="outer_reference",
+        ),
+        pytest.param(
+            "SELECT name FROM parcels JOIN depots USING (depot_id)",
+            [("north",), ("south",)],
+            id="unqualified_column",
+        ),
+    ],
+)
+def test_view_keeps_column_references_after_add_column(
+    start_cluster, view_query, expected_rows, column_name
+):
+    connection = start_cluster(node_count=1).execute_setup(
+        *PARCEL_TABLES,
+        f"CREATE VIEW report AS {view_query}",
+        f"ALTER TABLE parcels ADD COLUMN {column_name} text",
+    )
+    assert fetch_rows(connection, "SELECT * FROM report ORDER BY 1") == expected_rows
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize("column_name", ["status", pytest.param("label", id="control")])
+def test_view_survives_replacement_of_renamed_column(start_cluster, column_name):
+    connection = start_cluster(node_count=1).execute_setup(
+        *PARCEL_TABLES,
+        "CREATE VIEW report AS SELECT id, status FROM parcels",
+        "ALTER TABLE parcels RENAME status TO old_status",
+        f"ALTER TABLE parcels ADD COLUMN {column_name} int",
+    )
+    assert fetch_rows(connection, "TABLE report ORDER BY id") == [(10, "lost"), (20, "sorted")]
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param(["CREATE VIEW v (a, b) AS SELECT * FROM parcels"], id="column_list"),
+        pytest.param(
+            ["CREATE VIEW v AS SELECT * FROM parcels", "ALTER VIEW v RENAME status TO b"],
+            id="renamed_column",
+        ),
+        pytest.param(["CREATE VIEW v (a, b) AS SELECT id, status FROM parcels"], id="control"),
+    ],
+)
+def test_view_with_renamed_columns_is_updatable(start_cluster, statements):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, status text)", *statements
+    )
+    assert fetch_rows(connection, "INSERT INTO v VALUES (1, 'new') RETURNING b") == [("new",)]
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize("column_name", ["depot_id", "remark"], ids=["same_name", "control"])
+def test_added_column_does_not_change_view(start_cluster, column_name):
+    """In the view, depot_id is the column of parcels, because assignments has none."""
+    cluster = start_cluster(node_count=1)
+    clerk = create_user(cluster, "clerk")
+    admin = cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, depot_id int)",
+        "INSERT INTO parcels VALUES (1, 10), (2, 20)",
+        "CREATE TABLE assignments (user_name text, assigned_depot_id int)",
+        "INSERT INTO assignments VALUES ('clerk', 10)",
+        """CREATE VIEW own_parcels AS SELECT id FROM parcels WHERE EXISTS (
+             SELECT FROM assignments
+             WHERE user_name = current_user AND assigned_depot_id = depot_id)""",
+        "GRANT SELECT ON own_parcels TO clerk",
+    )
+    assert clerk.execute("SELECT id FROM own_parcels").fetchall() == [(1,)]
+
+    admin.execute(f"ALTER TABLE assignments ADD {column_name} int DEFAULT 10")
+
+    assert clerk.execute("SELECT id FROM own_parcels").fetchall() == [(1,)]
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    "query, column_name",
+    [
+        pytest.param(
+            "SELECT id, status FROM parcels JOIN depots USING (id)", "status", id="ambiguous"
+        ),
+        pytest.param(
+            "SELECT id, status FROM parcels NATURAL JOIN depots", "status", id="natural_join"
+        ),
+        pytest.param("SELECT id, status FROM parcels NATURAL JOIN depots", "remark", id="control"),
+    ],
+)
+def test_added_column_keeps_join_view(start_cluster, query, column_name):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE parcels (id int, status text)",
+        "INSERT INTO parcels VALUES (1, 'sorted')",
+        "CREATE TABLE depots (id int); INSERT INTO depots VALUES (1)",
+        f"CREATE VIEW parcel_states AS {query}",
+        f"ALTER TABLE depots ADD {column_name} text",
+    )
+
+    outcome = try_execute(connection, "SELECT * FROM parcel_states")
+
+    assert (outcome.sqlstate, outcome.rows) == (SUCCESS, [(1, "sorted")])
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize("column_name", ["city", "remark"], ids=["same_name", "control"])
+def test_natural_join_view_survives_added_column(start_cluster, column_name):
+    """A client reads the view on one node after another, as a driver with several hosts does."""
+    cluster = start_cluster()
+    cluster.execute_setup(
+        "CREATE TABLE parcels (depot_id int, status text)",
+        "INSERT INTO parcels VALUES (1, 'sorted')",
+        "CREATE TABLE depots (depot_id int, city text); INSERT INTO depots VALUES (1, 'Graz')",
+        "CREATE VIEW parcel_depots AS SELECT * FROM parcels NATURAL JOIN depots",
+        f"ALTER TABLE parcels ADD {column_name} text",
+    )
+
+    results = [cluster.try_execute(node, "SELECT * FROM parcel_depots").rows for node in range(3)]
+
+    assert results == [[(1, "sorted", "Graz")]] * 3, f"states={cluster.get_states()}"
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    ("query", "change"),
+    [
+        pytest.param(JOIN_ALIAS_VIEW, "ALTER TABLE cards DROP note", id="join_alias_list"),
+        pytest.param("SELECT (cards).holder FROM cards", SWAP_COLUMNS, id="field_selection"),
+        pytest.param(
+            "SELECT public.cards.holder FROM cards",
+            "ALTER TABLE cards RENAME holder TO name",
+            id="qualified_column",
+        ),
+        pytest.param(
+            "SELECT holder FROM cards GROUP BY id",
+            "ALTER TABLE cards DROP CONSTRAINT cards_pkey",
+            id="primary_key",
+        ),
+        pytest.param(
+            "SELECT j.c FROM cards j(a, b, c)", "ALTER TABLE cards DROP note", id="control_drop"
+        ),
+        pytest.param("SELECT cards.holder FROM cards", SWAP_COLUMNS, id="control_rename"),
+    ],
+)
+def test_view_keeps_its_column_after_table_change(start_cluster, query, change):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE depots (id int); INSERT INTO depots VALUES (1)",
+        "CREATE TABLE cards (id int PRIMARY KEY, note text, holder text, pin text)",
+        "INSERT INTO cards VALUES (1, '', 'Ann', '4711')",
+        f"CREATE VIEW holders AS {query}",
+    )
+    assert try_execute(connection, change).sqlstate in (SUCCESS, "2BP01", "0A000")
+    outcome = try_execute(connection, "SELECT * FROM holders")
+    assert outcome.rows == [("Ann",)], outcome.message
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param("ALTER TABLE parcels ADD note text", id="added_column"),
+        pytest.param("", id="control"),
+    ],
+)
+def test_restored_view_accepts_writes(start_cluster, change):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, weight int)",
+        "CREATE VIEW heavy AS SELECT * FROM parcels WHERE weight > 10",
+        change,
+    )
+    url = "postgresql://admin@{host}:{port}/quorate".format(**cluster.nodes[0])
+    options = {"env": {**os.environ, "PGPASSWORD": cluster.password}, "capture_output": True}
+    dump = subprocess.run(["pg_dump", url], check=True, **options).stdout
+    connection.execute("DROP TABLE parcels CASCADE")
+    subprocess.run(["psql", "-vON_ERROR_STOP=1", url], input=dump, check=True, **options)
+    assert try_execute(connection, "INSERT INTO heavy VALUES (1, 20)").sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param("SELECT depot.parcels.weight FROM depot.parcels", id="qualified_column"),
+        pytest.param("SELECT weight FROM depot.parcels, public.parcels", id="same_table_name"),
+        pytest.param("SELECT parcels.weight FROM depot.parcels", id="control"),
+    ],
+)
+def test_view_survives_rename_of_unused_column(start_cluster, query):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE SCHEMA depot",
+        "CREATE TABLE depot.parcels AS SELECT 5 AS weight, 'fragile' AS note",
+        "CREATE TABLE public.parcels AS SELECT 1 AS id",
+        f"CREATE VIEW weights AS {query}",
+        "ALTER TABLE depot.parcels RENAME note TO remark",
+    )
+    assert fetch_rows(connection, "SELECT * FROM weights") == [(5,)]
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    ("query", "change"),
+    [
+        pytest.param(
+            "SELECT c FROM (parcels JOIN depots ON id = depot_id) AS j (a, b, c)",
+            "ALTER TABLE parcels DROP note",
+            id="join_column_aliases",
+        ),
+        pytest.param(
+            "SELECT (parcels).weight FROM parcels",
+            "ALTER TABLE parcels RENAME weight TO net; ALTER TABLE parcels RENAME price TO weight",
+            id="field_selection",
+        ),
+        pytest.param(
+            "SELECT c FROM parcels AS p (a, b, c)", "ALTER TABLE parcels DROP note", id="control"
+        ),
+    ],
+)
+def test_view_reads_same_column_after_change(start_cluster, query, change):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 AS id, 0 AS note, 5 AS weight, 99 AS price",
+        "CREATE TABLE depots AS SELECT 1 AS depot_id",
+        f"CREATE VIEW weights AS {query}",
+        change,
+    )
+    assert fetch_rows(connection, "SELECT * FROM weights") == [(5,)]
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    "grouping", [pytest.param("id", id="by_key"), pytest.param("id, name", id="control")]
+)
+def test_dropping_primary_key_leaves_no_invalid_view(start_cluster, grouping):
+    """PostgreSQL refuses the ALTER TABLE with 2BP01 if the view needs the key."""
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE depots (id int PRIMARY KEY, name text)",
+        f"CREATE VIEW totals AS SELECT id, name, count(*) FROM depots GROUP BY {grouping}",
+        "CREATE TYPE unrelated AS ENUM ('a')",
+    )
+    try_execute(connection, "ALTER TABLE depots DROP CONSTRAINT depots_pkey")
+    statements = ["SELECT * FROM totals", "DROP TYPE unrelated"]
+    assert [try_execute(connection, text).sqlstate for text in statements] == [SUCCESS] * 2
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param("ALTER TABLE depot.parcels ADD note text", id="added_column"),
+        pytest.param("SELECT 1", id="control"),
+    ],
+)
+def test_restored_view_stays_updatable(start_cluster, change):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE SCHEMA depot",
+        "CREATE TABLE depot.parcels (id int PRIMARY KEY, weight int)",
+        "CREATE VIEW depot.heavy AS SELECT * FROM depot.parcels WHERE weight > 30",
+        change,
+        "INSERT INTO depot.heavy VALUES (1, 40)",
+    )
+    dump = run_client(cluster, "pg_dump", "--schema=depot")
+    connection.execute("DROP SCHEMA depot CASCADE")
+    run_client(cluster, "psql", "-X", "-vON_ERROR_STOP=1", input_text=dump)
+    assert try_execute(connection, "INSERT INTO depot.heavy VALUES (2, 40)").sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize(
+    ("definition", "new_type", "value"),
+    [
+        pytest.param("varchar(5) CHECK (length(c) = 5)", "int", "12345", id="implicit_cast"),
+        pytest.param("varchar(5) CHECK (c >= '100')", "int", "20", id="literal_type"),
+        pytest.param("varchar(5) CHECK (c::text >= '100')", "int", "20", id="control"),
+    ],
+)
+def test_check_keeps_its_meaning_after_retyping(start_cluster, definition, new_type, value):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(f"CREATE TABLE codes (c {definition})")
+    for statement in (
+        f"ALTER TABLE codes ALTER c TYPE {new_type} USING c::{new_type}",
+        f"INSERT INTO codes VALUES ({value})",
+    ):
+        assert try_execute(connection, statement).sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize("cast", ["", "::regclass"], ids=["untyped", "control_cast"])
+def test_dump_with_regclass_default_restores(start_cluster, tmp_path, cast):
+    cluster = start_cluster(node_count=1)
+    cluster.execute_setup(
+        "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE parcels ()",
+        f"CREATE TABLE revisions (source regclass DEFAULT 'depot.parcels'{cast})",
+    )
+    restore = dump_and_restore(cluster, tmp_path / "dump")
+    assert restore.returncode == 0, restore.stderr
+
+
+@pytest.mark.known_bug("stored definitions are bound again from text")
+@pytest.mark.parametrize("group_keys", ["id", "id, label"], ids=["key_only", "control_all_columns"])
+def test_dump_of_view_grouped_by_primary_key_restores(start_cluster, tmp_path, group_keys):
+    cluster = start_cluster(node_count=1)
+    cluster.execute_setup(
+        "CREATE SCHEMA depot; SET search_path = depot",
+        "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
+        f"CREATE VIEW totals AS SELECT id, label, count(*) FROM parcels GROUP BY {group_keys}",
+    )
+    restore = dump_and_restore(cluster, tmp_path / "dump")
+    assert restore.returncode == 0, restore.stderr

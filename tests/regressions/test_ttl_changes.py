@@ -1,0 +1,122 @@
+"""A change of ttl deletes no live row or index entry."""
+
+import time
+
+import pytest
+from outcomes import SUCCESS, fetch_value, try_execute
+from release_upgrades import start_old_cluster, upgrade_nodes
+from sql_workloads import FEATURE_NOT_SUPPORTED, execute_all, fetch_rows, read_linearizable
+
+RETYPE_TTL_COLUMN = "ALTER scanned_at TYPE timestamptz USING scanned_at AT TIME ZONE 'Asia/Tokyo'"
+
+
+@pytest.mark.known_bug("a change of ttl deletes live rows")
+@pytest.mark.parametrize(
+    "action_lists",
+    [
+        pytest.param([f"SET (ttl = '30 days'), {RETYPE_TTL_COLUMN}"], id="longer_ttl"),
+        pytest.param([f"RESET (ttl), {RETYPE_TTL_COLUMN}"], id="reset_ttl"),
+        pytest.param([f"SET (ttl_column = 'created_at'), {RETYPE_TTL_COLUMN}"], id="ttl_column"),
+        pytest.param(["SET (ttl = '30 days')", RETYPE_TTL_COLUMN], id="control_two_statements"),
+    ],
+)
+def test_retyping_with_ttl_change_keeps_rows(start_cluster, action_lists):
+    """The conversion moves scanned_at back by 9 hours, which only the old ttl would expire."""
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamp, created_at timestamptz)"
+        " WITH (ttl = '8 hours', ttl_column = 'scanned_at')",
+        "INSERT INTO scans SELECT id, now(), now() FROM generate_series(1, 100) id",
+    )
+    for actions in action_lists:
+        connection.execute(f"ALTER TABLE scans {actions}")
+    assert fetch_value(connection, "SELECT count(*) FROM scans") == 100
+
+
+@pytest.mark.known_bug("a change of ttl deletes live rows", strict=False)
+@pytest.mark.parametrize(
+    "delay_s", [pytest.param(3.5, id="long_block"), pytest.param(0, id="control_short_block")]
+)
+def test_first_ttl_keeps_row_inserted_before_commit(start_cluster, delay_s):
+    cluster = start_cluster(node_count=1)
+    migrator = cluster.execute_setup("CREATE TABLE sessions (id int PRIMARY KEY)")
+    migrator.execute("BEGIN; ALTER TABLE sessions SET (ttl = '3 seconds')")
+    time.sleep(delay_s)
+    insert = cluster.try_execute(0, "INSERT INTO sessions VALUES (1)")
+    try_execute(migrator, "COMMIT")
+    expected_rows = [(1,)] if insert.sqlstate == SUCCESS else []
+    assert fetch_rows(migrator, "SELECT id FROM sessions") == expected_rows
+
+
+@pytest.mark.known_bug("a change of ttl deletes live rows", strict=False)
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param(["CREATE INDEX ON scans (code)", "COMMIT"], id="same_block"),
+        pytest.param(["COMMIT", "CREATE INDEX ON scans (code)"], id="control_after_commit"),
+    ],
+)
+def test_index_entries_expire_with_their_rows_after_ttl_reset(start_cluster, statements):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, code int, note text) WITH (ttl = '6 s')",
+        "INSERT INTO scans SELECT i, i, md5(i::text) FROM generate_series(1, 20000) i",
+    )
+    time.sleep(4)
+    execute_all(
+        connection,
+        "BEGIN",
+        "ALTER TABLE scans RESET (ttl)",
+        "ALTER TABLE scans SET (ttl = '6 s')",
+        *statements,
+    )
+    time.sleep(3)
+    assert connection.execute("SELECT code FROM scans WHERE id = 5").fetchall() == [(5,)]
+    assert connection.execute("SELECT id FROM scans WHERE code = 5").fetchall() == [(5,)]
+
+
+@pytest.mark.known_bug("a change of ttl deletes live rows")
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        pytest.param(["SET (ttl = '1 day')", "SET (ttl_column = 'delivered_at')"], id="new_column"),
+        pytest.param(["SET (ttl = '1 day')", "SET (ttl = '30 days')"], id="reverted_ttl"),
+        pytest.param(["SET (ttl = '1 day'), SET (ttl_column = 'delivered_at')"], id="control"),
+    ],
+)
+def test_uncommitted_ttl_setting_deletes_no_rows(start_cluster, clauses):
+    """Every row is live under the options before the block and under those that it commits."""
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, created_at timestamptz,"
+        " delivered_at timestamptz) WITH (ttl = '30 days', ttl_column = 'created_at')",
+        "INSERT INTO parcels SELECT generate_series(1, 100), now() - interval '10 days', now()",
+    )
+    connection.execute("BEGIN")
+    for clause in clauses:
+        outcome = try_execute(connection, f"ALTER TABLE parcels {clause}")
+        assert outcome.sqlstate in (SUCCESS, FEATURE_NOT_SUPPORTED), outcome
+    connection.execute("COMMIT")
+    assert fetch_value(connection, "SELECT count(*) FROM parcels") == 100
+
+
+@pytest.mark.known_bug("a change of ttl deletes live rows", strict=False)
+@pytest.mark.parametrize(
+    ("initial_ttl", "final_ttl"),
+    [("360 days", "10 years"), ("1 year", "1 year"), ("10 years", "10 years")],
+    ids=["extended", "one_year", "control"],
+)
+def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster, initial_ttl, final_ttl):
+    """The rows reach an age of 360 days after the upgrade, which is less than final_ttl."""
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz)"
+        f" WITH (ttl = '{initial_ttl}', ttl_column = 'scanned_at')",
+        "INSERT INTO scans SELECT generate_series(1, 100), now() - interval '360 days -10 seconds'",
+        f"ALTER TABLE scans SET (ttl = '{final_ttl}')",
+    )
+    check_time = time.monotonic() + 22  # A deadline is rounded up by at most 10 s.
+    upgrade_nodes(cluster, [0])
+    assert read_linearizable(cluster, 0, "SELECT count(*) FROM scans") == [(100,)]
+    time.sleep(max(0, check_time - time.monotonic()))
+    row_count = read_linearizable(cluster, 0, "SELECT count(*) FROM scans")[0][0]
+    assert row_count == 100, f"{row_count=} at an age of 360 days, {final_ttl=}"

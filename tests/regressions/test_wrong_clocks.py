@@ -1,0 +1,154 @@
+"""A slow clock or a long block shortens no row's life, and misdates no commit."""
+
+import struct
+import subprocess
+import time
+from datetime import UTC, datetime
+
+import pytest
+from node_operations import restart_node, restore_backup, run_command, stop_node, wait_for_state
+from outcomes import SUCCESS, try_execute
+from sql_workloads import read_linearizable, select_ids
+
+# Adds the seconds in the file OFFSET_PATH to CLOCK_REALTIME and to the receive time of datagrams.
+CLOCK_LIBRARY_SOURCE = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+static volatile long zero, *offset_s = &zero;
+
+__attribute__((constructor)) static void map_offset(void) {
+  offset_s = mmap(0, sizeof(long), PROT_READ, MAP_SHARED, open(OFFSET_PATH, O_RDONLY), 0);
+}
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += *offset_s;
+  return result;
+}
+
+int recvmmsg(int socket, struct mmsghdr* messages, unsigned limit, int flags, struct timespec* t) {
+  int count = syscall(SYS_recvmmsg, socket, messages, limit, flags, t);
+  for (int index = 0; index < count; ++index) {
+    struct msghdr* header = &messages[index].msg_hdr;
+    for (struct cmsghdr* c = CMSG_FIRSTHDR(header); c; c = CMSG_NXTHDR(header, c))
+      if (c->cmsg_level == SOL_SOCKET && c->cmsg_type == SCM_TIMESTAMP)
+        *(long*)CMSG_DATA(c) += *offset_s;
+  }
+  return count;
+}
+"""
+
+
+def offset_wall_clock(cluster, node, offset_s):
+    """Restarts node with offset_s added to its wall clock. Returns the path of the offset."""
+    offset_path = cluster.directory / f"clock-offset-{node}"
+    library_path = offset_path.with_suffix(".so")
+    offset_path.write_bytes(struct.pack("l", offset_s))
+    command = ["cc", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-o", library_path]
+    subprocess.run([*command, "-xc", "-"], input=CLOCK_LIBRARY_SOURCE, text=True, check=True)
+    restart_node(cluster, node, {"LD_PRELOAD": str(library_path)})
+    assert wait_for_state(cluster, node)
+    return offset_path
+
+
+@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
+@pytest.mark.parametrize(
+    ("offset_s", "is_node_down"),
+    [(-600, True), (0, True), (-600, False)],
+    ids=["slow_clock", "control_correct_clock", "control_all_nodes_up"],
+)
+def test_row_stays_for_its_ttl_with_one_slow_clock(start_cluster, offset_s, is_node_down):
+    """Node 0 has the wrong clock. Node 2 is down for longer than the ttl, and then returns."""
+    ttl_s = 10
+    cluster = start_cluster(memory_budget_mib=256)
+    cluster.execute_setup(f"CREATE TABLE t (id int PRIMARY KEY) WITH (ttl = '{ttl_s} s')")
+    offset_wall_clock(cluster, 0, offset_s)
+    if is_node_down:
+        stop_node(cluster, 2)
+    time.sleep(ttl_s + 2)
+    insert_time = time.monotonic()
+    for node in (0, 1):
+        assert cluster.try_execute(node, f"INSERT INTO t VALUES ({node})").sqlstate == SUCCESS
+    if is_node_down:
+        restart_node(cluster, 2)
+        assert wait_for_state(cluster, 2)
+    time.sleep(1.5)
+    ids = select_ids(cluster, 1)
+    age_s = time.monotonic() - insert_time
+    assert age_s < ttl_s
+    assert ids == [0, 1], f"{ids=}, {age_s=:.1f}, {ttl_s=}"
+
+
+@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
+@pytest.mark.parametrize("offset_s", [-600, 0], ids=["slow_clock", "control"])
+def test_first_ttl_counts_from_alter_table_with_one_slow_clock(start_cluster, offset_s):
+    """Node 0 has the wrong clock, and sets a ttl of 10 s after node 2 has been down for 12 s."""
+    cluster = start_cluster(memory_budget_mib=256)
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)")
+    offset_wall_clock(cluster, 0, offset_s)
+    stop_node(cluster, 2)
+    time.sleep(12)
+    alter_time = time.monotonic()
+    assert cluster.try_execute(0, "ALTER TABLE t SET (ttl = '10 s')").sqlstate == SUCCESS
+    restart_node(cluster, 2)
+    assert wait_for_state(cluster, 2)
+    time.sleep(1.5)
+    ids = select_ids(cluster, 1)
+    age_s = time.monotonic() - alter_time
+    assert age_s < 10 and ids == [1, 2], f"{ids=}, {age_s=:.1f}"
+
+
+@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
+@pytest.mark.parametrize("offset_s", [-600, 0], ids=["slow_clock", "control"])
+def test_restore_to_time_omits_later_commits_with_one_slow_clock(start_cluster, offset_s):
+    """Node 0 has the wrong clock, and node 2 is down. All statements run on node 1."""
+    cluster = start_cluster(memory_budget_mib=256)
+    backup_directory = cluster.directory / "backup"
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    run_command(cluster, "backup", "--directory", backup_directory)
+    offset_wall_clock(cluster, 0, offset_s)
+    stop_node(cluster, 2)
+    time.sleep(3)
+    target_time = datetime.now(UTC).isoformat()
+    time.sleep(3)
+    assert cluster.try_execute(1, "DELETE FROM t").sqlstate == SUCCESS
+    restart_node(cluster, 2)
+    assert wait_for_state(cluster, 2)
+    time.sleep(2)
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+    output = restore_backup(cluster, backup_directory, "--time", target_time)
+    assert select_ids(cluster, 0) == [1], f"{target_time=}, {output=}"
+
+
+@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
+@pytest.mark.parametrize("offset_s", [-600, 0], ids=["slow_clock", "control"])
+def test_ttl_counts_from_statement_in_block_with_one_slow_clock(start_cluster, offset_s):
+    """All nodes are up. A block on node 0 inserts a row 6 s after its first query, and commits."""
+    cluster = start_cluster(memory_budget_mib=256)
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY) WITH (ttl = '5 s')")
+    offset_wall_clock(cluster, 0, offset_s)
+    connection = cluster.open_connection(0)
+    connection.execute("BEGIN; SELECT * FROM t")
+    time.sleep(6)
+    connection.execute("INSERT INTO t VALUES (1); COMMIT")
+    assert select_ids(cluster, 1) == [1]
+
+
+@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
+@pytest.mark.parametrize("commit_delay_s", [4, 0], ids=["longer_than_ttl", "control"])
+def test_row_is_visible_when_its_commit_is_acknowledged(start_cluster, commit_delay_s):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY) WITH (ttl = '3 seconds')"
+    )
+    connection.execute("BEGIN; INSERT INTO scans VALUES (1)")
+    time.sleep(commit_delay_s)
+    commit = try_execute(connection, "COMMIT")
+    row_count = read_linearizable(cluster, 0, "SELECT count(*) FROM scans")[0][0]
+    assert row_count == (1 if commit.sqlstate == SUCCESS else 0), f"{commit=}, {row_count=}"
