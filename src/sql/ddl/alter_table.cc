@@ -137,6 +137,8 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
       return;
     // These tune PostgreSQL's storage and statistics, or restate what always holds here.
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
       std::ignore = resolve_column(table, command.name);
