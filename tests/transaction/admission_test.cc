@@ -96,20 +96,47 @@ class AdmissionTest : public testing::Test {
   CancelableClient client;
 };
 
-TEST_F(AdmissionTest, SmallerCommitsPassLargerOnesThatWait) {
+TEST_F(AdmissionTest, SmallCommitPassesLargerOnesThatWait) {
   admission.set_cluster_load({.pressure = 1});
   SequenceNumber large_number;
   SequenceNumber medium_number;
+  SequenceNumber small_number;
   {
     const std::jthread large([&] { large_number = commit_row("large", staging_threshold - 100); });
     wait_for_waiter_count(1);
     const std::jthread medium([&] { medium_number = commit_row("medium", 100'000); });
     wait_for_waiter_count(2);
-    commit_row("small", 1000);
+    small_number = commit_row("small", 1000);
     EXPECT_EQ(admission.get_statistics().admitted_byte_count, 0U);
     admission.set_cluster_load({});
   }
-  EXPECT_LT(medium_number, large_number);
+  EXPECT_LT(small_number, std::min(medium_number, large_number));
+}
+
+// At these sizes, the rate allows no second admission for over half an hour.
+TEST_F(AdmissionTest, SmallerWaiterIsAdmittedBeforeAnEarlierLargerOne) {
+  constexpr std::size_t smaller_size = std::size_t{1} << 40U;
+  admission.set_cluster_load({.pressure = 1});
+  const auto request_permit = [&](std::size_t byte_count, bool& is_admitted) {
+    try {
+      is_admitted = admission.acquire_permit(byte_count, &client) != nullptr;
+    } catch (const CanceledError&) {
+      is_admitted = false;
+    }
+  };
+  bool is_larger_admitted = false;
+  bool is_smaller_admitted = false;
+  {
+    const std::jthread larger([&] { request_permit(2 * smaller_size, is_larger_admitted); });
+    wait_for_waiter_count(1);
+    const std::jthread smaller([&] { request_permit(smaller_size, is_smaller_admitted); });
+    wait_for_waiter_count(2);
+    admission.set_cluster_load({});
+    wait_for_waiter_count(1);
+    client.is_canceled = true;
+  }
+  EXPECT_TRUE(is_smaller_admitted);
+  EXPECT_FALSE(is_larger_admitted);
 }
 
 TEST_F(AdmissionTest, ACommitThatIsCanceledWhileItWaitsWritesNothing) {
