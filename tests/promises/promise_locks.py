@@ -63,7 +63,7 @@ def write_under_mutex(client: Client, generator: Random) -> None:
             client.begin_block(isolation_level)
         else:
             client.begin_block(isolation_level)
-            if client.execute_sql(statement) == [(False,)]:
+            if any(value is False for (value,) in client.execute_sql(statement)):
                 operation.values["is_empty"] = True
                 return
         operation.values["grant_time"] = time.monotonic()
@@ -127,6 +127,8 @@ def check_mutexes(record: Record) -> Iterator[str]:
     for operation in record.select_operations("mutex", outcome="ok"):
         if not operation.values.get("is_empty"):
             holders[operation.kind].append(operation)
+        elif operation.kind != "advisory-try":
+            yield f"the statement neither acquired its lock nor failed: {operation}"
     for operations in holders.values():
         operations.sort(key=lambda operation: operation.values["grant_time"])
         for earlier, later in itertools.pairwise(operations):
