@@ -110,11 +110,13 @@ class Log::Implementation {
       return sync();
     }
     auto& descriptors = manifest_.segments;
-    const auto first_removed = std::ranges::upper_bound(
-        descriptors, sequence_number, {},
+    QUORATE_ASSERT(descriptors.front().base_position.sequence_number <= sequence_number,
+                   "sequence_number={} base_position={}", sequence_number,
+                   descriptors.front().base_position);
+    // A later segment that would keep no entry is removed unread, because it may be damaged.
+    const auto first_removed = std::ranges::lower_bound(
+        std::next(descriptors.begin()), descriptors.end(), sequence_number, {},
         [](const auto& descriptor) { return descriptor.base_position.sequence_number; });
-    QUORATE_ASSERT(first_removed != descriptors.begin(), "sequence_number={} base_position={}",
-                   sequence_number, descriptors.front().base_position);
     auto scanned =
         log_format::scan_segment(file_system_, std::prev(first_removed)->id, sequence_number);
     const absl::Status scan_status = scanned.ok() ? scanned->damage : scanned.status();
@@ -164,7 +166,8 @@ class Log::Implementation {
     std::unique_lock lock(state_mutex_);
     for (const Segment& segment : segments_) {
       std::string name = format_segment_name(segment.descriptor.id);
-      if (last_kept && segment.descriptor.base_position.sequence_number <= *last_kept) {
+      if (last_kept && (&segment == &segments_.front() ||
+                        segment.descriptor.base_position.sequence_number < *last_kept)) {
         repair.shortened_file_name = std::move(name);
       } else {
         repair.removed_file_names.push_back(std::move(name));

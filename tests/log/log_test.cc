@@ -176,6 +176,14 @@ TEST_F(LogTest, TruncationIntoCorruptSegmentIsRepairedByReopening) {
   expect_damage("000000000002.segment", 0, 22);
 }
 
+TEST_F(LogTest, TruncationBeforeASegmentDoesNotReadItsDamagedHeader) {
+  flip_byte("000000000003.segment", 517);
+  ASSERT_TRUE(log->truncate_after(SequenceNumber{40}).ok());
+  log = Log::open(file_system, {}).value();
+  EXPECT_EQ(log->get_recovery().condition, LogCondition::intact);
+  EXPECT_EQ(log->get_state().last_position.sequence_number, SequenceNumber{40});
+}
+
 TEST_F(LogTest, LossOfBothManifestsKeepsBatches) {
   truncate_file("manifest-a", 0);
   truncate_file("manifest-b", 20);
