@@ -191,8 +191,12 @@ SequenceNumber GroupMember::compute_stable_upper_bound() const {
                                : get_peers().at(sequencer_).get_status().last_position;
   const auto get_upper_bound = [&](const ViewNode& node) {
     const auto observation = context_.nodes.observe_node(node.id);
-    return (observation ? observation->acknowledged_position : last_ordered_position)
-        .sequence_number;
+    if (!observation || !node.is_voter || observation->status->incarnation != node.incarnation) {
+      return last_ordered_position.sequence_number;
+    }
+    // After a promise or a restart, a node no longer reports what it has acknowledged.
+    return std::max(observation->acknowledged_position.sequence_number,
+                    observation->status->durable_sequence_number);
   };
   return std::max(get_cluster_stable_sequence_number(),
                   std::min(last_ordered_position.sequence_number,
@@ -422,9 +426,8 @@ void GroupMember::evaluate_candidate() {
 
 void GroupMember::evaluate_sequencer() {
   if (const std::optional<std::string_view> reason = handover_.find_resignation_reason()) {
-    // The others' promises to the successor can arrive before the successor's own request. A
-    // candidacy now would depose it.
-    if (handover_.get_successor()) {
+    // The others may be electing a successor, whom a candidacy with a longer log would depose.
+    if (handover_.get_successor() || election_.select_next_epoch() > get_promised_epoch() + 1) {
       election_.defer_candidacy();
     }
     resign_role(*reason);

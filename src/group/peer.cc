@@ -47,11 +47,15 @@ void Peer::update_record(Incarnation named_incarnation) {
       status_.incarnation != named_incarnation) {
     return;
   }
+  // A restarted node has forgotten how much of its log is stable, but it still holds those entries.
+  const SequenceNumber earlier_sequence_number =
+      status_.incarnation == record_.incarnation ? record_.held_sequence_number : SequenceNumber{};
   record_ = {.incarnation = status_.incarnation,
              .boot = boot_,
              .promised_epoch = status_.durable_promised_epoch,
-             .held_sequence_number =
-                 std::min(status_.durable_sequence_number, status_.stable_sequence_number)};
+             .held_sequence_number = std::max(
+                 earlier_sequence_number,
+                 std::min(status_.durable_sequence_number, status_.stable_sequence_number))};
 }
 
 void Peer::handle_acknowledgement(const Acknowledgement& acknowledgement) {

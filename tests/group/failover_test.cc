@@ -64,5 +64,45 @@ TEST(FailoverTest, SequencerThatWasOnlyPausedStaysAMember) {
   EXPECT_TRUE(view.has_member(member.get_identity().node, member.get_identity().boot));
 }
 
+// It goes on ordering, so it has the longest log when it learns of the election.
+TEST(FailoverTest, BrieflySilentSequencerDoesNotDeposeItsSuccessor) {
+  for (Duration duration = 100ms; duration < 300ms; duration += 7ms) {
+    TestCluster cluster = start_cluster();
+    cluster.set_entry_interval(5ms);
+    const auto add_delay = [&](Duration delay) {
+      for (std::size_t peer_index = 0; peer_index < 5; ++peer_index) {
+        cluster.get_link_delay(2, peer_index) += delay;
+      }
+    };
+    add_delay(1h);
+    cluster.advance_time(duration);
+    add_delay(-1h);
+    cluster.advance_time(3s);
+    EXPECT_EQ(cluster.get_member(2).get_promised_epoch(), Epoch{2}) << duration.count();
+  }
+}
+
+TEST(FailoverTest, UpperBoundCoversALostAcknowledgementOfANodeThatLeftTheEpoch) {
+  TestCluster cluster({{0ms, 2ms, 2ms}, {2ms, 0ms, 2ms}, {2ms, 2ms, 0ms}});
+  cluster.initialize_cluster(0);
+  const GroupMember& sequencer = cluster.get_member(0);
+  const GroupMember& follower = cluster.get_member(2);
+  // Entries become stable on node 2 alone, whose messages are lost.
+  cluster.get_link_delay(0, 1) = 1h;
+  cluster.get_link_delay(2, 0) = cluster.get_link_delay(2, 1) = 1h;
+  cluster.advance_time(60ms);
+  // Node 2 becomes a candidate, with a log too short for the sequencer's promise.
+  cluster.get_link_delay(0, 2) = 1h;
+  cluster.set_silence_timeout(1, 30ms);
+  cluster.set_silence_timeout(2, 30ms);
+  cluster.advance_time(100ms);
+  cluster.get_link_delay(0, 2) = cluster.get_link_delay(2, 0) = 1ms;
+  cluster.advance_time(60ms);
+  ASSERT_EQ(sequencer.get_role(), Role::sequencer);
+  ASSERT_GT(follower.get_promised_epoch(), sequencer.get_promised_epoch());
+  ASSERT_GT(follower.get_stable_sequence_number(), sequencer.get_stable_sequence_number());
+  EXPECT_GE(sequencer.compute_stable_upper_bound(), follower.get_stable_sequence_number());
+}
+
 }  // namespace
 }  // namespace quorate

@@ -56,6 +56,7 @@ class TestCluster {
   }
   // Added to every message of whichever node is the sequencer, like a queue at its network device.
   void set_sequencer_queue_delay(Duration delay) { sequencer_queue_delay_ = delay; }
+  void set_entry_interval(Duration interval) { entry_interval_ = interval; }
   // No log write of the node is confirmed for `duration`.
   void stall_disk(std::size_t index, Duration duration) {
     nodes_[index].stall_end_time = now_ + duration;
@@ -94,7 +95,6 @@ class TestCluster {
 
  private:
   static constexpr Duration tick_interval = std::chrono::milliseconds(5);
-  static constexpr Duration entry_interval = std::chrono::milliseconds(50);
 
   struct Arrival {
     GroupIdentity sender;
@@ -145,7 +145,7 @@ class TestCluster {
                                       node.silence_timeout);
       member.handle_tick();
     }
-    if (member.can_order() && is_due(entry_interval)) {
+    if (member.can_order() && is_due(entry_interval_)) {
       member.order_view_change();
       member.order_batch(1, WallTime{}, "entry");
     }
@@ -183,6 +183,7 @@ class TestCluster {
   std::map<NodeId, std::map<SequenceNumber, Batch>> logs_;
   std::map<NodeId, bool> is_earlier_release_;
   Duration sequencer_queue_delay_{};
+  Duration entry_interval_ = std::chrono::milliseconds(50);
 };
 
 // Nodes 0 and 1 are in east, 2 and 3 in central, and 4 in west.
