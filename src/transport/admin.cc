@@ -22,7 +22,8 @@ class TlsAdminClient final : public AdminClient {
             std::make_shared<TlsConnection>(asio::ip::tcp::socket(io_context_), credentials)) {}
 
   absl::Status open_connection(Duration timeout) {
-    return run_operation(connection_->connect(node_name_, address_, BootId{}), timeout).status();
+    return run_operation(connection_->connect(node_name_, address_, BootId{}, &resolver_), timeout)
+        .status();
   }
 
   absl::StatusOr<std::string> call(std::string_view request, Duration timeout) override {
@@ -61,6 +62,7 @@ class TlsAdminClient final : public AdminClient {
 
   std::string node_name_;
   std::string address_;
+  HostResolver resolver_;
   asio::io_context io_context_;
   std::shared_ptr<TlsConnection> connection_;
 };

@@ -158,7 +158,8 @@ class AsioConnectionService final : public ConnectionService {
     connection->set_timeout(handshake_timeout);
     connection->set_address_family(local_endpoint_.protocol());
     try {
-      const Hello hello = co_await connection->connect(peer.name, peer.address, boot_id_);
+      const Hello hello =
+          co_await connection->connect(peer.name, peer.address, boot_id_, &resolver_);
       listener_.handle_dial_success(peer, export_agreement(*connection, hello));
     } catch (const ConnectionError& error) {
       listener_.handle_dial_failure(peer, error.what());
@@ -297,6 +298,7 @@ class AsioConnectionService final : public ConnectionService {
   std::size_t admin_connection_count_ = 0;
   std::uint64_t refusal_count_ = 0;
   MonotonicTime next_refusal_log_time_;
+  HostResolver resolver_;
   asio::io_context io_context_;
   const tcp::endpoint local_endpoint_;
   tcp::acceptor acceptor_;

@@ -22,6 +22,8 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
+constexpr Duration lookup_poll_interval = std::chrono::milliseconds(5);
+
 auto store_error(boost::system::error_code& error) {
   return asio::redirect_error(asio::use_awaitable, error);
 }
@@ -62,8 +64,8 @@ void TlsConnection::close(absl::Status reason) {
 }
 
 asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
-                                              BootId local_boot_id) {
-  co_await connect_socket(std::move(address));
+                                              BootId local_boot_id, HostResolver* resolver) {
+  co_await connect_socket(std::move(address), resolver);
   const Identity identity = co_await run_handshake(asio::ssl::stream_base::client);
   if (identity.role != CertificateRole::node || identity.name != node_name) {
     throw ConnectionError(absl::PermissionDeniedError(
@@ -80,20 +82,32 @@ asio::awaitable<Identity> TlsConnection::accept() {
   return run_handshake(asio::ssl::stream_base::server);
 }
 
-asio::awaitable<void> TlsConnection::connect_socket(std::string address) {
+asio::awaitable<HostResolver::Addresses> TlsConnection::resolve_host(std::string host,
+                                                                     HostResolver* resolver) {
+  boost::system::error_code error;
+  if (const auto numeric_address = asio::ip::make_address(host, error); !error) {
+    co_return HostResolver::Addresses{numeric_address};
+  }
+  const HostResolver::Lookup lookup = resolver->start_lookup(host);
+  asio::steady_timer poll_timer(stream_.get_executor());
+  for (Duration wait_duration{0}; failure_.ok(); wait_duration += lookup_poll_interval) {
+    if (auto addresses = resolver->poll_lookup(host, lookup, wait_duration)) {
+      co_return get_value_or_throw(*std::move(addresses));
+    }
+    poll_timer.expires_after(lookup_poll_interval);
+    co_await poll_timer.async_wait(store_error(error));
+  }
+  throw ConnectionError(absl::Status(
+      failure_.code(),
+      fmt::format("the look-up of host \"{}\": {}", host, std::string(failure_.message()))));
+}
+
+asio::awaitable<void> TlsConnection::connect_socket(std::string address, HostResolver* resolver) {
   const HostAndPort target = get_value_or_throw(parse_host_and_port(address));
   boost::system::error_code error;
   std::vector<tcp::endpoint> endpoints;
-  // Numeric addresses bypass the resolver's single thread, where a slow look-up would delay them.
-  if (const auto numeric_address = asio::ip::make_address(target.host, error); !error) {
-    endpoints.emplace_back(numeric_address, target.port);
-  } else {
-    tcp::resolver resolver(stream_.get_executor());
-    const auto results =
-        co_await resolver.async_resolve(target.host, std::to_string(target.port),
-                                        tcp::resolver::numeric_service, store_error(error));
-    throw_if_failed(error);
-    endpoints.assign(results.begin(), results.end());
+  for (const asio::ip::address& host_address : co_await resolve_host(target.host, resolver)) {
+    endpoints.emplace_back(host_address, target.port);
   }
   std::erase_if(endpoints, [&](const tcp::endpoint& endpoint) {
     return address_family_ != AF_UNSPEC && endpoint.protocol().family() != address_family_;

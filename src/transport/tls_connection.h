@@ -13,6 +13,7 @@
 
 #include "common/cluster_version.h"
 #include "transport/handshake.h"
+#include "transport/host_resolver.h"
 #include "transport/packet_cipher.h"
 #include "transport/tls_credentials.h"
 
@@ -53,7 +54,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void close(absl::Status reason);
 
   // Connects to `address`, checks that it is the node `node_name`, and returns its hello.
-  Awaitable<Hello> connect(std::string node_name, std::string address, BootId local_boot_id);
+  // `resolver` must outlive the call.
+  Awaitable<Hello> connect(std::string node_name, std::string address, BootId local_boot_id,
+                           HostResolver* resolver);
   // Completes the server's side of the TLS handshake and returns the client's identity.
   Awaitable<Identity> accept();
 
@@ -73,7 +76,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void set_address_family(boost::asio::ip::tcp protocol) { address_family_ = protocol.family(); }
 
  private:
-  Awaitable<void> connect_socket(std::string address);
+  Awaitable<HostResolver::Addresses> resolve_host(std::string host, HostResolver* resolver);
+  Awaitable<void> connect_socket(std::string address, HostResolver* resolver);
   Awaitable<Identity> run_handshake(boost::asio::ssl::stream_base::handshake_type type);
   bool verify_certificate(bool is_trusted, X509_STORE_CTX& context);
   void throw_if_failed(const boost::system::error_code& error) const;

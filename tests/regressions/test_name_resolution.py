@@ -72,7 +72,6 @@ def start_cluster_with_host_names(start_cluster, tmp_path, node_count):
     return cluster
 
 
-@pytest.mark.known_bug("one look-up blocks all connection attempts", strict=False)
 @pytest.mark.parametrize("is_lookup_lost", [True, False], ids=["lookup_timeout", "control"])
 def test_dns_timeout_of_lost_node_does_not_block_other_links(
     unanswered_labels, start_cluster, tmp_path, is_lookup_lost
@@ -90,7 +89,6 @@ def test_dns_timeout_of_lost_node_does_not_block_other_links(
     ), f"{cluster.get_states()=}\n{read_log_tail(cluster, 1)}"
 
 
-@pytest.mark.known_bug("one look-up blocks all connection attempts", strict=False)
 @pytest.mark.parametrize("is_lookup_lost", [True, False], ids=["lookup_timeout", "control"])
 def test_dns_timeout_of_lost_site_does_not_leak_memory(
     unanswered_labels, start_cluster, tmp_path, is_lookup_lost
@@ -107,3 +105,18 @@ def test_dns_timeout_of_lost_site_does_not_leak_memory(
         rss_samples_mib.append(round(cluster.get_rss_mib(2)))
         time.sleep(10)
     assert rss_samples_mib[-1] - rss_samples_mib[0] < 10, f"{rss_samples_mib=}"
+
+
+def test_peer_is_dialed_at_its_last_address_while_its_name_does_not_resolve(
+    unanswered_labels, start_cluster, tmp_path
+):
+    """central-1 restarts from a file that has its numeric address. east-1 must dial it."""
+    cluster = start_cluster_with_host_names(start_cluster, tmp_path, node_count=3)
+    stop_node(cluster, 2, "KILL")
+    unanswered_labels.add("central-1")
+    text = cluster.config_path.read_text()
+    cluster.config_path.write_text(text.replace("central-1.example.test", "127.0.0.1"))
+    restart_node(cluster, 1)
+    assert poll_until(
+        lambda: cluster.try_execute(0, "INSERT INTO t VALUES (1)").sqlstate == SUCCESS, 60
+    ), f"{cluster.get_states()=}\n{read_log_tail(cluster, 0)}"

@@ -339,7 +339,8 @@ TEST_F(PeerNetworkTest, NodeCertificateCannotMakeAdminCalls) {
     io_context.run();
     return future.get();
   };
-  run_operation(connection->connect("a", a_.address, BootId{1}));
+  HostResolver resolver;
+  run_operation(connection->connect("a", a_.address, BootId{1}, &resolver));
   EXPECT_THROW(
       {
         run_operation(connection->write_frame("status"));
