@@ -91,6 +91,12 @@ bool has_privilege(const Catalog& catalog, Oid role_oid, const AccessControl& ac
          has_privileges_of_role(catalog, role_oid, access.owner);
 }
 
+bool can_read_relation(const Catalog& catalog, Oid role_oid, const Relation& relation) {
+  const Schema* schema = catalog.find_schema(relation.schema_oid);
+  return schema != nullptr && has_privilege(catalog, role_oid, schema->access, Privilege::usage) &&
+         has_privilege(catalog, role_oid, relation.access, Privilege::select);
+}
+
 void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& relation,
                        Privilege privilege) {
   require_privilege(catalog, role_oid, catalog.get_schema(relation.schema_oid), Privilege::usage);

@@ -54,6 +54,9 @@ void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, 
 [[nodiscard]] bool has_privileges_of_role(const Catalog& catalog, Oid member_oid, Oid role_oid);
 [[nodiscard]] bool has_privilege(const Catalog& catalog, Oid role_oid, const AccessControl& access,
                                  Privilege privilege);
+// Whether the role has SELECT on the relation and USAGE on its schema.
+[[nodiscard]] bool can_read_relation(const Catalog& catalog, Oid role_oid,
+                                     const Relation& relation);
 
 // Throws 42501 unless the role has `privilege` on the relation and USAGE on its schema.
 void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& relation,

@@ -101,7 +101,7 @@ TableSelectivity Estimator::load_statistics(TableState& table) {
     assumptions_.tables.push_back({table.reference, table.statistics, table.row_count});
   }
   return {*table.reference, table.statistics != nullptr ? table.statistics->table : no_statistics,
-          table.row_count, values_};
+          table.row_count, values_, context_};
 }
 
 double Estimator::estimate_selectivity(const ExpressionList& conditions, const SlotSet& row_slots,

@@ -46,7 +46,8 @@ bool PlanAssumptions::are_satisfied(std::span<const Value> parameters,
             *statistics, *table.reference->relation, context, !is_writing)) {
       return false;
     }
-    const TableSelectivity estimator(*table.reference, statistics->table, table.row_count, values);
+    const TableSelectivity estimator(*table.reference, statistics->table, table.row_count, values,
+                                     context);
     const auto has_same_gap = [&](const std::pair<OrderedSearch, bool>& search) {
       return (estimator.estimate_leading_gap(search.first) > 0) == search.second;
     };

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "sql/catalog/privileges.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/statement_context.h"
 #include "sql/planner/predicates.h"
 #include "sql/types/comparison.h"
 
@@ -230,7 +232,12 @@ bool TableSelectivity::add_range_bound(const Expression& condition,
 
 std::optional<ExpressionList> TableSelectivity::bind_to_sample(
     const ExpressionList& expressions) const {
-  bool is_testable = !statistics_.rows.empty();
+  // Plans are shared between roles, so this look-up must not become one of their catalog reads.
+  if (statistics_.rows.empty() || !can_read_relation(Catalog(*context_.catalog, nullptr),
+                                                     context_.role_oid, *table_.relation)) {
+    return std::nullopt;
+  }
+  bool is_testable = true;
   const auto replace_operand = [&](const ExpressionPtr& part) -> ExpressionPtr {
     if (part->is_slot() && is_testable) {
       is_testable = !statistics_.is_column_wide[part->index - table_.first_slot];

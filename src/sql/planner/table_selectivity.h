@@ -11,6 +11,7 @@
 namespace quorate::sql {
 
 struct Frame;
+struct StatementContext;
 
 // Without statistics, no table is assumed to be smaller. That keeps a plan on its indexes, and its
 // read-set precise.
@@ -33,8 +34,12 @@ class TableSelectivity {
  public:
   // The arguments must outlive this object.
   TableSelectivity(const TableReference& table, const TableStatistics& statistics, double row_count,
-                   const KnownValues& values)
-      : table_(table), statistics_(statistics), row_count_(row_count), values_(values) {}
+                   const KnownValues& values, const StatementContext& context)
+      : table_(table),
+        statistics_(statistics),
+        row_count_(row_count),
+        values_(values),
+        context_(context) {}
 
   // `conditions` read only the table's columns, and are neither volatile nor have subqueries.
   [[nodiscard]] double estimate_selectivity(const ExpressionList& conditions) const;
@@ -55,7 +60,8 @@ class TableSelectivity {
                                                         const std::optional<Value>& value) const;
   [[nodiscard]] std::optional<double> estimate_membership(const Expression& condition) const;
   [[nodiscard]] bool add_range_bound(const Expression& condition, std::vector<Range>& ranges) const;
-  // The same expressions over a sampled row. Nullopt if they cannot be evaluated on one.
+  // The same expressions over a sampled row. Nullopt if they cannot be evaluated on one, or if the
+  // current role may not read the table: their duration and result would disclose the rows.
   [[nodiscard]] std::optional<ExpressionList> bind_to_sample(
       const ExpressionList& expressions) const;
   // Stops once `visitor` returns false. Returns false if it raised an error.
@@ -68,6 +74,7 @@ class TableSelectivity {
   const TableStatistics& statistics_;
   double row_count_;
   const KnownValues& values_;
+  const StatementContext& context_;
 };
 
 // The fraction of rows that pass `condition`, from its form alone.
