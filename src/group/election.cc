@@ -1,11 +1,13 @@
 #include "group/election.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace quorate {
 namespace {
 
 constexpr unsigned max_backoff_factor = 8;
+constexpr std::uint64_t max_skipped_epoch_count = std::uint64_t{1} << 32U;
 
 auto get_candidate_rank(NodeId node, const MemberStatus& status) {
   return std::tuple(status.last_position, !status.service.is_leaving, -status.distance, node);
@@ -84,13 +86,28 @@ bool Election::is_electorate_complete(bool is_unanimous,
   if (!is_unanimous) {
     return context_.nodes.has_voter_quorum(view, predicate);
   }
-  return requires_unanimous_election() &&
+  return requires_unanimous_election() && !may_be_outdated_copy() &&
          std::ranges::all_of(view.nodes, [&](const ViewNode& node) {
            const auto observation = context_.nodes.observe_node(node.id);
            return observation && predicate(*observation->status) &&
                   (view.is_seed() || observation->status->is_restored ||
                    (node.descriptor.weight == 0 && !observation->status->cluster_id));
          });
+}
+
+// The view in a copy may precede node changes, so the cluster can live on in nodes that it lacks.
+bool Election::may_be_outdated_copy() const {
+  const auto is_in_view = [&](const ViewNode& node) {
+    return get_view().find_node(node.id) != nullptr;
+  };
+  const auto has_later_log = [&](const ViewNode& node) {
+    const auto observation = context_.nodes.observe_node(node.id);
+    return !is_in_view(node) && observation &&
+           observation->status->last_position > context_.get_last_position();
+  };
+  return context_.disk.get_state().is_restored && !file_view_.nodes.empty() &&
+         (!file_view_.is_quorum(is_in_view) ||
+          std::ranges::any_of(file_view_.nodes, has_later_log));
 }
 
 bool Election::has_better_candidate() const {
@@ -103,6 +120,12 @@ bool Election::has_better_candidate() const {
 }
 
 bool Election::should_start_candidacy(bool had_sequencer) {
+  if (requires_unanimous_election() && may_be_outdated_copy() &&
+      !std::exchange(has_reported_outdated_copy_, true)) {
+    context_.add_notice(
+        "the data directory is a copy from before a change of the nodes, so this node waits for "
+        "the configured nodes; if their data is lost for good, run `quorate recover`");
+  }
   const LogPosition last_position = context_.get_last_position();
   const auto is_supporter = [&](const MemberStatus& status) {
     return !status.has_sequencer && !status.is_starting && !status.is_disk_stalled &&
@@ -127,14 +150,19 @@ bool Election::should_start_candidacy(bool had_sequencer) {
   return !has_better_candidate() || context_.current_time > *eligible_time_ + timeout;
 }
 
-Epoch Election::select_next_epoch() const {
+Epoch Election::select_next_epoch() {
   Epoch highest_epoch = context_.get_promised_epoch();
   for (const auto& [node, peer] : context_.nodes.get_peers()) {
     if (peer.is_reachable()) {
       highest_epoch = std::max(highest_epoch, peer.get_status().promised_epoch);
     }
   }
-  return highest_epoch + 1;
+  // The nodes may all have started from an earlier state of their disks. A random epoch keeps the
+  // positions of the new history distinct from those of the forgotten one.
+  const bool may_start_new_history =
+      !context_.last_quorum_time && context_.get_last_position().sequence_number;
+  return highest_epoch + 1 +
+         (may_start_new_history ? context_.random() % max_skipped_epoch_count : 0);
 }
 
 std::optional<View> Election::count_promises() {

@@ -21,6 +21,10 @@ class Election {
   // Makes the nodes of a new cluster the electorate, if all are reachable and empty.
   absl::Status set_seed_view(const View& seed_view);
   void discard_seed_view() { seed_view_.reset(); }
+  // The configuration file's nodes. They can only prevent an election by restored nodes.
+  void set_file_nodes(const std::vector<NodeDescriptor>& nodes) {
+    file_view_ = make_seed_view({}, nodes);
+  }
   // The view against which promises are counted.
   [[nodiscard]] const View& get_view() const;
 
@@ -43,7 +47,7 @@ class Election {
   void defer_candidacy() { deadline_ = context_.current_time + context_.options.election_timeout; }
   // Restarts the wait for a better candidate.
   void reset_eligibility() { eligible_time_.reset(); }
-  [[nodiscard]] Epoch select_next_epoch() const;
+  [[nodiscard]] Epoch select_next_epoch();
   // If the promises elect this node, returns the view from which its epoch starts.
   [[nodiscard]] std::optional<View> count_promises();
   // True if no candidate can win this epoch any more, and this node is the best of them.
@@ -54,11 +58,14 @@ class Election {
   [[nodiscard]] bool requires_unanimous_election() const;
   [[nodiscard]] bool is_electorate_complete(bool is_unanimous,
                                             NodeTable::StatusPredicate predicate) const;
+  [[nodiscard]] bool may_be_outdated_copy() const;
   [[nodiscard]] bool has_better_candidate() const;
   [[nodiscard]] View make_elected_view(bool is_unanimous);
 
   GroupContext& context_;
   std::optional<View> seed_view_;
+  View file_view_;
+  bool has_reported_outdated_copy_ = false;
   // A restarted node supports only candidates that hold what it found the cluster had committed.
   std::optional<SequenceNumber> vote_floor_;
   MonotonicTime deadline_;

@@ -47,6 +47,7 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
       group_(make_group(options, environment, std::move(recovered), random_)) {}
 
 void Replica::Implementation::start() {
+  group_.set_file_nodes(options_.nodes);
   update_peers();
   environment_.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
     run_event([&] { handle_message(sender, bytes); });
