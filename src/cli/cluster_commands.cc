@@ -5,6 +5,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/time/time.h>
+#include <fmt/ranges.h>
 #include <openssl/rand.h>
 
 #include "cli/cluster_client.h"
@@ -93,6 +94,26 @@ absl::StatusOr<ChecksumResult> wait_for_checksum(ClusterClient& client, const st
   }
   return (*result)->error.empty() ? absl::StatusOr<ChecksumResult>(**result)
                                   : absl::DataLossError((*result)->error);
+}
+
+// The node creates a cluster of the nodes in its own file, and checks only that those are empty.
+absl::Status check_node_list(const Configuration& configuration, const NodeStatus& status) {
+  if (status.contains("error")) {
+    return absl::UnavailableError(status.value("error", ""));
+  }
+  std::set<std::string> expected_names;
+  for (const NodeConfiguration& node : configuration.nodes) {
+    expected_names.insert(node.name);
+  }
+  const auto names = status.value("file_nodes", expected_names);
+  if (status["state"] == "uninitialized" && names != expected_names) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} was started with the nodes {}, but {} lists {}; restart it with that "
+                    "file",
+                    status.value("name", ""), fmt::join(names, ", "), configuration.path.string(),
+                    fmt::join(expected_names, ", ")));
+  }
+  return absl::OkStatus();
 }
 
 // Only warns: the password is set, so the caller must still report a generated one.
@@ -189,7 +210,8 @@ void initialize_cluster(const Configuration& configuration, const std::string& a
   const std::string& first_name = configuration.nodes.front().name;
   absl::StatusOr<SequenceNumber> result;
   const auto try_initialization = [&] {
-    result = client.call_node(first_name, InitializeRequest{admin_password});
+    const absl::Status status = check_node_list(configuration, client.fetch_status(first_name));
+    result = status.ok() ? client.call_node(first_name, InitializeRequest{admin_password}) : status;
     return !absl::IsUnavailable(result.status()) && !absl::IsDeadlineExceeded(result.status());
   };
   // Nodes that have just started need a moment to find each other.

@@ -244,6 +244,7 @@ void Node::stop_threads() {
 NodeReport Node::collect_report() const {
   return {.cluster_name = configuration_.cluster_name,
           .node = node_.to_descriptor(),
+          .file_nodes = configuration_.get_descriptors(),
           .replica = replica_->get_status(),
           .links = network_->get_link_statistics(),
           .storage = data_directory_.get_storage().get_statistics(),

@@ -46,6 +46,17 @@ void install_logger(spdlog::sink_ptr sink, const std::string& level) {
   spdlog::flush_on(spdlog::level::critical);
 }
 
+// Nodes may have been added or moved since the start, and the log that named them may be gone.
+void reload_nodes(Configuration& configuration, std::string_view node_name) {
+  try {
+    const Configuration reloaded = load_configuration(configuration.path);
+    std::ignore = reloaded.get_node(node_name);
+    configuration.nodes = reloaded.nodes;
+  } catch (const std::exception& error) {
+    spdlog::error("keeping the previous list of nodes: error={:?}", error.what());
+  }
+}
+
 }  // namespace
 
 void configure_logging(const std::string& level) {
@@ -63,9 +74,11 @@ void run_node_process(const Configuration& configuration, std::string_view node_
                                         configuration.count_nodes_on_host(node_configuration))
                           .memory_budget);
   int signal_number = restart_signal;
+  Configuration current_configuration = configuration;
   while (signal_number == restart_signal) {
+    reload_nodes(current_configuration, node_name);
     std::optional<WorkerThread> watchdog;
-    Node node(configuration, node_configuration, [] { kill(getpid(), restart_signal); });
+    Node node(current_configuration, node_configuration, [] { kill(getpid(), restart_signal); });
     while (sigwait(&signals, &signal_number) != 0 || signal_number == SIGHUP) {
       node.reload_certificates();
     }

@@ -94,6 +94,9 @@ std::string format_status_json(const NodeReport& report) {
       member_names.push_back(member.descriptor.name);
     }
   }
+  Json file_node_names = Json::array();
+  std::ranges::transform(report.file_nodes, std::back_inserter(file_node_names),
+                         &NodeDescriptor::name);
   Json links = Json::array();
   std::ranges::transform(report.links, std::back_inserter(links), describe_link);
   Json bounds = Json::array();
@@ -136,6 +139,7 @@ std::string format_status_json(const NodeReport& report) {
       {"commit_wait",
        {{"upper_bounds_seconds", bounds}, {"counts", report.transactions.commit_wait_counts}}},
       {"nodes", std::move(nodes)},
+      {"file_nodes", std::move(file_node_names)},
       {"links", std::move(links)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

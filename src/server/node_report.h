@@ -18,6 +18,8 @@ namespace quorate {
 struct NodeReport {
   std::string cluster_name;
   NodeDescriptor node;
+  // The nodes in its configuration file, as it last read it.
+  std::vector<NodeDescriptor> file_nodes;
   ReplicaStatus replica;
   std::vector<LinkStatistics> links;
   StorageStatistics storage;

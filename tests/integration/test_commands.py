@@ -19,6 +19,17 @@ from cluster import (
 )
 
 
+def test_init_is_refused_by_a_node_with_another_node_list(create_cluster):
+    cluster = create_cluster(node_count=1)
+    cluster.start_nodes(state="uninitialized")
+    cluster.define_node("west")
+    cluster.write_configuration()
+    cluster.start_nodes(state="uninitialized")
+    result = cluster.run_command("init", check=False)
+    assert result.returncode == 1 and "restart it with that file" in result.stderr
+    assert cluster.nodes[0].get_status()["state"] == "uninitialized"
+
+
 def test_init_needs_every_node_and_runs_once(create_cluster):
     cluster = create_cluster()
     cluster.start_nodes(cluster.nodes[:2], state="uninitialized")
