@@ -6,6 +6,7 @@
 
 #include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
+#include "cli/log_fetcher.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -15,6 +16,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration checkpoint_timeout = 10min;
 constexpr Duration archive_poll_interval = 200ms;
+constexpr Duration archive_stall_timeout = 5min;
+// With --once, a synced node has already applied the target.
+constexpr Duration catch_up_stall_timeout = 10s;
 
 std::string choose_backup_node(ClusterClient& client) {
   const NodeStatus sequencer = client.find_synced_node();
@@ -26,45 +30,10 @@ std::string choose_backup_node(ClusterClient& client) {
   return sequencer["name"];
 }
 
-// Reads from the node that last had new entries, and otherwise from each other node in turn.
-class LogFetcher {
- public:
-  LogFetcher(const Configuration& configuration, ClusterClient& client, ClusterId cluster_id)
-      : configuration_(configuration), client_(client), cluster_id_(cluster_id) {}
-
-  // Returns nothing if no node has new entries now. Throws if no node will ever have them.
-  std::vector<Batch> fetch_batches(SequenceNumber first_sequence_number) {
-    const std::size_t node_count = configuration_.nodes.size();
-    std::size_t permanent_failure_count = 0;
-    for (std::size_t attempt = 0; attempt < node_count; ++attempt) {
-      const absl::StatusOr<SharedBytes> bytes =
-          client_.call_node(configuration_.nodes[node_index_].name,
-                            ReadLogRequest{cluster_id_, first_sequence_number});
-      if (bytes.ok() && !bytes->empty()) {
-        return parse_batches(*bytes);
-      }
-      if (absl::IsNotFound(bytes.status()) || absl::IsFailedPrecondition(bytes.status())) {
-        if (++permanent_failure_count == node_count) {
-          throw OperationError("no node has entry {}; take a new backup ({})",
-                               first_sequence_number, get_message(bytes.status()));
-        }
-      }
-      if (!bytes.ok() && reported_errors_[node_index_] != bytes.status()) {
-        fmt::print(stderr, "quorate: warning: {}\n", get_message(bytes.status()));
-      }
-      reported_errors_[node_index_] = bytes.status();
-      node_index_ = (node_index_ + 1) % node_count;
-    }
-    return {};
-  }
-
- private:
-  const Configuration& configuration_;
-  ClusterClient& client_;
-  ClusterId cluster_id_;
-  std::size_t node_index_ = 0;
-  std::map<std::size_t, absl::Status> reported_errors_;
-};
+SequenceNumber submit_barrier(const Configuration& configuration) {
+  ClusterClient client(configuration);
+  return require_value(client.call_node(client.find_synced_node()["name"], BarrierRequest{}));
+}
 
 }  // namespace
 
@@ -101,26 +70,27 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   BackupDirectory backup(directory, AccessMode::read_write);
   Log& log = backup.get_log();
   const BackupDescription& description = backup.get_description();
-  // What remains of a damaged archive is a valid prefix, and the rest is fetched again.
-  if (log.get_base_position() != description.manifest.state.position) {
-    require_ok(log.reset(description.manifest.state.position));
-  }
-  require_ok(log.write_metadata(encode(description.cluster_id)));
-
-  ClusterClient client(configuration);
-  LogFetcher fetcher(configuration, client, description.cluster_id);
-  const SequenceNumber target =
-      exits_when_current
-          ? require_value(client.call_node(client.find_synced_node()["name"], BarrierRequest{}))
-          : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
-  SequenceNumber last = log.get_state().last_position.sequence_number;
+  const SequenceNumber target = exits_when_current
+                                    ? submit_barrier(configuration)
+                                    : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
+  const std::uint64_t archive_id =
+      description.manifest.checkpoint_id ^ hash_value(std::filesystem::canonical(directory));
+  LogFetcher fetcher(configuration, description.cluster_id, archive_id,
+                     exits_when_current ? catch_up_stall_timeout : archive_stall_timeout);
+  LogPosition last_position = log.get_state().last_position;
+  const SequenceNumber& last = last_position.sequence_number;
   fmt::print("Archiving from sequence number {}\n", last + 1);
   do {
-    const std::vector<Batch> batches = fetcher.fetch_batches(last + 1);
+    const std::vector<Batch> batches = fetcher.fetch_batches(last_position);
     if (!batches.empty()) {
       require_ok(log.append(batches));
       require_ok(log.sync());
-      last = batches.back().get_last_position().sequence_number;
+      last_position = batches.back().get_last_position();
+    } else if (last > target) {
+      throw OperationError(
+          "the archive ends at entry {}, but the cluster at entry {}: its data directories were "
+          "rolled back; take a new backup",
+          last, target);
     }
     // A short answer means that the archive is current; a pause lets the next one be large.
     std::size_t byte_count = 0;

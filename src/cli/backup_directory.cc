@@ -87,8 +87,34 @@ BackupDirectory::BackupDirectory(const std::filesystem::path& path, AccessMode a
     throw OperationError("cannot read {}: {}", files_->get_path(manifest_name), error.what());
   }
   log_files_ = require_value(open_posix_file_system(path / "log", access_mode));
-  log_ = require_value(
-      Log::open(*log_files_, {.keeps_entries_before_gap = true, .access_mode = access_mode}));
+  // The entries after a gap may be the last copy, and the missing file may still turn up.
+  const auto refuse_repair = [](const std::string& damage) {
+    return absl::DataLossError(
+        fmt::format("the archived log is damaged, and no segment has been deleted: {}. Put back "
+                    "the original files, or take a new backup",
+                    damage));
+  };
+  log_ = require_value(Log::open(*log_files_, {.keeps_entries_before_gap = true,
+                                               .access_mode = access_mode,
+                                               .prepare_repair = [=](const LogRepair& repair) {
+                                                 return refuse_repair(repair.damage);
+                                               }}));
+  if (const auto damage = find_log_damage(); damage && access_mode == AccessMode::read_write) {
+    require_ok(refuse_repair(*damage));
+  }
+}
+
+std::optional<std::string> BackupDirectory::find_log_damage() const {
+  if (const LogRecovery& recovery = log_->get_recovery();
+      recovery.condition == LogCondition::damaged) {
+    return recovery.description;
+  }
+  if (const LogPosition expected = description_.manifest.state.position;
+      log_->get_base_position() != expected) {
+    return fmt::format("{} starts after position {}, expected {}", files_->get_path("log"),
+                       log_->get_base_position(), expected);
+  }
+  return std::nullopt;
 }
 
 void BackupDirectory::read_checkpoint(

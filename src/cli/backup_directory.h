@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include <absl/functional/function_ref.h>
@@ -28,6 +29,8 @@ class BackupDirectory {
       absl::FunctionRef<void(std::uint64_t offset, std::string_view chunk)> handle_chunk) const;
   // Starts at the checkpoint's position unless it is damaged, and ends before the first gap.
   Log& get_log() { return *log_; }
+  // With read_write, the constructor refuses such a log.
+  [[nodiscard]] std::optional<std::string> find_log_damage() const;
 
  private:
   std::unique_ptr<FileSystem> files_;

@@ -62,10 +62,9 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
   const SequenceNumber last =
       state.base_position == base.position ? state.last_position.sequence_number : first;
   ReplayLimit limit{.sequence_number = {target.sequence_number.value_or(last.value)}};
-  if (const LogRecovery& recovery = log.get_recovery();
-      recovery.condition == LogCondition::damaged && !target.sequence_number) {
+  if (const auto damage = backup.find_log_damage(); damage && !target.sequence_number) {
     throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
-                         recovery.description, last);
+                         *damage, last);
   }
   if (limit.sequence_number < first || limit.sequence_number > last) {
     throw OperationError("--sequence-number={}: the backup covers {} to {}", limit.sequence_number,

@@ -104,12 +104,23 @@ struct ReadBackupRequest {
   void serialize(auto& archive) { archive(checkpoint_id, offset); }
 };
 
-// The response is the next applied batches; empty if there is none yet. NotFound if evicted.
+// The response is the next applied batches; empty if there is none yet. NotFound if evicted, and
+// FailedPrecondition if the node holds another history than the archive.
 struct ReadLogRequest {
   using Response = SharedBytes;
   ClusterId cluster_id;
   SequenceNumber first_sequence_number;
-  void serialize(auto& archive) { archive(cluster_id, first_sequence_number); }
+  // Of the archive's last entry. Zero omits both fields, which releases before cluster version 3
+  // refuse with InvalidArgument.
+  Epoch last_epoch;
+  // A node keeps one log pin for each.
+  std::uint64_t archive_id = 0;
+  void serialize(auto& archive) {
+    archive(cluster_id, first_sequence_number);
+    if (archive.has_trailing_fields(static_cast<bool>(last_epoch))) {
+      archive(last_epoch, archive_id);
+    }
+  }
 };
 
 // The response is whether row expiry was paused.

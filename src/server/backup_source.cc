@@ -1,5 +1,7 @@
 #include "server/backup_source.h"
 
+#include <algorithm>
+
 #include "replication/recovery.h"
 
 namespace quorate {
@@ -22,6 +24,20 @@ absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition a
   }
   const absl::StatusOr<SharedBytes> bytes = log.read(first_sequence_number, chunk_size);
   return bytes.ok() ? truncate_batches(*bytes, applied.sequence_number) : bytes;
+}
+
+absl::Status check_same_history(const LogState& log, LogPosition applied, LogPosition archived) {
+  const bool is_other_history =
+      archived.sequence_number > applied.sequence_number
+          ? archived.epoch < applied.epoch
+          : archived.sequence_number >= log.base_position.sequence_number &&
+                contains_position(log, applied) && !contains_position(log, archived);
+  return is_other_history
+             ? absl::FailedPreconditionError(fmt::format(
+                   "the archive ends at position {}, which is not in the node's history: the data "
+                   "directories were rolled back",
+                   archived))
+             : absl::OkStatus();
 }
 
 absl::StatusOr<BackupDescription> BackupSource::begin_backup() {
@@ -69,15 +85,27 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
     return absl::FailedPreconditionError(fmt::format(
         "the backup has cluster_id={}, the node cluster_id={}", request.cluster_id, cluster_id));
   }
-  replica_.pin_log(request.first_sequence_number);
-  last_log_read_time_ = clock_.get_monotonic_time();
   const LogPosition applied = storage_.get_applied_state().position;
+  // The state is taken first: an entry that is evicted meanwhile cannot be read either.
+  const absl::Status history_status =
+      request.last_epoch
+          ? check_same_history(log_.get_state(), applied,
+                               {request.last_epoch, request.first_sequence_number - 1})
+          : absl::OkStatus();
   absl::StatusOr<SharedBytes> bytes =
-      read_committed_batches(log_, applied, request.first_sequence_number);
+      history_status.ok() ? read_committed_batches(log_, applied, request.first_sequence_number)
+                          : history_status;
+  // A log that cannot continue the archive is of no use to it.
+  if (absl::IsNotFound(bytes.status()) || !history_status.ok()) {
+    log_pins_.erase(request.archive_id);
+  } else {
+    log_pins_[request.archive_id] = {request.first_sequence_number, clock_.get_monotonic_time()};
+  }
+  update_log_pin();
   // The archiver has synced every entry before the one that it requests.
   if (const auto batch = bytes.ok() ? Batch::parse_prefix(*bytes) : std::nullopt) {
     archive_time_ = batch->get_header().timestamp;
-  } else if (request.first_sequence_number > applied.sequence_number &&
+  } else if (bytes.ok() && request.first_sequence_number == applied.sequence_number + 1 &&
              replica_.get_state() == NodeState::synced) {
     archive_time_ = clock_.get_wall_time();
   }
@@ -89,10 +117,17 @@ void BackupSource::release_abandoned_resources() {
   std::erase_if(checkpoints_, [&](const auto& entry) {
     return current_time - entry.second.last_use_time > checkpoint_timeout;
   });
-  if (last_log_read_time_ && current_time - *last_log_read_time_ > log_pin_timeout) {
-    last_log_read_time_.reset();
-    replica_.pin_log({});
-  }
+  std::erase_if(log_pins_, [&](const auto& entry) {
+    return current_time - entry.second.last_use_time > log_pin_timeout;
+  });
+  update_log_pin();
+}
+
+void BackupSource::update_log_pin() {
+  const auto oldest = std::ranges::min_element(
+      log_pins_, {}, [](const auto& entry) { return entry.second.first_sequence_number; });
+  replica_.pin_log(oldest != log_pins_.end() ? oldest->second.first_sequence_number
+                                             : SequenceNumber{});
 }
 
 }  // namespace quorate

@@ -15,6 +15,10 @@ namespace quorate {
 absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition applied,
                                                    SequenceNumber first_sequence_number);
 
+// FailedPrecondition if the committed entry `archived` is not in the history that ends at
+// `applied`.
+absl::Status check_same_history(const LogState& log, LogPosition applied, LogPosition archived);
+
 // What this process has served. Both times are zero until it has.
 struct BackupStatistics {
   // When the latest complete backup began.
@@ -33,7 +37,7 @@ class BackupSource {
   absl::StatusOr<BackupDescription> begin_backup();
   absl::StatusOr<std::string> read_backup(const ReadBackupRequest& request);
   absl::StatusOr<SharedBytes> read_log(const ReadLogRequest& request);
-  // Releases the checkpoints and the log pin of clients that have gone. Call it periodically.
+  // Releases the checkpoints and the log pins of clients that have gone. Call it periodically.
   void release_abandoned_resources();
   // Thread-safe.
   [[nodiscard]] BackupStatistics get_statistics() const { return {backup_time_, archive_time_}; }
@@ -45,13 +49,21 @@ class BackupSource {
     WallTime creation_time;
   };
 
+  struct LogPin {
+    SequenceNumber first_sequence_number;
+    MonotonicTime last_use_time;
+  };
+
+  void update_log_pin();
+
   Replica& replica_;
   Log& log_;
   Storage& storage_;
   SystemClock clock_;
   // By checkpoint_id. Concurrent backups of an idle node may share an identifier.
   std::multimap<std::uint64_t, OpenCheckpoint> checkpoints_;
-  std::optional<MonotonicTime> last_log_read_time_;
+  // By archive_id.
+  std::map<std::uint64_t, LogPin> log_pins_;
   std::atomic<WallTime> backup_time_;
   std::atomic<WallTime> archive_time_;
 };

@@ -139,6 +139,40 @@ def test_restore_never_changes_a_damaged_backup(cluster, backup_directory):
     assert read_files() == expected_files
 
 
+def test_archive_once_fails_while_a_node_is_down(create_cluster, tmp_path):
+    cluster = create_cluster(settings={"log_retention_size": "1MiB"}).initialize_cluster()
+    backup_arguments = ["--directory", tmp_path / "backup"]
+    cluster.run_command("backup", *backup_arguments)
+    node, other_node, stopped_node = cluster.nodes
+    archived_number = node.execute_sql("SELECT max(applied_sequence_number) FROM quorate.nodes")
+    node.execute_sql("CREATE TABLE t (k int PRIMARY KEY, body text)")
+    node.execute_sql("INSERT INTO t SELECT k, repeat('x', 100000) FROM generate_series(1, 10) k")
+    stopped_node.stop_process()
+
+    def write_until_evicted():
+        node.execute_sql("UPDATE t SET body = reverse(body)")
+        return all(
+            member.get_status()["first_retained_sequence_number"] > archived_number[0][0] + 10
+            for member in (node, other_node)
+        )
+
+    wait_until(write_until_evicted, "the running nodes have evicted the archive's next entry")
+    result = cluster.run_command("archive", *backup_arguments, "--once", check=False)
+    assert result.returncode == 1 and "no node has supplied entry" in result.stderr
+
+
+def test_archive_continues_after_all_directories_were_copied(cluster, backup_directory):
+    insert_key(cluster, 2)
+    cluster.run_command("archive", "--directory", backup_directory, "--once")
+    stop_and_move_data(cluster)
+    shutil.copytree(cluster.directory / "old-data", cluster.directory / "data")
+    cluster.start_nodes()
+    insert_key(cluster, 3)
+    cluster.run_command("archive", "--directory", backup_directory, "--once")
+    restore_cluster(cluster, backup_directory)
+    assert read_keys(cluster.nodes[0]) == [1, 2, 3]
+
+
 def test_old_node_cannot_join_the_restored_cluster(cluster, backup_directory):
     insert_key(cluster, 2)
     restore_cluster(cluster, backup_directory)

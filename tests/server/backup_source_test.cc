@@ -57,5 +57,19 @@ TEST_F(CommittedBatchesTest, TailOfADeposedEpochLaterThanTheSnapshotIsWithheld) 
   EXPECT_THAT(read_sequence_numbers({{2}, {9}}, 3), IsEmpty());
 }
 
+TEST_F(CommittedBatchesTest, ArchiveOfAnotherHistoryIsRefused) {
+  ASSERT_TRUE(log->append({{simulation::make_batch(70, 5, 1, "entry")}}).ok());
+  const auto is_accepted = [&](LogPosition archived) {
+    return check_same_history(log->get_state(), {{70}, {5}}, archived).ok();
+  };
+  EXPECT_TRUE(is_accepted({{1}, {4}}));
+  EXPECT_TRUE(is_accepted({{70}, {5}}));
+  // The node may lag behind the archive.
+  EXPECT_TRUE(is_accepted({{70}, {9}}));
+  EXPECT_FALSE(is_accepted({{1}, {5}}));
+  EXPECT_FALSE(is_accepted({{2}, {4}}));
+  EXPECT_FALSE(is_accepted({{2}, {9}}));
+}
+
 }  // namespace
 }  // namespace quorate
