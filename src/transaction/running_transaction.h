@@ -38,7 +38,10 @@ struct RunningTransaction : Workspace {
 
   TransactionServices& services;
   TransactionClient* client;
+  // Scans see the writes before this position.
   WritePosition statement_start;
+  // A restart undoes the writes from this position on. For a cursor, it follows statement_start.
+  WritePosition restart_position;
   IsolationLevel isolation_level;
   bool is_replay;
   bool requires_certification = false;

@@ -254,7 +254,7 @@ WritePosition Transaction::begin_statement() {
   state_->reads.begin_statement();
   state_->query_reads.begin_statement();
   state_->locks.begin_statement();
-  return state_->statement_start = state_->writes.get_position();
+  return state_->statement_start = state_->restart_position = state_->writes.get_position();
 }
 
 void Transaction::resume_statement(WritePosition statement_start) {

@@ -106,6 +106,7 @@ class Transaction {
   void change_ttl(std::string_view prefix, const TtlChange& change);
 
   // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
+  // TransactionLocks::restart_statement() undoes only what follows the last call.
   WritePosition begin_statement();
   // Returns to the visibility of an earlier statement, to continue a suspended portal.
   void resume_statement(WritePosition statement_start);

@@ -36,9 +36,6 @@ Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> pa
     instance_ = std::make_unique<PlanInstance>(*plan_);
   }
   instance_->authorization.check_role(body, context);
-  if (plan_->is_writing) {
-    context.transaction->require_certification();
-  }
   instance_->start(parameters, context);
 }
 

@@ -16,12 +16,13 @@ class PlanInstance;
 // One run of a plan, as a stream of rows. Not thread-safe.
 //
 // Other statements of the transaction may run between calls of next(); the stream keeps seeing the
-// data as of its start. A writing plan completes all its writes and constraint checks in the first
-// call of next(). After an exception, only destruction is valid.
+// data as of its start. A writing plan calls Transaction::require_certification(), and completes
+// all its writes and constraint checks, in the first call of next(). After an exception, only
+// destruction is valid.
 class Execution {
  public:
-  // Checks privileges and context.is_read_only, and calls Transaction::begin_statement() and, for a
-  // writing plan, require_certification(). Copies `parameters`, which have plan->parameter_types.
+  // Checks privileges and context.is_read_only, and calls Transaction::begin_statement().
+  // Copies `parameters`, which have plan->parameter_types.
   // `context` and its transaction must stay valid for every call of next(), but not for
   // destruction.
   Execution(std::shared_ptr<const Plan> plan, std::span<const Value> parameters,

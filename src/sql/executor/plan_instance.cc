@@ -113,6 +113,11 @@ void PlanInstance::start(std::span<const Value> parameters, StatementContext& co
 }
 
 bool PlanInstance::next() {
+  if (state_ == State::not_started && is_writing_) {
+    // A cursor runs in a later command than start(), and must not undo the statements in between.
+    context_->transaction->begin_statement();
+    context_->transaction->require_certification();
+  }
   if (state_ == State::not_started || state_ == State::streaming) {
     context_->transaction->resume_statement(statement_start_);
   }

@@ -253,7 +253,7 @@ void TransactionLocks::restart_statement() {
   for (auto lock = locks_.upper_bound(statement_position_); lock != locks_.end(); ++lock) {
     lock->second.is_used = false;
   }
-  transaction_.writes.roll_back_to(transaction_.statement_start);
+  transaction_.writes.roll_back_to(transaction_.restart_position);
   transaction_.reads.remove_statement_reads();
   transaction_.query_reads.remove_statement_reads();
   pending_advance_ = PendingAdvance::required;

@@ -1,0 +1,57 @@
+// Cursors and portals that run later than the statement that created them.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "test_client.h"
+
+namespace quorate::pgwire {
+namespace {
+
+class CursorTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(other.run_query("CREATE TABLE jobs (id int PRIMARY KEY, state int);"
+                              "CREATE TABLE notes (id int PRIMARY KEY);"
+                              "INSERT INTO jobs VALUES (1, 0), (2, 0)"),
+              "C(CREATE TABLE) C(CREATE TABLE) C(INSERT 0 2) Z(I)");
+  }
+
+  TestDatabase node;
+  TestClient other{node.engine};
+  TestClient client{node.engine};
+};
+
+TEST_F(CursorTest, RestartOfFirstFetchKeepsEarlierWrites) {
+  client.run_query(
+      "BEGIN; DECLARE c CURSOR FOR SELECT state FROM jobs WHERE id = 1 FOR UPDATE;"
+      "INSERT INTO notes VALUES (1); INSERT INTO notes VALUES (2)");
+  other.run_query("UPDATE jobs SET state = 7");
+  EXPECT_EQ(client.run_query("FETCH c; COMMIT; TABLE notes"),
+            "T D(7) C(FETCH 1) C(COMMIT) T D(1) D(2) C(SELECT 2) Z(I)");
+}
+
+TEST_F(CursorTest, RestartOfFirstFetchKeepsEarlierReads) {
+  client.run_query(
+      "BEGIN; DECLARE c CURSOR FOR SELECT FROM jobs WHERE id = 1 FOR UPDATE; TABLE notes");
+  other.run_query("UPDATE jobs SET state = 7; INSERT INTO notes VALUES (1)");
+  EXPECT_EQ(client.run_query("FETCH c"), "T E(40001) Z(E)");
+}
+
+TEST_F(CursorTest, RestartOfFirstFetchKeepsEarlierLocks) {
+  client.run_query(
+      "BEGIN; DECLARE c CURSOR FOR SELECT FROM jobs WHERE id = 3 FOR UPDATE SKIP LOCKED;"
+      "SELECT FROM jobs WHERE id = 2 FOR UPDATE NOWAIT; FETCH c");
+  EXPECT_EQ(other.run_query("SELECT FROM jobs WHERE id = 2 FOR UPDATE NOWAIT"), "T E(55P03) Z(I)");
+}
+
+TEST_F(CursorTest, LockingCursorCertifiesAnEmptyRangeAtReadCommitted) {
+  client.run_query(
+      "BEGIN ISOLATION LEVEL READ COMMITTED;"
+      "DECLARE c CURSOR FOR SELECT FROM jobs WHERE state = 1 FOR UPDATE; FETCH c");
+  other.run_query("INSERT INTO jobs VALUES (3, 1)");
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
+}  // namespace
+}  // namespace quorate::pgwire
