@@ -53,5 +53,15 @@ TEST_F(CursorTest, LockingCursorCertifiesAnEmptyRangeAtReadCommitted) {
   EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
 }
 
+TEST_F(CursorTest, DataModifyingWithIsRefused) {
+  for (const std::string options : {"CURSOR", "SCROLL CURSOR", "CURSOR WITH HOLD"}) {
+    const std::string text = "DECLARE c " + options + " FOR WITH d AS (DELETE FROM jobs) SELECT 1";
+    EXPECT_EQ(client.run_query("BEGIN;" + text), "C(BEGIN) E(0A000) Z(E)");
+    client.run_query("ROLLBACK");
+    EXPECT_THAT(client.exchange(make_statement(text) + sync_message),
+                testing::EndsWith("E(0A000) Z(I)"));
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/parser/nodes.h"
+#include "sql/planner/plan_body.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 
@@ -122,6 +123,10 @@ void run_declare_command(SessionState& session, Portal& portal) {
   }
   if (is_scrollable && (command.options & no_scroll_option) != 0) {
     throw SqlError(SqlState::invalid_cursor_definition, "cannot specify both SCROLL and NO SCROLL");
+  }
+  if (std::ranges::any_of(statement->plan->body->common_tables, &CommonTable::is_writing)) {
+    throw SqlError(SqlState::feature_not_supported,
+                   "DECLARE CURSOR must not contain data-modifying statements in WITH");
   }
   if (!is_holdable && !session.is_in_statement_group()) {
     require_block(session, "DECLARE CURSOR");
