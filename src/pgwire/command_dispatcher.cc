@@ -99,7 +99,6 @@ bool CommandDispatcher::try_handle_message(const Message& message) {
   } else if (!is_restart_log_complete_) {
     session_.forbid_restart();
   }
-  // COPY overwrites the message's body, but not this copy of its type.
   const bool ends_request = message.type == 'S' || message.type == 'Q' || message.type == 'F';
   is_between_requests_ = false;
   try {

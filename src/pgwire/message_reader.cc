@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -27,6 +28,11 @@ MessageReader::MessageReader(ByteStream& stream, std::function<void(std::size_t)
 }
 
 std::optional<Message> MessageReader::read_message(Framing framing) {
+  retained_buffer_.reset();
+  return extract_message(framing);
+}
+
+std::optional<Message> MessageReader::extract_message(Framing framing) {
   const std::size_t type_size = framing == Framing::startup ? 0 : 1;
   if (!fill_buffer(type_size + 4)) {
     return std::nullopt;
@@ -47,8 +53,11 @@ std::optional<Message> MessageReader::read_message(Framing framing) {
 }
 
 Message MessageReader::wait_for_message() {
+  if (!retained_buffer_) {
+    retained_buffer_ = replace_buffer(std::max(end_ - begin_, initial_capacity));
+  }
   while (true) {
-    if (const std::optional<Message> message = read_message(Framing::command)) {
+    if (const std::optional<Message> message = extract_message(Framing::command)) {
       return *message;
     }
     stream_.wait_until_readable();
@@ -78,24 +87,27 @@ bool MessageReader::fill_buffer(std::size_t required_size) {
 
 // Also moves the unconsumed bytes to the front.
 void MessageReader::resize_buffer(std::size_t capacity) {
-  const std::size_t buffered_size = end_ - begin_;
   if (capacity == capacity_) {
-    std::memmove(buffer_.get(), buffer_.get() + begin_, buffered_size);
+    std::memmove(buffer_.get(), buffer_.get() + begin_, end_ - begin_);
+    end_ -= std::exchange(begin_, 0);
   } else {
-    if (capacity > large_capacity && check_memory_) {
-      try {
-        check_memory_(capacity);
-      } catch (const sql::SqlError& error) {
-        throw FatalError(error);
-      }
-    }
-    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
-    std::copy_n(buffer_.get() + begin_, buffered_size, buffer.get());
-    buffer_ = std::move(buffer);
-    capacity_ = capacity;
+    replace_buffer(capacity);
   }
-  begin_ = 0;
-  end_ = buffered_size;
+}
+
+std::unique_ptr<char[]> MessageReader::replace_buffer(std::size_t capacity) {
+  if (capacity > large_capacity && check_memory_) {
+    try {
+      check_memory_(capacity);
+    } catch (const sql::SqlError& error) {
+      throw FatalError(error);
+    }
+  }
+  auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+  std::copy_n(buffer_.get() + begin_, end_ - begin_, buffer.get());
+  end_ -= std::exchange(begin_, 0);
+  capacity_ = capacity;
+  return std::exchange(buffer_, std::move(buffer));
 }
 
 void FieldReader::throw_malformed(const char* message) {

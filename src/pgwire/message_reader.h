@@ -38,21 +38,27 @@ class MessageReader {
   // `check_memory`, if set, is called with the size of each large buffer. It may throw SqlError.
   explicit MessageReader(ByteStream& stream, std::function<void(std::size_t)> check_memory = {});
 
-  // Returns nullopt if no whole message is available now. The body is valid until the next call.
-  // Throws FatalError for an invalid length.
+  // Returns nullopt if no whole message is available now. The body is valid until the next call of
+  // this method. Throws FatalError for an invalid length.
   std::optional<Message> read_message(Framing framing);
-  // Suspends the fiber until a message arrives.
+  // For the messages of a COPY. Suspends the fiber until one arrives. Its body is valid until the
+  // next call of either method.
   Message wait_for_message();
   void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
 
  private:
+  std::optional<Message> extract_message(Framing framing);
   bool fill_buffer(std::size_t required_size);
   void resize_buffer(std::size_t capacity);
+  // Copies the unconsumed bytes to a new buffer, and returns the previous one.
+  std::unique_ptr<char[]> replace_buffer(std::size_t capacity);
 
   ByteStream& stream_;
   std::unique_ptr<char[]> buffer_;
+  // Holds the last result of read_message() once wait_for_message() has been called.
+  std::unique_ptr<char[]> retained_buffer_;
   std::size_t capacity_ = 0;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;

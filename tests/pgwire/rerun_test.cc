@@ -324,5 +324,19 @@ TEST_F(RerunTest, ConcurrentIncrementsReturnEveryValueOnce) {
   EXPECT_EQ(replies, expected);
 }
 
+TEST_F(RerunTest, RerunAfterCopyRunsTheOriginalQuery) {
+  commit_winner("CREATE SEQUENCE numbers");
+  // setval() restarts its transaction once.
+  const std::string query =
+      make_query("COPY events (name) FROM STDIN; COMMIT; SELECT setval('numbers', 5)");
+  // The data arrives after the query has been read. It fits the reader's buffer, or exceeds it.
+  client.stream.max_read_size = query.size();
+  for (const std::size_t data_size : {100, 5000}) {
+    EXPECT_EQ(
+        client.exchange(query + make_message('d', std::string(data_size, 'x')) + make_message('c')),
+        "G C(COPY 1) N(25P01) C(COMMIT) T D(5) C(SELECT 1) Z(I)");
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire
