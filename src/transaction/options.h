@@ -48,6 +48,8 @@ struct ReadMode {
 // A point in the transaction's sequence of writes.
 struct WritePosition {
   std::uint32_t write_count = 0;
+  // Set in a savepoint: the traced commands before it. A command need not write.
+  std::uint32_t command_count = 0;
 };
 
 // What Transaction::confirm_reads() checks.

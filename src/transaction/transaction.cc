@@ -267,7 +267,7 @@ bool Transaction::is_written_by_current_statement(std::string_view key) const {
 }
 
 WritePosition Transaction::create_savepoint() const {
-  return state_->writes.get_position();
+  return {state_->writes.get_position().write_count, state_->trace.get_last_command()};
 }
 
 void Transaction::roll_back_to(WritePosition savepoint) {
@@ -309,7 +309,7 @@ CommandId Transaction::begin_traced_command() {
 
 void Transaction::end_traced_command(bool is_replayable) {
   state_->record_cursor_ranges();
-  state_->trace.end_command(is_replayable, state_->writes.get_position());
+  state_->trace.end_command(is_replayable);
 }
 
 void Transaction::require_certification() {

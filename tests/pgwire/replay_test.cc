@@ -167,5 +167,20 @@ TEST_P(BlockReplayTest, BlockIsNotReplayedByDefault) {
   EXPECT_EQ(commit_block(increment), aborted);
 }
 
+TEST_P(BlockReplayTest, RolledBackStatementThatWroteNothingIsNotReplayed) {
+  EXPECT_EQ(commit_block("SAVEPOINT s; WITH d AS (DELETE FROM trailers WHERE id = 3) SELECT 1;"
+                         "ROLLBACK TO s",
+                         "INSERT INTO trailers VALUES (3, 0)"),
+            aborted);
+  EXPECT_EQ(read_row("SELECT count(*) FROM trailers"), "3");
+}
+
+TEST_P(BlockReplayTest, StatementsAroundARolledBackSavepointAreReplayed) {
+  EXPECT_EQ(commit_block(increment + "; SAVEPOINT s; DELETE FROM trailers WHERE id = 2;" +
+                         "ROLLBACK TO s;" + increment),
+            committed);
+  EXPECT_EQ(read_row("SELECT count(*), sum(n) FROM trailers"), "2,3");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -15,8 +15,7 @@ CommitClient::CommitClient(const Environment& environment, SimulatedNode& node,
   workspace_.trace.enable_recording();
   while (workspace_.trace.get_last_command() < plan_.commands.size()) {
     execute_command(plan_, workspace_.trace.begin_command(), workspace_, nullptr);
-    workspace_.trace.end_command(environment.scheduler.get_random().draw_percent(90),
-                                 workspace_.writes.get_position());
+    workspace_.trace.end_command(environment.scheduler.get_random().draw_percent(90));
   }
   environment.model.add_expiry(plan_.transaction_id, workspace_.reads.get_earliest_expiry());
 }

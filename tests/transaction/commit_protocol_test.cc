@@ -14,7 +14,7 @@ class CommitProtocolTest : public testing::Test, public CommandEncoder {
     workspace.trace.begin_command();
     workspace.writes.add({.key = "a"});
     workspace.trace.record_access(CommandTrace::AccessKind::write, {.key = "a"});
-    workspace.trace.end_command(/*is_replayable=*/true, workspace.writes.get_position());
+    workspace.trace.end_command(/*is_replayable=*/true);
   }
 
   std::optional<std::string> encode_commands(const CommandList&) override { return "commands"; }

@@ -23,16 +23,14 @@ CommandId CommandTrace::begin_command() {
   return current_command_ = get_last_command();
 }
 
-void CommandTrace::end_command(bool is_replayable, WritePosition end_position) {
-  commands_.back() = {is_replayable && !is_command_retained_, end_position};
+void CommandTrace::end_command(bool is_replayable) {
+  commands_.back().is_replayable = is_replayable && !is_command_retained_;
   current_command_ = no_command;
 }
 
 void CommandTrace::roll_back_to(WritePosition savepoint) {
-  for (auto command = commands_.rbegin();
-       command != commands_.rend() && command->end_position.write_count > savepoint.write_count;
-       ++command) {
-    command->is_replayable = false;
+  for (std::size_t index = savepoint.command_count; index < commands_.size(); ++index) {
+    commands_[index].is_replayable = false;
   }
 }
 

@@ -34,10 +34,10 @@ class CommandTrace {
 
   // Accesses outside these calls belong to no_command, which is never replayed.
   CommandId begin_command();
-  void end_command(bool is_replayable, WritePosition end_position);
+  void end_command(bool is_replayable);
   // The current command, if any, cannot be replayed.
   void retain_command() { is_command_retained_ = true; }
-  // The commands that saw or made the undone writes can no longer be replayed.
+  // The commands after `savepoint` can no longer be replayed.
   void roll_back_to(WritePosition savepoint);
   void record_access(AccessKind kind, const CertifiedRead& keys) {
     if (is_enabled_) {
@@ -59,7 +59,6 @@ class CommandTrace {
  private:
   struct Command {
     bool is_replayable = false;
-    WritePosition end_position;
   };
 
   void append_access(AccessKind kind, const CertifiedRead& keys);
