@@ -18,11 +18,12 @@ class SessionLocks;
 
 enum class IsolationLevel : std::uint8_t { serializable, snapshot };
 
-// Decides which concurrent commits make this transaction abort.
+// Decides which concurrent commits make this transaction abort. One that writes the catalog
+// certifies its `plain` and `search` reads at every level.
 enum class ReadIntent : std::uint8_t {
   // Certified, except in a command that only reads, of a transaction that is not serializable.
   plain,
-  // Certified only when serializable: the search for the rows to change, on a snapshot that
+  // Certified only when serializable: a retry's search for the rows to change, on a snapshot that
   // includes every commit acknowledged before the command began.
   search,
   // Certified at every level, outside a command too: unique checks, the search for referencing

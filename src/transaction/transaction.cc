@@ -371,6 +371,10 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   add_fiber_working_set(&state.trace, sizeof(state.trace));
   add_fiber_working_set(&state.reads, sizeof(state.reads));
   state.record_cursor_ranges();
+  // A migration's queries decide which rows it converts before it drops their old form.
+  if (state.writes.has_catalog_writes()) {
+    state.reads.add_all(state.query_reads);
+  }
   return drive_commit(state, state.locks, options);
 }
 

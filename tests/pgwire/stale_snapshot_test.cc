@@ -173,5 +173,57 @@ TEST_F(ReadCommittedTest, ExpiryOfALockedRowConflicts) {
   EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
 }
 
+// The client loses on a row that its first block only read, and then loses or commits a second one.
+class SecondAttemptTest : public ReadCommittedTest {
+ protected:
+  void SetUp() override { commit_change(insert_row); }
+
+  std::string commit_beside_change(const std::string& statements) {
+    client.run_query("BEGIN");
+    EXPECT_THAT(client.run_query(statements), Not(HasSubstr("E("))) << statements;
+    commit_change("UPDATE t SET v = v + 1 WHERE id = 2");
+    return client.run_query("COMMIT");
+  }
+
+  const std::string update = "UPDATE t SET v = 1 WHERE id % 2 = 1";
+  const std::string aborted = "E(40001) Z(I)";
+};
+
+TEST_F(SecondAttemptTest, RetryThroughALiteralTemplateIsRecognizedOnce) {
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(commit_beside_change(update), aborted);
+    EXPECT_EQ(commit_beside_change(update), "C(COMMIT) Z(I)");
+  }
+}
+
+TEST_F(SecondAttemptTest, AnotherUpdateCertifiesTheRowsThatItRejects) {
+  EXPECT_EQ(commit_beside_change(update), aborted);
+  EXPECT_EQ(commit_beside_change("UPDATE t SET v = 1 WHERE id % 3 = 1"), aborted);
+}
+
+class CertifiedRetryTest : public SecondAttemptTest,
+                           public testing::WithParamInterface<const char*> {};
+
+TEST_P(CertifiedRetryTest, RetryCertifiesTheRowsThatItRejects) {
+  EXPECT_EQ(commit_beside_change(GetParam()), aborted);
+  EXPECT_EQ(commit_beside_change(GetParam()), aborted);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Statements, CertifiedRetryTest,
+    testing::Values(
+        "SELECT FROM t WHERE id % 2 = 1 AND v >= 0 FOR UPDATE",
+        "UPDATE t SET v = 1 WHERE id IN (SELECT id FROM t WHERE id % 2 = 1 AND v >= 0 FOR UPDATE)",
+        "WITH d AS (DELETE FROM t WHERE id % 2 = 1) SELECT 1",
+        "UPDATE t SET v = 1 WHERE id % 2 = 1; ALTER TABLE t DROP s",
+        "ALTER TABLE t ADD w int; TABLE t", "TABLE t; DROP TABLE t"));
+
+TEST_F(ReadCommittedTest, FirstLinearizableAttemptCertifiesTheRowsThatItRejects) {
+  client.run_query("SET quorate.read_consistency = linearizable");
+  client.exchange(make_statement("UPDATE t SET v = 1 WHERE id > 0"));
+  commit_change(insert_row);
+  EXPECT_EQ(client.exchange(sync_message), "1 2 C(UPDATE 2) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -193,8 +193,14 @@ class IndexScanOperator final : public Operator {
     if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0) {
       return ReadIntent::uncertified;
     }
-    return instance.get_context().is_snapshot_current && is_target() ? ReadIntent::search
-                                                                     : ReadIntent::plain;
+    const StatementContext& context = instance.get_context();
+    if (context.is_retried_search && context.is_snapshot_current) {
+      const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
+      if (modify != nullptr && modify->old_row_slot == scan_.table->first_slot) {
+        return ReadIntent::search;
+      }
+    }
+    return ReadIntent::plain;
   }
 
   // Reads the ranges one after the other.

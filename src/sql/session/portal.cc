@@ -2,6 +2,10 @@
 
 #include <utility>
 
+#include <absl/hash/hash.h>
+
+#include "sql/functions/volatile_results.h"
+
 namespace quorate::sql {
 
 void PortalRows::append_row(std::span<const Value> row, const StatementContext& context) {
@@ -44,10 +48,19 @@ bool Portal::advance() {
   return !is_past_end;
 }
 
+std::uint64_t Portal::compute_fingerprint() const {
+  if (source_hash) {
+    return *source_hash;
+  }
+  const std::uint64_t text_hash = absl::HashOf(std::string_view(statement->text));
+  return parameters.empty() ? text_hash : extend_digest(text_hash, parameters);
+}
+
 void Portal::reset() {
   execution.reset();
   statement = nullptr;
   parameters = std::vector<Value>();
+  source_hash.reset();
   result_formats.clear();
   rows.clear();
   rows_plan = nullptr;

@@ -51,11 +51,15 @@ struct Portal {
   [[nodiscard]] std::span<const Value> get_row() const {
     return execution ? execution->get_row() : rows.get_row(position - 1);
   }
+  // Equal for the same text and parameters, whether or not a literal template runs the text.
+  [[nodiscard]] std::uint64_t compute_fingerprint() const;
   void reset();
 
   // Null in a closed portal.
   StatementPointer statement;
   std::vector<Value> parameters;
+  // Set if `statement` is a literal template: a hash of the client's own text.
+  std::optional<std::uint64_t> source_hash;
   FormatList result_formats;
   std::optional<Execution> execution;
   // One-based; zero is before the first row.

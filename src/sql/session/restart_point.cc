@@ -82,6 +82,7 @@ bool RestartPoint::is_attempt_linearizable() const {
 void RestartPoint::restart_transaction(const ConflictError& conflict) {
   restart_count_ += conflict.was_staged ? staged_restart_weight : 1;
   session_.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
+  session_.transaction.mark_searches_lost();
   roll_back_transaction(session_);
   session_.channel.retract_output(output_position_);
   for (; !replacements_.empty(); replacements_.pop_back()) {

@@ -121,6 +121,7 @@ void Session::State::begin_irreversible_effect() {
   Transaction& attempt = *environment.get_context().transaction;
   if (!restart_point.is_attempt_linearizable()) {
     if (restart_point.can_restart()) {
+      transaction.forget_searches();
       throw ConflictError({}, {}, attempt.get_snapshot_sequence_number());
     }
     attempt.confirm_reads();
@@ -309,6 +310,9 @@ void Session::confirm_answers() {
 void Session::report_current_exception() {
   SessionState& session = *state_;
   const SqlError error = convert_current_exception(session.environment.get_catalog());
+  if (error.sqlstate == SqlState::serialization_failure) {
+    session.transaction.mark_searches_lost();
+  }
   if (session.transaction.is_in_block()) {
     const bool ends_snapshot =
         session.transaction.find_attempt() != nullptr && is_current_exception_transaction_error();

@@ -6,6 +6,12 @@
 #include "sql/session/settings_memory.h"
 
 namespace quorate::sql {
+namespace {
+
+// The retry of any further search certifies the rows that it rejects.
+constexpr std::size_t max_search_count = 1024;
+
+}  // namespace
 
 void SessionTransaction::begin_rerun(SequenceNumber barrier_sequence_number) {
   rerun_barrier_ = barrier_sequence_number;
@@ -99,6 +105,7 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
                                             : rerun_barrier_ ? AttemptKind::server_rerun
                                                              : AttemptKind::first));
     is_snapshot_linearizable_ = request.is_linearizable;
+    forget_searches();
     has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
   }
   record_statement(request.is_for_write);
@@ -106,8 +113,16 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   environment_.get_context().is_in_block = is_in_block();
   environment_.get_context().has_savepoints = has_savepoints();
   environment_.get_context().is_snapshot_current = is_snapshot_linearizable_ && !is_in_block();
+  environment_.get_context().is_retried_search = false;
   environment_.get_context().is_read_only = is_read_only();
   environment_.attach_transaction(*attempt_);
+}
+
+void SessionTransaction::record_search(std::uint64_t fingerprint) {
+  if (searches_.size() < max_search_count) {
+    searches_.insert(fingerprint);
+  }
+  environment_.get_context().is_retried_search = lost_searches_.contains(fingerprint);
 }
 
 void SessionTransaction::confirm_error(const SqlError& error) {
@@ -140,6 +155,9 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
     throw;
   }
   CommitResult result = attempt_->commit(options);
+  if (has_write_statement_) {
+    searches_ = lost_searches_ = {};
+  }
   environment_.detach_transaction();
   attempt_.reset();
   has_used_snapshot = false;

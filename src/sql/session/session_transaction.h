@@ -6,7 +6,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
+
+#include <absl/container/flat_hash_set.h>
 
 #include "sql/session/statement_environment.h"
 #include "transaction/locks/transaction_locks.h"
@@ -67,6 +70,13 @@ class SessionTransaction {
     has_write_statement_ |= is_writing;
     is_error_confirmed_ = false;
   }
+  // An UPDATE or DELETE is about to run. `fingerprint` is a hash of its text and parameters. Sets
+  // StatementContext::is_retried_search.
+  void record_search(std::uint64_t fingerprint);
+  // The attempt has lost a conflict, so the same searches count as retries until a write commits.
+  void mark_searches_lost() { lost_searches_ = std::exchange(searches_, {}); }
+  // The attempt ends without having lost.
+  void forget_searches() { searches_ = {}; }
   // Both wait, and throw ConflictError if the answer to a write may come from a lagging snapshot.
   // Call the first before the client receives `error`, and the second before it receives results of
   // an implicit transaction ahead of its commit.
@@ -143,6 +153,9 @@ class SessionTransaction {
   std::shared_ptr<const Settings> initial_settings_;
   std::shared_ptr<const Settings> lasting_settings_;
   std::vector<Savepoint> savepoints_;
+  // The fingerprints of record_search() in the latest attempt, and in the last one that lost.
+  absl::flat_hash_set<std::uint64_t> searches_;
+  absl::flat_hash_set<std::uint64_t> lost_searches_;
 };
 
 }  // namespace quorate::sql

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/hash/hash.h>
+
 #include "sql/session/literal_template.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
@@ -26,9 +28,11 @@ void store_template(SessionState& session, const ScannedQuery& query,
 }
 
 void run_planned_statement(SessionState& session, StatementPointer statement,
-                           std::vector<Value> parameters) {
+                           std::vector<Value> parameters = {},
+                           std::optional<std::uint64_t> source_hash = std::nullopt) {
   Portal& portal = session.portals.create_portal("", std::move(statement));
   portal.parameters = std::move(parameters);
+  portal.source_hash = source_hash;
   if (const std::shared_ptr<const Plan> plan = describe_result(session, portal)) {
     session.channel.send_row_description({plan->columns, {}});
   }
@@ -42,7 +46,7 @@ void run_statement(SessionState& session, StatementPointer statement) {
     run_with_snapshot(session, statement->is_writing,
                       [&] { session.environment.plan_statement(statement, false); });
   }
-  run_planned_statement(session, std::move(statement), {});
+  run_planned_statement(session, std::move(statement));
 }
 
 // A partial or expression index is chosen by comparing constants, which a parameter would hide.
@@ -92,7 +96,7 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
 
 // Returns false, having sent nothing, if the query has to be parsed. That includes every error
 // before execution, so that its message and position refer to the client's text.
-bool run_from_template(SessionState& session, const ScannedQuery& query,
+bool run_from_template(SessionState& session, std::string_view text, const ScannedQuery& query,
                        const LiteralTemplate& literal_template) {
   StatementEnvironment& environment = session.environment;
   if (session.transaction.get_status() == TransactionStatus::failed ||
@@ -115,7 +119,7 @@ bool run_from_template(SessionState& session, const ScannedQuery& query,
     rethrow_if_canceled(error);
     return false;
   }
-  run_planned_statement(session, std::move(statement), std::move(parameters));
+  run_planned_statement(session, std::move(statement), std::move(parameters), absl::HashOf(text));
   return true;
 }
 
@@ -130,7 +134,7 @@ void run_statements(SessionState& session, std::string_view text) {
       has_shape
           ? session.environment.get_shard().plan_cache.find_statement(make_template_key(query))
           : nullptr;
-  if (known_shape && run_from_template(session, query, *known_shape->literal_template)) {
+  if (known_shape && run_from_template(session, text, query, *known_shape->literal_template)) {
     return;
   }
   const std::vector<ParsedStatement> statements = session.environment.parse_text(text);

@@ -96,6 +96,11 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     return;
   }
   environment.revalidate_statement(portal.statement);
+  if (const CommandKind command = portal.statement->plan->command;
+      (command == CommandKind::update || command == CommandKind::remove) &&
+      !environment.get_settings().is_serializable_now()) {
+    session.transaction.record_search(portal.compute_fingerprint());
+  }
   session.replay_log.record_query(portal, max_row_count, [&] {
     portal.execution.emplace(portal.statement->plan, portal.parameters, environment.get_context());
     return send_rows(session, portal, max_row_count);
