@@ -44,9 +44,7 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     }
     return row.version.is_live_at(state.snapshot->get_expiry_time()) ? row.version : RowVersion{};
   }
-  if (mode.intent != ReadIntent::uncertified) {
-    state.locks.get_implicit_locks().observe_read({key, {}});
-  }
+  state.locks.get_implicit_locks().observe_read({key, {}}, mode.intent);
   const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
     return KeyRange{range.begin, range.end}.contains(key);
   });
@@ -171,9 +169,7 @@ SequenceNumber Transaction::read_committed_version(std::string_view key) {
 }
 
 Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
-  if (mode.intent != ReadIntent::uncertified) {
-    state_->locks.get_implicit_locks().observe_read(range);
-  }
+  state_->locks.get_implicit_locks().observe_read(range, mode.intent);
   auto cursor = std::make_unique<Cursor::State>();
   cursor->direction = direction;
   cursor->read_set = state_->select_read_set(mode.intent);

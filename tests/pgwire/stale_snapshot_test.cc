@@ -225,5 +225,19 @@ TEST_F(ReadCommittedTest, FirstLinearizableAttemptCertifiesTheRowsThatItRejects)
   EXPECT_EQ(client.exchange(sync_message), "1 2 C(UPDATE 2) Z(I)");
 }
 
+TEST_F(SecondAttemptTest, ImplicitLockDoesNotMoveTheSnapshotUnderASkipLockedRow) {
+  commit_change("INSERT INTO other VALUES (1, 0)");
+  // After two losses, the next read of the row takes a lock.
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(commit_beside_change("UPDATE t SET s = 5 WHERE id = 2"), aborted);
+  }
+  client.run_query("BEGIN; SELECT 1");
+  commit_change("UPDATE other SET v = 1");
+  EXPECT_THAT(client.run_query("SELECT o.id FROM other o, t "
+                               "WHERE o.id = 1 AND o.v = 0 AND t.id = o.v + 2 "
+                               "FOR UPDATE OF o SKIP LOCKED"),
+              Not(HasSubstr("D(")));
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

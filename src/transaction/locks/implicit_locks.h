@@ -23,10 +23,13 @@ class ImplicitLocks {
 
   // Before the first read. May wait, and advance the snapshot.
   void begin_attempt(AttemptKind kind);
+  void begin_statement() { has_unrecorded_rows_ = false; }
   // Call before each read. A client's retry is recognized by its reading what the last attempt lost
   // on, and may then wait and advance its snapshot. An empty `range.end` selects one key.
-  void observe_read(KeyRange range) {
-    if (is_watching_reads_) {
+  void observe_read(KeyRange range, ReadIntent intent) {
+    if (intent == ReadIntent::uncertified) {
+      has_unrecorded_rows_ = has_unrecorded_rows_ || is_row_key(range.begin);
+    } else if (is_watching_reads_ && !has_unrecorded_rows_) {
       adopt_matching_history(range);
     }
   }
@@ -57,6 +60,8 @@ class ImplicitLocks {
   LockRequester& requester_;
   AttemptKind kind_ = AttemptKind::first;
   bool is_watching_reads_ = false;
+  // The statement holds rows that an advance of the snapshot could not validate.
+  bool has_unrecorded_rows_ = false;
   bool was_blocked_ = false;
   MonotonicTime start_time_;
   std::unique_ptr<ConflictHistory> history_;

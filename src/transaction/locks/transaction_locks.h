@@ -74,6 +74,7 @@ class TransactionLocks {
   void begin_statement() {
     statement_position_ = get_position();
     restart_count_ = 0;
+    implicit_locks_.begin_statement();
   }
   // Whether a commit depends on a lock, or could be blocked by one, of its own session.
   [[nodiscard]] bool needs_claim() const;
