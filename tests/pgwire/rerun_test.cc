@@ -338,5 +338,12 @@ TEST_F(RerunTest, RerunAfterCopyRunsTheOriginalQuery) {
   }
 }
 
+TEST_F(RerunTest, ClusterOfVersionOneKeepsTheWritesOfACopy) {
+  node.database.set_cluster_version(ClusterVersion::v1);
+  run_losing_query("COPY (INSERT INTO events (name) VALUES ('a') RETURNING id) TO STDOUT");
+  EXPECT_EQ(winner.run_query("SELECT name FROM events"), "T D(a) C(SELECT 1) Z(I)");
+  EXPECT_EQ(read_counter(), "T D(3) C(SELECT 1) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -131,7 +131,6 @@ void run_declare_command(SessionState& session, Portal& portal) {
   if (!is_holdable && !session.is_in_statement_group()) {
     require_block(session, "DECLARE CURSOR");
   }
-  session.forbid_rerun();
   Portal& cursor = session.portals.create_portal(command.portalname, statement);
   cursor.parameters = std::move(portal.parameters);
   cursor.is_cursor = true;
@@ -155,7 +154,6 @@ void run_declare_command(SessionState& session, Portal& portal) {
 
 bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit) {
   const PgQuery__FetchStmt& command = *portal.statement->parsed.node->fetch_stmt;
-  session.forbid_rerun();
   Portal& cursor = resolve_cursor(session, command.portalname);
   if (!find_cursor_plan(cursor)) {
     throw_unsupported("FETCH from a portal that is not a read-only query");

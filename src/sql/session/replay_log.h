@@ -33,6 +33,8 @@ class ReplayLog final : public CommandEncoder {
   }
   // The transaction has done something that the log does not describe.
   void disable_replay() { is_disabled_ = true; }
+  // A statement runs outside the log, so a replay must retain its reads and writes.
+  void record_retained_statement() { has_all_queries_ = false; }
   // For the next transaction.
   void clear_entries();
   // See add_fiber_working_set().

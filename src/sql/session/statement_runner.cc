@@ -53,6 +53,37 @@ bool is_schema_error(const SqlError& error) {
          error.sqlstate == SqlState::dependent_objects_still_exist;
 }
 
+// Whether a replay of other statements can retain all that the utility statement has done.
+bool can_retain_utility(const Node& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_COPY_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_VACUUM_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT;
+}
+
+// Lists the kinds of statement that a rerun and a replay are known to repeat correctly. One of them
+// may still forbid that while it runs, as COPY FROM and setval() do.
+void restrict_repetition(SessionState& session, const CompiledStatement& statement) {
+  switch (statement.kind) {
+    case StatementKind::query:
+    case StatementKind::execute:
+    case StatementKind::transaction_control:
+    case StatementKind::set:
+    case StatementKind::show:
+    case StatementKind::unlisten:
+      break;
+    case StatementKind::utility:
+      if (can_retain_utility(*statement.parsed.node)) {
+        session.replay_log.record_retained_statement();
+      } else {
+        session.replay_log.disable_replay();
+      }
+      break;
+    default:
+      session.forbid_rerun();
+  }
+}
+
 ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   const Plan& plan = portal.rows_plan ? *portal.rows_plan : *portal.statement->plan;
   const RowFormat format = make_row_format(plan, portal.result_formats);
@@ -134,7 +165,6 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
   if (statement.kind == StatementKind::set) {
     return run_set_command(session, *node.variable_set_stmt);
   }
-  session.forbid_rerun();
   switch (statement.kind) {
     case StatementKind::prepare:
       return run_prepare_command(session, statement.parsed);
@@ -275,6 +305,7 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
     continue_portal(session, portal, max_row_count);
     return;
   }
+  restrict_repetition(session, *portal.statement);
   switch (portal.statement->kind) {
     case StatementKind::execute:
       bind_execute_command(session, portal);
