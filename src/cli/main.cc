@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include "cli/backup_commands.h"
 #include "cli/cluster_commands.h"
@@ -26,6 +27,14 @@ struct Arguments {
   DevClusterOptions dev_options;
   std::string signal_name = "KILL";
 };
+
+// A node, `restore` and `recover` keep every table file open.
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 // A command whose check fails has already said why.
 void require_success(bool has_succeeded) {
@@ -250,6 +259,7 @@ class CommandLine {
 int main(int argument_count, char** argument_values) {
   std::signal(SIGPIPE, SIG_IGN);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  quorate::raise_open_file_limit();
   quorate::configure_logging("warning");
   CLI::App app("A multi-primary replicated SQL database.", "quorate");
   quorate::CommandLine command_line(app);

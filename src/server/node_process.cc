@@ -5,7 +5,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include "server/allocator.h"
@@ -17,13 +16,6 @@ namespace {
 
 constexpr int restart_signal = SIGUSR1;
 constexpr std::chrono::seconds stop_timeout{45};
-
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Threads inherit the mask, so only sigwait() receives these signals.
 sigset_t block_control_signals() {
@@ -65,7 +57,6 @@ void configure_logging(const std::string& level) {
 
 void run_node_process(const Configuration& configuration, std::string_view node_name) {
   const NodeConfiguration& node_configuration = configuration.get_node(node_name);
-  raise_open_file_limit();
   const sigset_t signals = block_control_signals();
   install_logger(BackgroundLogSink::start_sink(STDERR_FILENO),
                  node_configuration.settings.log_level);

@@ -8,7 +8,6 @@ from outcomes import poll_until
 from sql_workloads import MEBIBYTE, create_wide_table, insert_wide_rows
 
 
-@pytest.mark.known_bug("archivers share one pin", strict=False)
 @pytest.mark.parametrize("is_second_running", [True, False], ids=["two", "control_one"])
 def test_log_is_kept_for_each_archiver(start_cluster, tmp_path, is_second_running):
     """An archiver that stopped seconds ago continues, although another one has kept running."""
@@ -30,7 +29,6 @@ def test_log_is_kept_for_each_archiver(start_cluster, tmp_path, is_second_runnin
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.known_bug("archivers share one pin", strict=False)
 @pytest.mark.parametrize("runs_archive", [True, False], ids=["failed", "control_no_archiver"])
 def test_failed_archiver_does_not_prevent_log_eviction(start_cluster, tmp_path, runs_archive):
     cluster = start_cluster(node_count=1, log_retention_size="1MiB")

@@ -34,7 +34,6 @@ def test_recover_continues_with_readable_log_entries(start_cluster, segment_inde
     assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM wide") >= 200
 
 
-@pytest.mark.known_bug("restore or recover fails or changes files", strict=False)
 @pytest.mark.parametrize("command", ["restore", "recover"])
 @pytest.mark.parametrize("soft_limit", [40, 1024], ids=["low_limit", "control_high_limit"])
 def test_offline_command_opens_more_table_files_than_the_soft_limit(

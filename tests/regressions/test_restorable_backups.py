@@ -19,6 +19,7 @@ from node_operations import (
     wait_for_state,
 )
 from outcomes import SUCCESS, fetch_value, poll_until
+from release_upgrades import start_old_cluster
 from sql_workloads import create_wide_table, insert_wide_rows, load_keyed_rows
 
 
@@ -93,7 +94,6 @@ def test_recover_forms_cluster_from_survivor_that_passes_verify(start_cluster, i
     )
 
 
-@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
 @pytest.mark.parametrize("runs_archive", [True, False], ids=["archive", "control_no_archive"])
 def test_archive_keeps_segments_after_a_missing_one(start_cluster, tmp_path, runs_archive):
     cluster = start_cluster(node_count=1, log_retention_size="1MiB")
@@ -116,7 +116,6 @@ def test_archive_keeps_segments_after_a_missing_one(start_cluster, tmp_path, run
     assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM wide") == 800
 
 
-@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
 @pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "control_same_authority"])
 def test_archiver_continues_or_exits_after_authority_replacement(
     start_cluster, tmp_path, is_replaced
@@ -135,5 +134,15 @@ def test_archiver_continues_or_exits_after_authority_replacement(
         if poll_until(lambda: archiver.poll() is not None, 15):
             run_command(cluster, "archive", "--once", "--directory", tmp_path / "backup")
 
+    restore_backup(cluster, tmp_path / "backup")
+    assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM probe") == 1
+
+
+def test_archiver_reads_from_nodes_of_the_first_release(start_cluster, tmp_path):
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup("CREATE TABLE probe (id int PRIMARY KEY)")
+    run_command(cluster, "backup", "--directory", tmp_path / "backup")
+    cluster.execute_setup("INSERT INTO probe VALUES (1)")
+    run_command(cluster, "archive", "--once", "--directory", tmp_path / "backup")
     restore_backup(cluster, tmp_path / "backup")
     assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM probe") == 1

@@ -21,7 +21,6 @@ from outcomes import SUCCESS, fetch_value
 from sql_workloads import select_ids
 
 
-@pytest.mark.known_bug("two histories are not told apart", strict=False)
 @pytest.mark.parametrize("is_copied_first", [True, False], ids=["copy_before_add", "control"])
 def test_old_copy_of_one_node_does_not_form_second_cluster(start_cluster, is_copied_first):
     """A cluster grows from 1 to 3 nodes. Node 0 then starts first, from a copy of its directory."""
@@ -51,9 +50,8 @@ def test_old_copy_of_one_node_does_not_form_second_cluster(start_cluster, is_cop
     minority_write = cluster.try_execute(0, "INSERT INTO t VALUES (2)")
     restart_node(cluster, 1)
     restart_node(cluster, 2)
-    wait_for_state(cluster, 1)
+    assert all(wait_for_state(cluster, node) for node in range(3))
     majority_write = cluster.try_execute(1, "INSERT INTO t VALUES (3)")
-    time.sleep(5)
     query = "SET quorate.read_consistency = 'linearizable'; SELECT id FROM t ORDER BY id"
     rows = [cluster.try_execute(node, query).rows for node in range(3)]
     assert minority_write.sqlstate != SUCCESS and rows == [[(1,), (3,)]] * 3, (
@@ -61,7 +59,6 @@ def test_old_copy_of_one_node_does_not_form_second_cluster(start_cluster, is_cop
     )
 
 
-@pytest.mark.known_bug("two histories are not told apart", strict=False)
 @pytest.mark.parametrize("is_emptied", [False, True], ids=["old_directory", "control"])
 def test_node_added_again_after_rollback_matches_its_peers(start_cluster, is_emptied):
     """Three nodes return to a file copy that was made before node 3 was added."""
@@ -92,8 +89,6 @@ def test_node_added_again_after_rollback_matches_its_peers(start_cluster, is_emp
     epochs.append(cluster.get_status(0)["epoch"])
     if is_emptied:
         shutil.rmtree(get_data_directory(cluster, added_node))
-    elif epochs[0] != epochs[1]:
-        pytest.skip(f"an additional election gave the two histories different {epochs=}")
     restart_node(cluster, added_node)
     with contextlib.suppress(subprocess.TimeoutExpired):
         run_command(cluster, "node", "add", "--node", "east-2", check=False, timeout_s=20)
@@ -103,7 +98,6 @@ def test_node_added_again_after_rollback_matches_its_peers(start_cluster, is_emp
     )
 
 
-@pytest.mark.known_bug("two histories are not told apart", strict=False)
 @pytest.mark.parametrize("is_emptied", [False, True], ids=["original_directory", "control"])
 def test_directory_from_before_rollback_is_not_served(start_cluster, is_emptied):
     """All nodes return to a file copy. One follower later starts from its original directory."""
@@ -123,8 +117,7 @@ def test_directory_from_before_rollback_is_not_served(start_cluster, is_emptied)
     cluster.run_dev("up")
     inserts = ["INSERT INTO t VALUES (3); DELETE FROM t WHERE id = 3"] * 50
     cluster.execute_setup("INSERT INTO t VALUES (2)", *inserts)
-    if not is_emptied and cluster.get_status(0)["epoch"] != original_epoch:
-        pytest.skip(f"an additional election changed the epoch from {original_epoch=}")
+    assert cluster.get_status(0)["epoch"] != original_epoch
 
     follower = min(range(3), key=lambda node: cluster.get_status(node)["is_sequencer"])
     stop_node(cluster, follower)
@@ -138,7 +131,6 @@ def test_directory_from_before_rollback_is_not_served(start_cluster, is_emptied)
     assert ids in ([2], "08006", "57P03"), f"{ids=}, {cluster.get_states()=}"
 
 
-@pytest.mark.known_bug("two histories are not told apart", strict=False)
 @pytest.mark.parametrize("is_rolled_back", [True, False], ids=["rollback", "control_no_rollback"])
 def test_archive_does_not_join_two_histories(start_cluster, tmp_path, is_rolled_back):
     """After a rollback of all data directories, archive must refuse or keep one history."""

@@ -36,7 +36,6 @@ def rebuild_first_node_after_growth(start_cluster, is_restarted):
     return cluster
 
 
-@pytest.mark.known_bug("a node's peers are forgotten or not consulted", strict=False)
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["running_since_growth", "control"])
 def test_diverged_node_rebuilds_itself_after_node_add(start_cluster, is_restarted):
     cluster = rebuild_first_node_after_growth(start_cluster, is_restarted)
@@ -45,7 +44,6 @@ def test_diverged_node_rebuilds_itself_after_node_add(start_cluster, is_restarte
     )
 
 
-@pytest.mark.known_bug("a node's peers are forgotten or not consulted", strict=False)
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["running_since_growth", "control"])
 def test_init_is_refused_while_other_nodes_have_data(start_cluster, is_restarted):
     cluster = rebuild_first_node_after_growth(start_cluster, is_restarted)
