@@ -4,7 +4,6 @@ import pytest
 from outcomes import try_execute
 
 
-@pytest.mark.known_bug("a cascade removes the statement's own row")
 @pytest.mark.parametrize("action", ["CASCADE", "SET NULL", pytest.param("NO ACTION", id="control")])
 def test_merge_fails_if_it_inserts_a_child_and_deletes_its_parent(start_cluster, action):
     connection = start_cluster(node_count=1).execute_setup(

@@ -13,7 +13,6 @@ def make_archive_statement(returned_name, main_query):
     )
 
 
-@pytest.mark.known_bug("columns that only another WITH query reads are pruned")
 @pytest.mark.parametrize(
     "main_query",
     [
@@ -32,7 +31,6 @@ def test_chained_with_queries_store_joined_column(start_cluster, main_query):
     assert fetch_rows(connection, "TABLE archive ORDER BY id") == [(10, "north"), (20, "south")]
 
 
-@pytest.mark.known_bug("columns that only another WITH query reads are pruned")
 @pytest.mark.parametrize(
     "main_query",
     [

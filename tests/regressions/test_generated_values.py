@@ -5,7 +5,6 @@ from outcomes import fetch_value
 from sql_workloads import execute_all, fetch_rows
 
 
-@pytest.mark.known_bug("wrong generated values are stored")
 @pytest.mark.parametrize(
     "query",
     [
@@ -38,7 +37,6 @@ def test_correlated_subquery_calls_volatile_function_per_outer_row(start_cluster
     assert fetch_rows(connection, "SELECT count(DISTINCT label) FROM stored") == [(5,)]
 
 
-@pytest.mark.known_bug("wrong generated values are stored")
 @pytest.mark.parametrize(
     "column_type", [pytest.param("serial", id="former_serial"), pytest.param("int", id="control")]
 )
@@ -54,7 +52,6 @@ def test_identity_restart_changes_identity_sequence(start_cluster, column_type):
     assert rows == [(100,)]
 
 
-@pytest.mark.known_bug("wrong generated values are stored")
 @pytest.mark.parametrize(
     "source",
     [
@@ -77,7 +74,6 @@ def test_insert_evaluates_its_source_before_column_defaults(start_cluster, sourc
     assert stored_ids == [(shipment_id,)]
 
 
-@pytest.mark.known_bug("wrong generated values are stored")
 @pytest.mark.parametrize(
     "increment", [pytest.param(-1, id="descending"), pytest.param(2, id="control_ascending")]
 )
@@ -94,3 +90,63 @@ def test_nextval_does_not_repeat_after_rolled_back_alter_sequence(start_cluster,
         "ROLLBACK",
     )
     assert first_values & set(connection.execute(draw_values)) == set()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (SELECT n FROM (SELECT nextval('labels') n) s WHERE id > 0) FROM ids",
+        "SELECT n FROM ids, LATERAL (SELECT * FROM (SELECT nextval('labels') n) s WHERE id > 0) s",
+        "SELECT n FROM ids, LATERAL (SELECT max(id + g), nextval('labels') n FROM pair) s",
+        "SELECT (SELECT max(n + 0 * id) FROM pair, (SELECT nextval('labels') n FROM pair) s)"
+        " FROM ids",
+        "WITH RECURSIVE r (i, n) AS (SELECT 1, 0::bigint UNION ALL SELECT i + 1, s.n"
+        " FROM r, LATERAL (SELECT nextval('labels') n) s WHERE i < 5) SELECT n FROM r",
+    ],
+    ids=["filter", "lateral_filter", "unread_aggregate", "inner_join", "recursion"],
+)
+def test_volatile_input_runs_again_for_each_outer_row(start_cluster, query):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE SEQUENCE labels",
+        "CREATE TABLE ids AS SELECT generate_series(1, 5) id",
+        "CREATE TABLE pair AS SELECT generate_series(1, 2) g",
+    )
+    assert len(set(fetch_rows(connection, query))) == 5
+
+
+def test_uncorrelated_volatile_input_of_join_runs_once(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup("CREATE SEQUENCE labels")
+    query = "SELECT DISTINCT n FROM generate_series(1, 5) LEFT JOIN (SELECT nextval('labels') n) s"
+    assert fetch_rows(connection, f"{query} ON true") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("options", "ending", "expected_values"),
+    [
+        ("MAXVALUE 4 CYCLE", "ROLLBACK", [4, 1, 4]),
+        ("MAXVALUE 4 CYCLE", "COMMIT", [4, 1, 2]),
+        ("INCREMENT BY -1 MINVALUE -9", "COMMIT", [2, 1, 0]),
+    ],
+)
+def test_altered_sequence_continues_from_its_position(
+    start_cluster, options, ending, expected_values
+):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE SEQUENCE q", "SELECT setval('q', 3)", "BEGIN", f"ALTER SEQUENCE q {options}"
+    )
+    values = [fetch_value(connection, "SELECT nextval('q')") for _ in range(2)]
+    connection.execute(ending)
+    assert [*values, fetch_value(connection, "SELECT nextval('q')")] == expected_values
+
+
+def test_former_serial_sequence_is_no_identity_sequence(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE scans (id serial)",
+        "ALTER TABLE scans ALTER id DROP DEFAULT",
+        "ALTER TABLE scans ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 50)",
+        "CREATE TABLE copies (LIKE scans INCLUDING IDENTITY)",
+        "ALTER TABLE scans ALTER id DROP IDENTITY",
+    )
+    assert fetch_value(connection, "INSERT INTO copies DEFAULT VALUES RETURNING id") == 50
+    query = "SELECT relname::text FROM pg_class WHERE relkind = 'S' ORDER BY 1"
+    assert fetch_rows(connection, query) == [("copies_id_seq",), ("scans_id_seq",)]

@@ -83,6 +83,16 @@ std::string format_stored_regclass(Oid oid) {
   return fmt::format("'{}'::regclass", oid);
 }
 
+bool is_identity_sequence(const Catalog& catalog, const Relation& sequence) {
+  const Relation* table = catalog.find_relation(sequence.sequence->owning_table_oid);
+  if (table == nullptr) {
+    return false;
+  }
+  const Column& column = table->columns[sequence.sequence->owning_column];
+  return column.is_identity() &&
+         column.default_expression.find(format_stored_regclass(sequence.oid)) != std::string::npos;
+}
+
 std::vector<Oid> list_mentioned_relations(std::string_view stored_text) {
   re2::StringPiece remaining(stored_text.data(), stored_text.size());
   std::vector<Oid> oids;

@@ -17,6 +17,9 @@ namespace quorate::sql {
 // The relations for which `stored_text` has such a reference.
 [[nodiscard]] std::vector<Oid> list_mentioned_relations(std::string_view stored_text);
 
+// An identity column can own further sequences, such as that of its former serial default.
+[[nodiscard]] bool is_identity_sequence(const Catalog& catalog, const Relation& sequence);
+
 // Always schema-qualified.
 [[nodiscard]] std::string quote_relation_name(const Catalog& catalog, const Relation& relation);
 // Separated by commas.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/definition_text.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
@@ -14,6 +15,10 @@
 
 namespace quorate::sql {
 namespace {
+
+Oid get_identity_sequence_oid(const Relation& table, ColumnIndex column) {
+  return list_mentioned_relations(table.columns[column].default_expression).at(0);
+}
 
 [[noreturn]] void throw_column_error(SqlState sqlstate, const Relation& table, ColumnIndex column,
                                      std::string_view condition) {
@@ -200,7 +205,7 @@ void alter_column_type(DdlContext& ddl, const Relation& table,
     throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
   }
   if (column.is_identity()) {
-    alter_sequence_options(ddl, ddl.list_owned_sequences(table.oid, index).at(0)->oid, {}, type);
+    alter_sequence_options(ddl, get_identity_sequence_oid(table, index), {}, type);
   }
   Relation new_table = table;
   new_table.columns[index].type = type;
@@ -287,7 +292,7 @@ void alter_identity(DdlContext& ddl, const Relation& table, const PgQuery__Alter
                        "is not an identity column");
   }
   const NodeList options = get_list_items(*command.def);
-  alter_sequence_options(ddl, ddl.list_owned_sequences(table.oid, index).at(0)->oid, options);
+  alter_sequence_options(ddl, get_identity_sequence_oid(table, index), options);
   for (const Node* option : options) {
     if (std::string_view(option->def_elem->defname) == "generated") {
       ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
@@ -310,13 +315,13 @@ void drop_generation(DdlContext& ddl, const Relation& table,
                     is_identity ? "an identity" : "a stored generated"));
     return;
   }
+  const Oid sequence_oid = is_identity ? get_identity_sequence_oid(table, index) : 0;
   ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
     edited.columns[index].generation = ColumnGeneration::none;
     edited.columns[index].default_expression.clear();
   });
   if (is_identity) {
-    ObjectDropper(ddl, PG_QUERY__DROP_BEHAVIOR__DROP_RESTRICT)
-        .drop_relations({ddl.list_owned_sequences(table.oid, index).at(0)->oid});
+    ObjectDropper(ddl, PG_QUERY__DROP_BEHAVIOR__DROP_RESTRICT).drop_relations({sequence_oid});
   }
 }
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
@@ -170,7 +171,7 @@ class TableCreator {
       }
       for (const Relation* sequence : ddl_.list_owned_sequences(source->oid)) {
         const Column& original = source->columns[sequence->sequence->owning_column];
-        if ((options & like_identity) == 0 || !original.is_identity()) {
+        if ((options & like_identity) == 0 || !is_identity_sequence(ddl_.catalog, *sequence)) {
           continue;
         }
         const ColumnIndex column = resolve_column(table_, original.name);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/table/sequences.h"
@@ -35,8 +36,7 @@ void require_within_bounds(const SequenceOptions& sequence, std::int64_t value,
 
 void set_owning_column(DdlContext& ddl, Relation& relation, NodeList name_parts) {
   SequenceOptions& sequence = *relation.sequence;
-  const Relation* old_table = ddl.catalog.find_relation(sequence.owning_table_oid);
-  if (old_table != nullptr && old_table->columns[sequence.owning_column].is_identity()) {
+  if (is_identity_sequence(ddl.catalog, relation)) {
     throw_sql_error(SqlState::feature_not_supported,
                     "cannot change ownership of identity sequence");
   }
@@ -113,6 +113,8 @@ void apply_options(DdlContext& ddl, Relation& relation, NodeList option_nodes,
   }
   if (is_new || options.contains("restart")) {
     restart_sequence(sequence, find_integer("restart").value_or(sequence.start));
+  } else {
+    isolate_sequence_counter(relation, old_sequence, ddl.context);
   }
   require_within_bounds(sequence, read_sequence_position(sequence, ddl.context).value, "RESTART");
   if (options.contains("owned_by")) {

@@ -212,6 +212,12 @@ class MergeCursor {
   std::uint64_t saved_work_ = 0;
 };
 
+SlotSet collect_table_inputs(const PlanNode& lookup_node) {
+  SlotSet slots = std::get<LookupNode>(lookup_node.details).rebuild_slots;
+  slots.insert_all(lookup_node.children[0]->free_slots);
+  return slots;
+}
+
 class LookupOperator final : public HashingOperator {
  public:
   LookupOperator(const PlanNode& node, const LookupNode& lookup, PlanInstance& plan_instance)
@@ -220,7 +226,7 @@ class LookupOperator final : public HashingOperator {
         input_(plan_instance.create_operator(*node.children[0])),
         direct_(node.children.size() > 1 ? &plan_instance.create_operator(*node.children[1])
                                          : nullptr),
-        correlation_key_(node.children[0]->free_slots),
+        correlation_key_(collect_table_inputs(node)),
         merge_cursor_(lookup, input_, frame),
         estimated_build_work_(static_cast<std::uint64_t>(
             std::clamp<double>(node.children[0]->estimate.get_total_cost(),

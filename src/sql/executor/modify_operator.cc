@@ -11,6 +11,22 @@ bool yields_each_row_once(const PlanNode& node) {
          (node.find_details<FilterNode>() != nullptr && yields_each_row_once(*node.children[0]));
 }
 
+// The tables whose existing rows a statement may update or delete, apart from cascades.
+std::vector<Oid> list_changed_tables(const PlanBody& body) {
+  std::vector<Oid> table_oids;
+  const auto add_target = [&](const PlanNodePtr& root) {
+    const auto* modify = root != nullptr ? root->find_details<ModifyNode>() : nullptr;
+    if (modify != nullptr && (modify->command != CommandKind::insert || modify->conflict_action)) {
+      table_oids.push_back(modify->table->oid);
+    }
+  };
+  add_target(body.root);
+  for (const auto& table : body.common_tables) {
+    add_target(table->root);
+  }
+  return table_oids;
+}
+
 class ModifyOperator final : public Operator {
  public:
   ModifyOperator(const PlanNode& node, PlanInstance& plan_instance)
@@ -22,7 +38,8 @@ class ModifyOperator final : public Operator {
         is_top_level_(&node == plan_instance.get_body().root.get()),
         has_writing_common_table_(
             std::ranges::any_of(plan_instance.get_body().common_tables, &CommonTable::is_writing)),
-        may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])) {
+        may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])),
+        changed_table_oids_(list_changed_tables(plan_instance.get_body())) {
     if (modify_.command == CommandKind::update || modify_.command == CommandKind::remove) {
       instance.target_slots.push_back(modify_.old_row_slot);
     }
@@ -30,6 +47,7 @@ class ModifyOperator final : public Operator {
 
   void open() override {
     instance.add_row_writer(writer_.emplace(*modify_.write_plan, instance.get_context()));
+    writer_->set_changed_tables(changed_table_oids_);
     has_changed_row_ = false;
     input_.open();
   }
@@ -153,6 +171,7 @@ class ModifyOperator final : public Operator {
   bool has_writing_common_table_;
   // The statement may reach a row that it has already changed.
   bool may_repeat_rows_;
+  std::vector<Oid> changed_table_oids_;
   bool has_changed_row_ = false;
   std::optional<RowWriter> writer_;
   std::vector<Value> updated_values_;

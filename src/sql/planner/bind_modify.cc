@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/binder.h"
+#include "sql/planner/predicates.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/row_writer.h"
 
@@ -74,7 +75,15 @@ BoundQuery Binder::bind_insert(const PgQuery__InsertStmt& insert) {
     const BoundQuery query =
         bind_query(*insert.select_stmt->select_stmt, {.keeps_unknown_types = true});
     values = convert_row(query.get_expressions());
-    input = query.root;
+    // The select list is evaluated in its own order, before any column default.
+    ProjectNode projection;
+    for (ExpressionPtr& value : values) {
+      if (value != nullptr && (value->is_volatile() || contains_subquery(*value))) {
+        value = assign_to_new_slot(value, projection.assignments, "?column?");
+      }
+    }
+    input = projection.assignments.empty() ? query.root
+                                           : make_node(std::move(projection), {query.root});
   }
   target.node.actions.push_back(make_insert_action(table, columns, values));
   if (insert.on_conflict_clause != nullptr) {

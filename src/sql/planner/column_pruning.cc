@@ -125,7 +125,13 @@ PlanNodePtr prune_columns(const PlanNode& node, const SlotSet& requested_slots) 
   // Right to left, because the right side of a join reads the left.
   std::vector<PlanNodePtr> children(node.children.size());
   for (std::size_t index = children.size(); index-- > 0;) {
-    children[index] = prune_columns(*node.children[index], child_slots);
+    const PlanNode& child = *node.children[index];
+    children[index] = prune_columns(child, child_slots);
+    // A volatile LATERAL input runs again for each outer row only while it reads that row.
+    if (child.is_volatile && std::holds_alternative<JoinNode>(details) &&
+        !child.free_slots.is_subset_of(children[index]->free_slots)) {
+      children[index] = prune_columns(child, child.produced_slots);
+    }
     child_slots.insert_all(children[index]->free_slots);
   }
   return make_node(std::move(details), std::move(children), node.estimate);

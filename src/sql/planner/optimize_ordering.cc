@@ -138,6 +138,7 @@ PlannedNode Optimizer::optimize_set_operation(const PlanNode& node, ExpressionLi
     if (is_recursive && child == 1) {
       child_request.start_count *= assumed_iteration_count;
       child_request.varying_slots.insert(operation.iteration_slot);
+      child_request.correlation_slots.insert(operation.iteration_slot);
     }
     if (is_merged) {
       child_request.ordering = operation.merge_keys[child];

@@ -16,6 +16,7 @@ Request make_subquery_request(const SlotSet& free_slots) {
   }
   return {.start_count = assumed_subquery_start_count,
           .varying_slots = free_slots,
+          .correlation_slots = free_slots,
           .is_start_count_unknown = true};
 }
 
@@ -25,9 +26,10 @@ void Optimizer::optimize_body() {
   finish_query(&body_,
                *optimize(prune_columns(*body_.root, collect_slots(body_.outputs)), {}, {}).node,
                body_.outputs);
+  // These run whether or not the main query reads them, and may read each other.
   for (const auto& table : body_.common_tables) {
     if (table->is_writing && !finished_roots_.contains(table.get())) {
-      finish_query(table.get(), *plan_common_table(*table), {});
+      finish_query(table.get(), *plan_common_table(*table), table->outputs);
     }
   }
   body_.root = finished_roots_[&body_];

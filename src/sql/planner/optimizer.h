@@ -28,6 +28,9 @@ struct Request {
   // How often the node starts, and the outer slots that change in between.
   double start_count = 1;
   SlotSet varying_slots;
+  // The slots by which the enclosing queries are correlated. A volatile node runs again when one
+  // of them changes, even if it reads none.
+  SlotSet correlation_slots;
   // The starts are those of a subquery, of which there may be only one.
   bool is_start_count_unknown = false;
 
@@ -35,6 +38,7 @@ struct Request {
   [[nodiscard]] Request keep_starts_only() const {
     return {.start_count = start_count,
             .varying_slots = varying_slots,
+            .correlation_slots = correlation_slots,
             .is_start_count_unknown = is_start_count_unknown};
   }
   // The fraction of `row_count` rows that the parent reads.

@@ -174,6 +174,7 @@ SlotSet collect_read_slots(const NodeDetails& details) {
   std::visit(Overloaded{
                  [&](const WorkTableScanNode& node) { slots.insert(node.iteration_slot); },
                  [&](const CommonTableScanNode& node) { slots = node.table->free_slots; },
+                 [&](const LookupNode& node) { slots.insert_all(node.rebuild_slots); },
                  [&](const AggregateNode& node) {
                    for (const Slot slot : node.dependent_slots) {
                      slots.insert(slot);

@@ -157,6 +157,8 @@ struct LookupNode {
   // The first child is sorted by build_keys, so ascending probes can be merged with it.
   bool is_input_sorted = false;
   std::vector<Slot> saved_slots;
+  // A change of one of these outdates the table, as does one of the first child's free slots.
+  SlotSet rebuild_slots;
 };
 
 struct AggregateCall {

@@ -324,12 +324,14 @@ void throw_missing_parent(const ForeignKey& foreign_key, std::span<const Value> 
 
 void record_child_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
                          std::span<const Value> new_row, std::string_view row_key,
-                         Transaction& transaction, std::vector<ForeignKeyEvent>& events) {
+                         bool may_remove_parent, Transaction& transaction,
+                         std::vector<ForeignKeyEvent>& events) {
   if (!old_row.empty() && are_columns_equal(old_row, new_row, foreign_key.constraint->columns)) {
     return;
   }
-  // A parent that exists now needs no second check: its removal has an event of its own.
-  if (!is_reference_satisfied(foreign_key, new_row, transaction, ReadIntent::existence)) {
+  // The action for a later removal would delete or change this row, so the check must precede it.
+  if (may_remove_parent ||
+      !is_reference_satisfied(foreign_key, new_row, transaction, ReadIntent::existence)) {
     events.push_back({.kind = EventKind::missing_parent,
                       .foreign_key = &foreign_key,
                       .child_row_key = std::string(row_key)});
@@ -339,7 +341,10 @@ void record_child_change(const ForeignKey& foreign_key, std::span<const Value> o
 void record_parent_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
                           std::span<const Value> new_row, std::vector<ForeignKeyEvent>& events) {
   const std::vector<ColumnIndex>& columns = foreign_key.constraint->referenced_columns;
-  if (!new_row.empty() && are_columns_equal(old_row, new_row, columns)) {
+  // A key that only changes its representation, such as from 1.0 to 1.00, cascades too.
+  if (!new_row.empty() && std::ranges::all_of(columns, [&](ColumnIndex column) {
+        return are_values_identical(old_row[column], new_row[column]);
+      })) {
     return;
   }
   Row key = project_columns(old_row, columns);

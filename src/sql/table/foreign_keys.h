@@ -51,10 +51,12 @@ struct ForeignKeyEvent {
 [[noreturn]] void throw_missing_parent(const ForeignKey& foreign_key,
                                        std::span<const Value> child_row, StatementContext& context);
 
-// `old_row` is empty for an insert.
+// `old_row` is empty for an insert. `may_remove_parent` is true if the same statement can still
+// delete the referenced row or change its key.
 void record_child_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
                          std::span<const Value> new_row, std::string_view row_key,
-                         Transaction& transaction, std::vector<ForeignKeyEvent>& events);
+                         bool may_remove_parent, Transaction& transaction,
+                         std::vector<ForeignKeyEvent>& events);
 // `new_row` is empty for a delete.
 void record_parent_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
                           std::span<const Value> new_row, std::vector<ForeignKeyEvent>& events);

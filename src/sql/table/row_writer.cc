@@ -197,7 +197,8 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
   // A pending check finds its row by key, so a moved row is checked like a new one.
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
     record_child_change(foreign_key, is_moved ? std::span<const Value>() : old_row, new_row,
-                        row_key_, *context_->transaction, foreign_key_events_);
+                        row_key_, can_remove_parent(foreign_key), *context_->transaction,
+                        foreign_key_events_);
   }
 }
 
@@ -228,6 +229,10 @@ bool RowWriter::is_modified_by_statement(std::span<const Value> row) {
 
 std::vector<ForeignKeyEvent> RowWriter::take_foreign_key_events() {
   return std::exchange(foreign_key_events_, {});
+}
+
+bool RowWriter::can_remove_parent(const ForeignKey& foreign_key) const {
+  return std::ranges::count(changed_table_oids_, foreign_key.parent->oid) != 0;
 }
 
 void RowWriter::check_row(std::span<const Value> row) {
@@ -305,8 +310,8 @@ void RowWriter::write_new_row(std::span<const Value> row,
     put_mirrored_row(row, expiry);
   }
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
-    record_child_change(foreign_key, {}, row, row_key_, *context_->transaction,
-                        foreign_key_events_);
+    record_child_change(foreign_key, {}, row, row_key_, can_remove_parent(foreign_key),
+                        *context_->transaction, foreign_key_events_);
   }
 }
 

@@ -12,6 +12,7 @@
 namespace quorate::sql {
 
 struct WritePlan;
+struct ForeignKey;
 struct ForeignKeyEvent;
 class IndexEntryEncoder;
 
@@ -31,6 +32,10 @@ class RowWriter {
   RowWriter(RowWriter&&) noexcept;
   RowWriter& operator=(RowWriter&&) noexcept;
   ~RowWriter();
+
+  // Names the tables whose existing rows the statement may update or delete, which must outlive the
+  // writer's use.
+  void set_changed_tables(std::span<const Oid> table_oids) { changed_table_oids_ = table_oids; }
 
   // Assigns the row identifier, if the table has one.
   void insert_row(std::span<Value> row);
@@ -53,6 +58,7 @@ class RowWriter {
   [[nodiscard]] std::vector<ForeignKeyEvent> take_foreign_key_events();
 
  private:
+  [[nodiscard]] bool can_remove_parent(const ForeignKey& foreign_key) const;
   void check_row(std::span<const Value> row);
   void find_unused_key_ranges();
   void prepare_insert(std::span<Value> row);
@@ -68,6 +74,7 @@ class RowWriter {
 
   const WritePlan* plan_;
   StatementContext* context_;
+  std::span<const Oid> changed_table_oids_;
   std::size_t insert_count_ = 0;
   std::string row_key_;
   std::string old_row_key_;

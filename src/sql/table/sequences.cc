@@ -9,6 +9,7 @@
 #include "common/random.h"
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/functions/registry.h"
@@ -136,7 +137,7 @@ const Relation& resolve_sequence(const StatementContext& context, std::int64_t o
   }
   // Whoever may insert into a table may draw from its identity columns.
   const Relation* table = catalog.find_relation(sequence->sequence->owning_table_oid);
-  if (table == nullptr || !table->columns[sequence->sequence->owning_column].is_identity() ||
+  if (!is_identity_sequence(catalog, *sequence) ||
       std::ranges::count(sufficient_privileges, Privilege::usage) == 0 ||
       !has_privilege(catalog, context.role_oid, table->access, Privilege::insert)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for sequence {}",
@@ -254,6 +255,28 @@ VirtualRowProducer make_sequence_row_producer(const SequenceOptions& sequence) {
 void restart_sequence(SequenceOptions& sequence, std::int64_t value) {
   sequence.counter_id = generate_random_id();
   sequence.initial_value = value;
+}
+
+void isolate_sequence_counter(Relation& sequence, const SequenceOptions& old_options,
+                              StatementContext& context) {
+  SequenceOptions& options = *sequence.sequence;
+  SchemaSession& session = SchemaSession::from_context(context);
+  // This transaction's own reservations are newer than its snapshot, and cannot be certified.
+  const bool has_used_sequence = session.sequence_reset_counts.contains(options.counter_id);
+  const bool is_reversed = (options.increment > 0) != (old_options.increment > 0);
+  if (!is_reversed && (!options.is_cyclic || old_options.is_cyclic || has_used_sequence)) {
+    return;
+  }
+  const SequencePosition position = has_used_sequence
+                                        ? read_sequence_position(options, context)
+                                        : read_position(*context.transaction, options);
+  restart_sequence(options, position.value);
+  if (position.is_used) {
+    commit_separately(session.get_service().get_transaction_manager(), sequence, context,
+                      [&](Transaction& transaction) {
+                        transaction.put(make_sequence_counter_key(options), encode(position.value));
+                      });
+  }
 }
 
 void register_sequence_functions(FunctionRegistry& registry) {

@@ -33,6 +33,11 @@ struct SequencePosition {
 // Makes every node abandon its block and continue at `value`, once the descriptor commits.
 void restart_sequence(SequenceOptions& sequence, std::int64_t value);
 
+// Call when the options of `sequence` replace `old_options`. If they can lead back to values that
+// were handed out, it continues on a copy of its counter, so that a rollback restores the old one.
+void isolate_sequence_counter(Relation& sequence, const SequenceOptions& old_options,
+                              StatementContext& context);
+
 // Adds nextval, currval, lastval and setval.
 void register_sequence_functions(FunctionRegistry& registry);
 

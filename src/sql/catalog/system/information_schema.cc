@@ -125,8 +125,7 @@ void scan_views(SystemScan& scan, const Relation& relation) {
 
 void scan_sequences(SystemScan& scan, const Relation& relation) {
   if (const std::optional<SequenceOptions>& sequence = relation.sequence) {
-    const Relation* table = scan.catalog.find_relation(sequence->owning_table_oid);
-    if (table == nullptr || !table->columns[sequence->owning_column].is_identity()) {
+    if (!is_identity_sequence(scan.catalog, relation)) {
       scan.emit_row({scan.get_schema_name(relation), relation.name, format_type(sequence->type),
                      get_type_dimensions(sequence->type).precision, std::to_string(sequence->start),
                      std::to_string(sequence->minimum), std::to_string(sequence->maximum),

@@ -216,7 +216,7 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
     const Relation& table = scan.catalog.get_relation(relation.sequence->owning_table_oid);
     const ColumnIndex column = relation.sequence->owning_column;
     scan.emit_row({pg_class_oid, oid, 0, pg_class_oid, table.oid, column + 1,
-                   table.columns[column].is_identity() ? 'i' : 'a'});
+                   is_identity_sequence(scan.catalog, relation) ? 'i' : 'a'});
   }
   if (relation.kind == RelationKind::view) {
     scan.emit_row({pg_rewrite_oid, make_view_rule_oid(relation), 0, pg_class_oid, oid, 0, 'i'});
