@@ -4,6 +4,8 @@ import pytest
 from outcomes import try_execute
 from sql_workloads import PARCEL_TABLES, fetch_rows
 
+pytestmark = pytest.mark.sanitizer
+
 
 def make_archive_statement(returned_name, main_query):
     return (

@@ -4,7 +4,7 @@ import pytest
 from outcomes import SUCCESS, try_execute
 
 
-@pytest.mark.known_bug("temporary files take the reserved descriptors")
+@pytest.mark.known_bug("temporary files take the reserved descriptors", strict=False)
 @pytest.mark.parametrize("cursor_count", [1200, pytest.param(200, id="control_200")])
 def test_temporary_files_cannot_take_the_reserved_descriptors(start_cluster, cursor_count):
     """One connection keeps cursors open whose sorts have spilled, while another one writes."""

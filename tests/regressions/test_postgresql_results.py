@@ -129,7 +129,27 @@ POSTGRESQL_RESULTS = {
 }
 
 
-@pytest.mark.known_bug("the result differs from PostgreSQL's")
+@pytest.mark.known_bug(
+    "the result differs from PostgreSQL's",
+    cases=[
+        "activerecord_case_insensitive_lookup",
+        "activerecord_backslash_default",
+        "activerecord_bytea_default",
+        "activerecord_interval_default",
+        "typeorm_enum_array_type",
+        "generated_column_using",
+        "check_after_type_change",
+        "for_update_cursor_after_own_delete",
+        "current_setting_after_set_config",
+        "record_field_names",
+        "isolation_level_after_lock_table",
+        "condition_over_except",
+        "nullif_result_type",
+        "json_interval_field",
+        "ntile_after_null",
+        "read_only_after_release",
+    ],
+)
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
 def test_script_matches_postgresql(start_cluster, name):
     script, expected = POSTGRESQL_RESULTS[name]
