@@ -24,7 +24,6 @@ def create_parcels(cluster):
     )
 
 
-@pytest.mark.known_bug("some searches are not certified")
 @pytest.mark.parametrize("isolation_level", ISOLATION_LEVELS)
 def test_retried_backfill_keeps_concurrent_insert(start_cluster, isolation_level):
     cluster = start_cluster(node_count=1)
@@ -39,7 +38,6 @@ def test_retried_backfill_keeps_concurrent_insert(start_cluster, isolation_level
     assert fetch_rows(migrator, "SELECT id FROM parcels WHERE weight_g IS NULL") == []
 
 
-@pytest.mark.known_bug("some searches are not certified", strict=False)
 @pytest.mark.parametrize("isolation_level", ISOLATION_LEVELS)
 def test_backfill_in_one_message_keeps_concurrent_inserts(start_cluster, isolation_level):
     """The server reruns the migration, so its client sees no error."""
@@ -55,7 +53,6 @@ def test_backfill_in_one_message_keeps_concurrent_inserts(start_cluster, isolati
         migrator.execute("DROP TABLE parcels")
 
 
-@pytest.mark.known_bug("some searches are not certified", strict=False)
 @pytest.mark.parametrize("isolation_level", ISOLATION_LEVELS)
 def test_update_after_ttl_reset_keeps_index_entries(start_cluster, isolation_level):
     cluster = start_cluster(node_count=1)
@@ -77,7 +74,6 @@ def test_update_after_ttl_reset_keeps_index_entries(start_cluster, isolation_lev
     assert fetch_rows(migrator, "SELECT * FROM scans WHERE code = 1") == table_rows
 
 
-@pytest.mark.known_bug("some searches are not certified")
 @pytest.mark.parametrize("isolation_level", ISOLATION_LEVELS)
 def test_row_by_row_backfill_keeps_concurrent_insert(start_cluster, isolation_level):
     """An ORM's data migration reads the rows, and updates each by its key."""
@@ -93,7 +89,6 @@ def test_row_by_row_backfill_keeps_concurrent_insert(start_cluster, isolation_le
         assert fetch_rows(migrator, "SELECT id FROM parcels WHERE weight_g IS NULL") == []
 
 
-@pytest.mark.known_bug("some searches are not certified", strict=False)
 @pytest.mark.parametrize("read_consistency", ["linearizable", pytest.param("prefix", id="control")])
 def test_first_attempt_of_update_certifies_the_rows_it_rejects(start_cluster, read_consistency):
     cluster = start_cluster(node_count=1)
@@ -114,7 +109,6 @@ def test_first_attempt_of_update_certifies_the_rows_it_rejects(start_cluster, re
     assert fetch_value(connection, "SELECT count(DISTINCT lane) FROM parcels") == 1
 
 
-@pytest.mark.known_bug("some searches are not certified")
 @pytest.mark.parametrize(
     "trailers", [pytest.param([1, 2], id="after_conflict"), pytest.param([2], id="control")]
 )
@@ -137,7 +131,6 @@ def test_for_update_certifies_empty_range_at_read_committed(start_cluster, trail
         assert sqlstates == [SUCCESS, "40001"], f"{trailer=}"
 
 
-@pytest.mark.known_bug("some searches are not certified")
 @pytest.mark.parametrize(
     "template",
     [

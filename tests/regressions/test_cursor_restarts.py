@@ -5,7 +5,6 @@ from outcomes import try_execute
 from sql_workloads import INCREMENT_DEPOT, QUEUE_TABLES
 
 
-@pytest.mark.known_bug("a FETCH that restarts discards earlier writes")
 @pytest.mark.parametrize(
     ("policy", "concurrent_statement"),
     [

@@ -4,7 +4,6 @@ import pytest
 from outcomes import SUCCESS, fetch_value, try_execute
 
 
-@pytest.mark.known_bug("DECLARE accepts a data-modifying WITH query")
 @pytest.mark.parametrize(
     "statement",
     [
@@ -30,7 +29,6 @@ def test_cursor_with_data_modifying_query_is_refused_or_writes(start_cluster, st
         assert fetch_value(connection, "SELECT count(*) FROM parcels WHERE weight = 100") == 1
 
 
-@pytest.mark.known_bug("DECLARE accepts a data-modifying WITH query")
 @pytest.mark.parametrize(
     "statement",
     [pytest.param("DROP TABLE parcels, depots", id="drop"), pytest.param("SELECT 1", id="control")],
@@ -49,3 +47,9 @@ def test_cursor_that_deletes_from_dropped_table_keeps_node_running(start_cluster
         f" {statement}; FETCH ALL deleted; COMMIT",
     )
     cluster.assert_synced()
+
+
+def test_unfetched_cursor_with_insert_is_refused(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup("CREATE TABLE t (id int)")
+    script = "BEGIN; DECLARE c CURSOR FOR WITH i AS (INSERT INTO t VALUES (1)) SELECT 1; COMMIT"
+    assert try_execute(connection, script).sqlstate == "0A000"

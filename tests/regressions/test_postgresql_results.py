@@ -83,12 +83,6 @@ POSTGRESQL_RESULTS = {
     ),
     "for_update_cursor_after_own_delete": (JOB_CURSOR + "DELETE FROM jobs; FETCH ALL c", []),
     "control_for_update_cursor": (JOB_CURSOR + "FETCH ALL c", [(1,)]),
-    "cursor_with_unfetched_insert": (
-        "CREATE TABLE t (id int); BEGIN;"
-        "DECLARE c CURSOR FOR WITH i AS (INSERT INTO t VALUES (1)) SELECT 1;"
-        "COMMIT; SELECT * FROM t",
-        "0A000",
-    ),
     "current_setting_after_set_config": (
         "SELECT set_config('a.b', g::text, true), current_setting('a.b')"
         " FROM generate_series(1, 2) g",

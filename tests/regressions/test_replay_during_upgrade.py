@@ -38,7 +38,6 @@ def execute_and_increment(connection, statements):
     return None if has_failed else row_count
 
 
-@pytest.mark.known_bug("a replay omits COPY TO STDOUT", strict=False)
 @pytest.mark.parametrize("upgraded_count", [1, 2, 3], ids=["one", "two", "control_all"])
 def test_copy_of_insert_is_committed_during_rolling_upgrade(start_cluster, upgraded_count):
     cluster = start_upgrade(start_cluster, upgraded_count)
@@ -56,7 +55,6 @@ def test_copy_of_insert_is_committed_during_rolling_upgrade(start_cluster, upgra
     assert fetch_value(connection, "SELECT count(*) FROM scans") == row_counts.count(1)
 
 
-@pytest.mark.known_bug("a replay omits COPY TO STDOUT", strict=False)
 @pytest.mark.parametrize("upgraded_count", [1, 3], ids=["one", "control_all"])
 def test_delete_removes_only_exported_rows_during_rolling_upgrade(start_cluster, upgraded_count):
     cluster = start_upgrade(start_cluster, upgraded_count)

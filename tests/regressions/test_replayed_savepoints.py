@@ -14,7 +14,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("a replay commits rolled-back statements")
 @pytest.mark.parametrize(
     "replays", [pytest.param("on", id="replay"), pytest.param("off", id="control_no_replay")]
 )
@@ -38,7 +37,6 @@ def test_statement_rolled_back_to_savepoint_writes_nothing(start_cluster, replay
     assert fetch_value(connection, "SELECT fee FROM parcels WHERE id = 1") == 0
 
 
-@pytest.mark.known_bug("a replay commits rolled-back statements", strict=False)
 @pytest.mark.parametrize("is_pipelined", [True, False], ids=["one_message", "separate_messages"])
 @pytest.mark.parametrize("replay_setting", [pytest.param("on"), pytest.param("off", id="control")])
 def test_replay_does_not_apply_statement_rolled_back_to_savepoint(

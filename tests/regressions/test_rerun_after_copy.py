@@ -11,7 +11,6 @@ from outcomes import (
 from sql_workloads import format_connection_string
 
 
-@pytest.mark.known_bug("a rerun reads a freed buffer", strict=False)
 @pytest.mark.parametrize(
     ("is_data_sql", "has_conflict"),
     [(False, True), (True, True), (True, False)],

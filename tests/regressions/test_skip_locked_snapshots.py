@@ -22,7 +22,6 @@ CLAIM_JOB = """
     WHERE j.id = {job} AND j.state = 'new' AND d.is_open FOR UPDATE OF j {policy}"""
 
 
-@pytest.mark.known_bug("SKIP LOCKED returns a row of an older snapshot", strict=False)
 @pytest.mark.parametrize(
     "policy", [pytest.param("SKIP LOCKED", id="skip_locked"), pytest.param("", id="control_wait")]
 )
@@ -53,7 +52,6 @@ def test_workers_complete_each_job_once(start_cluster, policy):
     assert [job for job, count in counts.items() if count > 1] == []
 
 
-@pytest.mark.known_bug("SKIP LOCKED returns a row of an older snapshot", strict=False)
 @pytest.mark.parametrize(
     "has_conflict", [pytest.param(True, id="after_conflict"), pytest.param(False, id="control")]
 )
