@@ -54,6 +54,11 @@ std::string make_ttl_change_key(std::string_view row_prefix, SequenceNumber snap
   return fmt::format("{}{:016x}{:08x}", make_ttl_change_prefix(row_prefix), snapshot.value, index);
 }
 
+std::string encode_ttl_change(const TtlChange& change, bool is_continuation) {
+  // ExpiryHistory::load() takes the first time after the change, and ignores the appended one.
+  return is_continuation ? encode(change, WallTime::min()) : encode(change);
+}
+
 void ExpiryTimeRecorder::append_expiry_time(Mutation& mutation, WallTime timestamp) {
   const WallTime expiry_time = std::min(timestamp, pause_time_);
   if (mutation.key == expiry_pause_key) {

@@ -45,6 +45,10 @@ struct TtlChange {
 [[nodiscard]] std::string make_ttl_change_key(std::string_view row_prefix, SequenceNumber snapshot,
                                               std::uint32_t index);
 
+// A continuation follows another change of the same rows in one commit. It applies to every row
+// that the other one does, so the ttl between the two expires none.
+[[nodiscard]] std::string encode_ttl_change(const TtlChange& change, bool is_continuation);
+
 // Completes the mutations under expiry_history_prefix, in the order in which storage applies them.
 class ExpiryTimeRecorder {
  public:

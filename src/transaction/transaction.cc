@@ -42,7 +42,8 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     if (value != nullptr) {
       value->assign(row.value);
     }
-    return row.version.is_live_at(state.snapshot->get_expiry_time()) ? row.version : RowVersion{};
+    return row.version.is_live_at(state.get_write_expiry_time(mode.visibility)) ? row.version
+                                                                                : RowVersion{};
   }
   state.locks.get_implicit_locks().observe_read({key, {}}, mode.intent);
   const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
@@ -181,7 +182,7 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
   if (auto written_rows =
           state_->writes.scan(range, direction, state_->get_visible_position(mode.visibility))) {
     cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
-                                         direction, state_->snapshot->get_expiry_time());
+                                         direction, state_->get_write_expiry_time(mode.visibility));
   }
   state_->cursors.push_back(cursor.get());
   cursor->transaction = state_.get();
@@ -272,6 +273,9 @@ void Transaction::roll_back_to(WritePosition savepoint) {
   std::erase_if(state_->ttl_changes, [&](const State::UncommittedTtlChange& change) {
     return change.position.write_count > savepoint.write_count;
   });
+  if (state_->expiry_deferral_position.value_or(savepoint).write_count >= savepoint.write_count) {
+    state_->expiry_deferral_position.reset();
+  }
 }
 
 void Transaction::begin_command() {

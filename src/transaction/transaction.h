@@ -101,9 +101,17 @@ class Transaction {
   // range. This transaction's reads do not observe the removal.
   void discard_range(KeyRange range);
   // Changes the deadline of every row under `prefix` that has not expired at the commit, without
-  // rewriting it. This transaction's later reads observe it. The caller ensures, through a
-  // certified schema key, that every concurrent user of those rows conflicts.
+  // rewriting it. This transaction's later reads report the new deadlines, which remove no row
+  // before the commit. The caller ensures, through a certified schema key, that every concurrent
+  // user of those rows conflicts.
   void change_ttl(std::string_view prefix, const TtlChange& change);
+  // Applies this transaction's changes of the rows under `source_prefix` to those under `prefix`.
+  void repeat_ttl_changes(std::string_view source_prefix, std::string_view prefix);
+  // From now on, the rows that this transaction writes expire only after its commit. Call it before
+  // writing deadlines that a later change_ttl() may yet replace.
+  void defer_expiry();
+  // The commit conflicts unless it precedes `deadline`.
+  void certify_deadline(WallTime deadline);
 
   // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
   // TransactionLocks::restart_statement() undoes only what follows the last call.

@@ -3,6 +3,7 @@
 // The state behind Transaction and Cursor, for the files that implement them.
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -37,6 +38,13 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] WritePosition get_visible_position(Visibility visibility) const {
     return visibility == Visibility::latest ? writes.get_position() : statement_start;
   }
+  // The time by which the transaction's own writes expire, for a read with `visibility`.
+  [[nodiscard]] WallTime get_write_expiry_time(Visibility visibility) const {
+    return expiry_deferral_position && get_visible_position(visibility).write_count >=
+                                           expiry_deferral_position->write_count
+               ? WallTime::min()
+               : snapshot->get_expiry_time();
+  }
   // Returns `version`, which a read of `key` has found, after this transaction's own changes of
   // ttl. Adds the row's deadline to `read_set`, unless that is null.
   [[nodiscard]] RowVersion observe_deadline(std::string_view key, RowVersion version,
@@ -56,6 +64,8 @@ struct Transaction::State final : RunningTransaction {
     WritePosition position;
   };
   std::vector<UncommittedTtlChange> ttl_changes;
+  // Where defer_expiry() took effect.
+  std::optional<WritePosition> expiry_deferral_position;
   absl::InlinedVector<Cursor::State*, 4> cursors;
   bool is_command_writing = false;
   // The current command has added to query_reads.

@@ -363,7 +363,7 @@ TEST_F(TtlTest, ChangeCoversItsOwnTransactionAndFollowsSavepoints) {
   run_sql(client,
           "BEGIN; INSERT INTO t VALUES (5, 5, now()); SAVEPOINT s;"
           "ALTER TABLE t SET (ttl = '30 minutes')");
-  EXPECT_EQ(list_ids(), "059");
+  EXPECT_EQ(list_ids(), "0123459");
   run_sql(client,
           "ROLLBACK TO s; CREATE INDEX ON t (seen); ALTER TABLE t SET (ttl = '630 minutes');"
           "CREATE INDEX ON t (seen, u); INSERT INTO t VALUES (6, 6, now()); COMMIT");
@@ -371,6 +371,42 @@ TEST_F(TtlTest, ChangeCoversItsOwnTransactionAndFollowsSavepoints) {
   EXPECT_EQ(list_ids(), "01569");
   advance_clock(std::chrono::hours(2));
   EXPECT_EQ(list_ids(), "9");
+}
+
+TEST_F(TtlTest, OnlyTheCommittedTtlExpiresRows) {
+  const std::string shorten = "ALTER TABLE t SET (ttl = '1 minute');";
+  const std::string shift =
+      "ALTER TABLE t ALTER seen TYPE timestamptz USING seen - interval '9 h';";
+  const std::string lengthen = "ALTER TABLE t SET (ttl = '1 day');";
+  for (const std::string& statements :
+       {shorten + lengthen, shorten + "CREATE INDEX ON t (seen);" + lengthen,
+        shorten + "UPDATE t SET u = -u;" + lengthen, shift + lengthen, shorten + shift + lengthen,
+        shift + "ALTER TABLE t RESET (ttl);", shorten + "ALTER TABLE t RESET (ttl_column);"}) {
+    create_table(ttl_options);
+    run_sql(client, "BEGIN;" + statements + "COMMIT");
+    EXPECT_EQ(list_ids(), "012349") << statements;
+    run_sql(client, "DROP TABLE t");
+  }
+  create_table(ttl_options);
+  run_sql(client, "BEGIN;" + lengthen + "CREATE INDEX ON t (seen);" + shorten + "COMMIT");
+  EXPECT_EQ(list_ids(), "09");
+}
+
+TEST_F(TtlTest, ChangeRevivesNoExpiredRowOfItsOwnTransaction) {
+  create_table(ttl_options);
+  run_sql(client,
+          "BEGIN; INSERT INTO t VALUES (5, 5, '2000-01-01'), (6, 5, now());"
+          "SAVEPOINT s; ALTER TABLE t RESET (ttl); ROLLBACK TO s;"
+          "INSERT INTO t VALUES (7, 7, '2000-01-01'), (8, 7, now());"
+          "ALTER TABLE t RESET (ttl); COMMIT");
+  EXPECT_EQ(list_ids(), "01234689");
+}
+
+TEST_F(TtlTest, CommitFailsAfterTheDeadlineOfItsRow) {
+  create_table("WITH (ttl = '1 hour')");
+  run_sql(client, "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO t VALUES (5, 5, NULL)");
+  node.database.advance_clock(std::chrono::hours(2));
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
 }
 
 TEST_F(TtlTest, ChangeInAStagedCommitApplies) {

@@ -210,6 +210,9 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
     column.missing_value.reset();
   }
   editor.put_descriptor(new_table);
+  if (new_table.expiry) {
+    context.transaction->defer_expiry();
+  }
 
   new_table.referencing_table_oids.clear();
   std::erase_if(new_table.constraints, [](const Constraint& constraint) {

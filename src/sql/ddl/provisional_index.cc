@@ -102,6 +102,10 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   builder.context.role_oid = ddl.context.role_oid;
   run_online_change(builder.context, table.oid, index.oid);
   ddl.context.transaction->advance_past_own_commit(entry);
+  // The build has copied the committed deadlines.
+  ddl.context.transaction->repeat_ttl_changes(
+      make_storage_prefix(table.get_clustered_index().storage_id),
+      make_storage_prefix(index.storage_id));
   const std::string progress_prefix = make_progress_key(index.oid);
   ddl.context.transaction->discard_range({progress_prefix, get_prefix_end(progress_prefix)});
   return true;

@@ -62,8 +62,7 @@ void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constr
 
 // table_options.cc
 void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options);
-// Runs all SET and RESET `commands` of one statement. Only the resulting row expiry applies to the
-// table's rows, because an intermediate one could delete them.
+// Runs all SET and RESET `commands` of one statement, as one change of the row expiry.
 void alter_table_options(DdlContext& ddl, const Relation& table,
                          std::span<const PgQuery__AlterTableCmd* const> commands);
 // Accepts the options that only tune PostgreSQL's own storage.

@@ -5,6 +5,7 @@
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/row_expiry.h"
+#include "sql/table/table_lock.h"
 #include "sql/types/value_io.h"
 #include "storage/expiry_history.h"
 
@@ -101,6 +102,9 @@ void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options) {
     ddl.editor.edit_relation(table_oid, [&](Relation& table) {
       apply_options(table, options, false);
       derive_expiry(table, *ddl.context.evaluation);
+      if (table.expiry) {
+        ddl.context.transaction->defer_expiry();
+      }
     });
   }
 }
@@ -124,9 +128,13 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
   const bool had_ttl = table.expiry && table.expiry->is_enabled();
   if (expiry && had_ttl && expiry->column == table.expiry->column) {
     ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration, .new_ttl = expiry->duration});
-  } else if (!expiry || !expiry->column) {
-    ddl.editor.change_ttl(table,
-                          {.common_deadline = compute_row_deadline(expiry, {}, ddl.context)});
+  } else if (!expiry) {
+    ddl.editor.change_ttl(table, {.common_deadline = no_expiry});
+  } else if (!expiry->column) {
+    // A row that another transaction wrote from here to the commit would get this deadline too.
+    lock_table(*ddl.context.transaction, table, LockMode::share_row_exclusive);
+    ddl.editor.change_ttl(table, {.common_deadline = compute_deadline_from(
+                                      SystemClock().get_wall_time(), *expiry, ddl.context)});
   } else {
     // The start times are in the rows, and index entries lack them.
     if (table.expiry || !try_set_deadlines_online(ddl, table, {*expiry, new_table.options})) {

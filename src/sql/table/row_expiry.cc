@@ -7,17 +7,24 @@
 
 namespace quorate::sql {
 
+WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
+                               const StatementContext& context) {
+  // The log's clock stands still on an idle cluster, and a local clock may be slow. The later of
+  // the two never shortens a row's life.
+  return compute_deadline(std::max(context.transaction->get_snapshot_timestamp(), local_time),
+                          expiry.duration);
+}
+
 WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<const Value> row,
                               const StatementContext& context) {
   if (!expiry || !expiry->is_enabled()) {
     return no_expiry;
   }
   if (!expiry->column) {
-    // The log's clock stands still on an idle cluster, and a local clock may be slow. The later of
-    // the two never shortens a row's life.
-    return compute_deadline(
-        std::max(context.transaction->get_snapshot_timestamp(), context.evaluation->statement_time),
-        expiry->duration);
+    const WallTime deadline =
+        compute_deadline_from(context.evaluation->statement_time, *expiry, context);
+    context.transaction->certify_deadline(deadline);
+    return deadline;
   }
   const Value& start = row[*expiry->column];
   if (start.is_null() || start.get_integer() >= convert_to_timestamp(no_expiry)) {

@@ -7,7 +7,11 @@
 
 namespace quorate::sql {
 
-// The deadline of `row` if the current statement writes it. `row` is unused without a ttl_column.
+// The deadline of a row whose lifetime starts at `local_time`, a reading of this node's clock.
+[[nodiscard]] WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
+                                             const StatementContext& context);
+// The deadline of `row` if the current statement writes it. Without a ttl_column, the transaction
+// must commit before it.
 [[nodiscard]] WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry,
                                             std::span<const Value> row,
                                             const StatementContext& context);
