@@ -14,6 +14,7 @@
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
+#include "sql/ddl/change_supervisor.h"
 #include "storage/expiry_history.h"
 
 namespace quorate {
@@ -151,9 +152,10 @@ void restore_backup(const Configuration& configuration, const std::string& node_
                  }
                  return end == batches.end();
                });
-  std::string pause;
-  append_mutation(pause, {.kind = MutationKind::put, .key = expiry_pause_key});
-  start_new_cluster(configuration, node, data_directory, pause);
+  std::string mutations;
+  sql::append_change_cancellations(mutations, *storage.get_snapshot());
+  append_mutation(mutations, {.kind = MutationKind::put, .key = expiry_pause_key});
+  start_new_cluster(configuration, node, data_directory, mutations);
   fmt::print("{}", describe_paused_expiry(configuration));
 }
 

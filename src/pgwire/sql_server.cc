@@ -218,6 +218,9 @@ void SqlServer::drain(Duration timeout) {
     for (const auto& loop : state_->loops) {
       loop->terminate_connections();
     }
+    // An interrupted online schema change needs one more commit, to remove itself.
+    constexpr Duration termination_timeout = std::chrono::seconds(2);
+    std::ignore = state_->context.wait_until_connections_close(termination_timeout);
   }
 }
 

@@ -1,4 +1,4 @@
-"""An online schema change that was interrupted is never completed later."""
+"""An interrupted online schema change is removed. One whose node has failed is taken over."""
 
 import signal
 import socket
@@ -8,22 +8,33 @@ from datetime import UTC, datetime
 
 import pytest
 from node_operations import (
+    get_log_path,
     restore_backup,
     run_command,
+    signal_until_exit,
+    start_node,
+    wait_until_synced,
 )
-from outcomes import (
-    SUCCESS,
-    fetch_value,
-    poll_until,
-    try_execute,
-)
-from sql_workloads import (
-    wait_for_constraint,
-)
+from outcomes import CONNECTION_FAILURE, fetch_value, poll_until, try_execute
+from sql_workloads import QUERY_CANCELED, count_constraints, wait_for_constraint
 
-# Multiplies each amount by 100. The md5 call makes the rewrite last several seconds.
-SLOW_REWRITE = """ALTER TABLE prices ALTER amount TYPE numeric
-    USING amount * 100 + length(md5(repeat(id::text, 40000))) - 32"""
+PRICES_SCHEMA = [
+    "CREATE TABLE prices (id int PRIMARY KEY, amount int)",
+    "INSERT INTO prices SELECT id, 7 FROM generate_series(1, 100000) id",
+]
+# No scan that evaluates it completes a step within a test.
+SLOW_ZERO = f"0 * length(concat({', '.join(['md5(repeat(id::text, 2000000))'] * 20)}))"
+SLOW_REWRITE = f"ALTER TABLE prices ALTER amount TYPE numeric USING {SLOW_ZERO}"
+SLOW_CHECK = f"ALTER TABLE prices ADD CONSTRAINT slow CHECK ({SLOW_ZERO} = 0)"
+TIMEOUT_S = 60
+
+
+@pytest.fixture
+def executor():
+    """Does not wait for its statements, which end with the cluster."""
+    pool = ThreadPoolExecutor()
+    yield pool
+    pool.shutdown(wait=False)
 
 
 def close_socket(connection):
@@ -31,127 +42,144 @@ def close_socket(connection):
         client_socket.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.known_bug("an interrupted change is completed later", strict=False)
-@pytest.mark.parametrize(
-    "function_name",
-    ["pg_terminate_backend", "pg_cancel_backend"],
-    ids=["terminate", "control_cancel"],
-)
-def test_interrupted_column_rewrite_is_removed(start_cluster, function_name):
-    """An operator stops an ALTER TABLE that would round every weight."""
-    cluster = start_cluster(node_count=1, memory_budget_mib=1024)
-    operator = cluster.execute_setup(
-        "CREATE TABLE parcels (id int PRIMARY KEY, weight numeric)",
-        "INSERT INTO parcels SELECT id, 2.4 FROM generate_series(1, 3000000) id",
-    )
-    client = cluster.open_connection()
-    process_id = fetch_value(client, "SELECT pg_backend_pid()")
-
-    with ThreadPoolExecutor(1) as executor:
-        outcome = executor.submit(try_execute, client, "ALTER TABLE parcels ALTER weight TYPE int")
-        time.sleep(0.2)
-        operator.execute(f"SELECT {function_name}({process_id})")
-    assert outcome.result().sqlstate != SUCCESS
-
-    def get_weight():
-        return fetch_value(operator, "SELECT weight::text FROM parcels WHERE id = 1")
-
-    assert get_weight() == "2.4"
-    poll_until(lambda: get_weight() != "2.4", timeout_s=25)
-    assert get_weight() == "2.4"
+def is_being_rewritten(connection):
+    outcome = try_execute(connection, "BEGIN; COMMENT ON TABLE prices IS 'probe'")
+    connection.execute("ROLLBACK")
+    return outcome.sqlstate == "55P03"
 
 
-@pytest.mark.known_bug("an interrupted change is completed later", strict=False)
-@pytest.mark.parametrize(
-    "trigger", ["terminate_backend", "disconnect", "sigterm", "control_cancel"]
-)
-def test_interrupted_online_rewrite_is_not_applied(start_cluster, trigger):
+def start_rewrite(executor, connection, observer):
+    future = executor.submit(try_execute, connection, SLOW_REWRITE)
+    assert poll_until(lambda: is_being_rewritten(observer), TIMEOUT_S)
+    return future
+
+
+def count_takeovers(cluster):
+    logs = [get_log_path(cluster, node).read_text() for node in range(len(cluster.nodes))]
+    return "".join(logs).count("resuming online schema change")
+
+
+@pytest.mark.parametrize("trigger", ["terminate_backend", "disconnect", "sigterm", "cancel"])
+def test_interrupted_online_rewrite_is_not_applied(executor, start_cluster, trigger):
     cluster = start_cluster(drain_timeout="100ms")
-    observer = cluster.execute_setup(
-        "CREATE TABLE prices (id int PRIMARY KEY, amount int, note text)",
-        "INSERT INTO prices SELECT id, 1, '' FROM generate_series(1, 20000) id",
-    )
+    observer = cluster.execute_setup(*PRICES_SCHEMA)
+    observer.execute("SET quorate.read_consistency = 'linearizable'")
     connection, operator = cluster.open_connection(1), cluster.open_connection(1)
     backend_pid = connection.info.backend_pid
-    with ThreadPoolExecutor(1) as executor:
-        pending_outcome = executor.submit(try_execute, connection, SLOW_REWRITE)
-        time.sleep(0.3)
-        if trigger == "terminate_backend":
-            operator.execute(f"SELECT pg_terminate_backend({backend_pid})")
-        elif trigger == "disconnect":
-            close_socket(connection)
-        elif trigger == "sigterm":
-            cluster.send_signal(1, signal.SIGTERM)
-        else:
-            operator.execute(f"SELECT pg_cancel_backend({backend_pid})")
-    outcome = pending_outcome.result()
-    assert outcome.sqlstate != SUCCESS, "the rewrite ended before the trigger"
-
-    def get_max_amount():
-        return fetch_value(observer, "SELECT max(amount) FROM prices")
-
-    time.sleep(1.5)
-    assert get_max_amount() == 1, "the rewrite ended before its session did"
-    is_applied = poll_until(lambda: get_max_amount() != 1, 30)
-    assert outcome.sqlstate == "08007" or not is_applied, f"applied later, after {outcome=}"
+    future = start_rewrite(executor, connection, observer)
+    if trigger == "terminate_backend":
+        operator.execute(f"SELECT pg_terminate_backend({backend_pid})")
+    elif trigger == "disconnect":
+        close_socket(connection)
+    elif trigger == "sigterm":
+        cluster.send_signal(1, signal.SIGTERM)
+    else:
+        operator.execute(f"SELECT pg_cancel_backend({backend_pid})")
+    outcome = future.result(TIMEOUT_S)
+    if trigger == "disconnect":
+        poll_until(lambda: not is_being_rewritten(observer), TIMEOUT_S)
+    elif trigger == "cancel":
+        assert outcome.sqlstate == QUERY_CANCELED
+    else:
+        assert outcome.sqlstate in ("57P01", CONNECTION_FAILURE)
+    assert not is_being_rewritten(observer)
+    assert fetch_value(observer, "SELECT min(amount) FROM prices") == 7
 
 
-@pytest.mark.known_bug("an interrupted change is completed later", strict=False)
-@pytest.mark.parametrize("rewrites_parent", [True, pytest.param(False, id="control")])
-def test_cancelled_foreign_key_is_removed(start_cluster, rewrites_parent):
+def test_cancellation_without_quorum_has_unknown_outcome(executor, start_cluster):
+    cluster = start_cluster()
+    observer = cluster.execute_setup(*PRICES_SCHEMA)
+    connection = cluster.open_connection()
+    future = start_rewrite(executor, connection, observer)
+    for node in (1, 2):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+    connection.cancel()
+    assert future.result(TIMEOUT_S).sqlstate == "08007"
+
+
+def test_cancelled_foreign_key_is_removed_during_rewrite_of_parent(executor, start_cluster):
     cluster = start_cluster(node_count=1)
     monitor = cluster.execute_setup(
-        "CREATE TABLE depots (id int PRIMARY KEY, code text)",
-        "CREATE TABLE parcels (id int PRIMARY KEY, depot_id int)",
-        "INSERT INTO depots SELECT g, 'x' FROM generate_series(1, 20000) g",
-        "INSERT INTO parcels SELECT g, g % 20000 + 1 FROM generate_series(1, 1500000) g",
+        *PRICES_SCHEMA,
+        "CREATE TABLE parcels AS SELECT g % 100000 + 1 AS price FROM generate_series(1, 100000) g",
+        *["INSERT INTO parcels TABLE parcels"] * 4,
     )
     client = cluster.open_connection()
-    add_key = "ALTER TABLE parcels ADD CONSTRAINT fk FOREIGN KEY (depot_id) REFERENCES depots"
-    rewrite = "ALTER TABLE depots ALTER code TYPE varchar USING md5(repeat(code, 100000))"
-    with ThreadPoolExecutor(2) as executor:
-        future = executor.submit(try_execute, client, add_key)
-        wait_for_constraint(monitor, "fk")
-        if rewrites_parent:
-            executor.submit(try_execute, cluster.open_connection(), rewrite)
-        time.sleep(0.05)
-        client.cancel()
-    sqlstate = future.result().sqlstate
-    assert sqlstate != SUCCESS, "the validation finished before the cancel request"
-    query = "SELECT convalidated FROM pg_constraint WHERE conname = 'fk'"
-    poll_until(lambda: try_execute(monitor, query).rows != [(False,)], 20)
-    assert (sqlstate, try_execute(monitor, query).rows) == ("57014", [])
+    add_key = "ALTER TABLE parcels ADD CONSTRAINT fk FOREIGN KEY (price) REFERENCES prices"
+    future = executor.submit(try_execute, client, add_key)
+    wait_for_constraint(monitor, "fk")
+    start_rewrite(executor, cluster.open_connection(), monitor)
+    client.cancel()
+    assert future.result(TIMEOUT_S).sqlstate == QUERY_CANCELED
+    assert count_constraints(monitor, "fk") == 0
 
 
-@pytest.mark.known_bug("an interrupted change is completed later", strict=False)
-@pytest.mark.parametrize("is_during_rewrite", [True, False], ids=["during_rewrite", "control"])
-def test_restore_does_not_apply_cancelled_rewrite(start_cluster, is_during_rewrite):
-    """An online rewrite is cancelled, so amount is 7 in every state of the original cluster."""
+def test_restore_removes_pending_changes(executor, start_cluster):
     cluster = start_cluster(memory_budget_mib=256)
     backup_directory = cluster.directory / "backup"
-    connection = cluster.execute_setup(
-        "CREATE TABLE prices (id int PRIMARY KEY, amount int, note text)",
-        "INSERT INTO prices SELECT id, 7, '' FROM generate_series(1, 20000) id",
+    observer = cluster.execute_setup(
+        *PRICES_SCHEMA,
+        "CREATE TABLE scans AS SELECT id FROM prices",
+        f"ALTER TABLE scans ADD CONSTRAINT kept CHECK ({SLOW_ZERO} = 0) NOT VALID",
     )
     run_command(cluster, "backup", "--directory", backup_directory)
+    connections = [cluster.open_connection(), cluster.open_connection()]
+    futures = [
+        executor.submit(try_execute, connections[0], "ALTER TABLE scans VALIDATE CONSTRAINT kept"),
+        start_rewrite(executor, connections[1], observer),
+    ]
     target_time = datetime.now(UTC)
-    time.sleep(0.1)
-    slow_zero = "0 * length(md5(repeat(note || 'x', 50000)))"
-    rewrite = f"ALTER TABLE prices ALTER amount TYPE bigint USING {slow_zero}"
-    with ThreadPoolExecutor(1) as executor:
-        pending_outcome = executor.submit(try_execute, connection, rewrite)
-        time.sleep(0.5)
-        if is_during_rewrite:
-            target_time = datetime.now(UTC)
-        time.sleep(0.1)
+    for connection, future in zip(connections, futures, strict=True):
         connection.cancel()
-    assert pending_outcome.result().sqlstate == "57014"
-    assert fetch_value(connection, "SELECT min(amount) FROM prices") == 7
+        assert future.result(TIMEOUT_S).sqlstate == QUERY_CANCELED
     run_command(cluster, "archive", "--once", "--directory", backup_directory)
 
     restore_backup(cluster, backup_directory, "--time", target_time.isoformat())
-    connection = cluster.open_connection()
-    query = "SELECT max(amount) FROM prices"
-    assert fetch_value(connection, query) == 7
-    poll_until(lambda: fetch_value(connection, query) != 7, 30)
-    assert fetch_value(connection, query) == 7
+    observer = cluster.open_connection()
+    assert poll_until(lambda: not is_being_rewritten(observer), TIMEOUT_S)
+    assert fetch_value(observer, "SELECT min(amount) FROM prices") == 7
+    assert not fetch_value(
+        observer, "SELECT convalidated FROM pg_constraint WHERE conname = 'kept'"
+    )
+    assert count_constraints(observer, "kept") == 1
+
+
+def test_slow_change_is_taken_over_only_after_its_node_fails(executor, start_cluster):
+    """Its takeover does not delay that of a second change."""
+    cluster = start_cluster()
+    monitor = cluster.execute_setup(*PRICES_SCHEMA, "CREATE TABLE scans AS TABLE prices")
+    executor.submit(try_execute, cluster.open_connection(2), SLOW_CHECK)
+    wait_for_constraint(monitor, "slow")
+    time.sleep(10)  # The limit of a takeover's delay.
+    assert count_takeovers(cluster) == 0
+    check = "ALTER TABLE scans ADD CONSTRAINT k CHECK (md5(repeat('x', amount * 3000)) <> '')"
+    executor.submit(try_execute, cluster.open_connection(2), check)
+    wait_for_constraint(monitor, "k")
+    signal_until_exit(cluster, 2, signal.SIGKILL)
+    query = "SELECT convalidated FROM pg_constraint WHERE conname = 'k'"
+    assert poll_until(lambda: try_execute(monitor, query).rows == [(True,)], TIMEOUT_S)
+    assert count_constraints(monitor, "slow") == 1
+
+
+def test_change_is_removed_after_takeovers_without_progress(executor, start_cluster):
+    """The node fails whenever it runs the change, as if the change had exhausted its memory."""
+    cluster = start_cluster(node_count=1)
+    monitor = cluster.execute_setup(*PRICES_SCHEMA)
+    executor.submit(try_execute, cluster.open_connection(), SLOW_CHECK)
+    wait_for_constraint(monitor, "slow")
+    query = "SELECT FROM pg_constraint WHERE conname = 'slow'"
+
+    def is_removed():
+        return cluster.try_execute(0, query).message == "SELECT 0"
+
+    # The first takeover makes progress if it is the one that stores the partitions.
+    for takeover_count in range(4):
+        signal_until_exit(cluster, 0, signal.SIGKILL)
+        start_node(cluster, 0)
+        assert wait_until_synced(cluster, [0])
+        assert poll_until(
+            lambda count=takeover_count: count_takeovers(cluster) > count or is_removed(), TIMEOUT_S
+        )
+        if is_removed():
+            break
+    assert is_removed()

@@ -15,7 +15,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("the schema change gets a false error", strict=False)
 @pytest.mark.parametrize(
     "write",
     [

@@ -11,7 +11,6 @@ def make_table_creations(prefix, table_count):
     return "".join(f"CREATE TABLE {prefix}{number} (id int);" for number in range(table_count))
 
 
-@pytest.mark.known_bug("rolled-back OIDs are used again")
 @pytest.mark.parametrize(
     "parent", [pytest.param("5", id="deferred_check"), pytest.param("NULL", id="control")]
 )
@@ -31,7 +30,6 @@ def test_commit_after_rolled_back_foreign_key_keeps_node_running(start_cluster, 
     cluster.assert_synced()
 
 
-@pytest.mark.known_bug("rolled-back OIDs are used again")
 @pytest.mark.parametrize("parent_id", [1, pytest.param(2, id="control_no_deferred_check")])
 def test_commit_after_replaced_foreign_key_keeps_node_running(start_cluster, parent_id):
     connection = start_cluster(node_count=1).execute_setup(
@@ -48,7 +46,6 @@ def test_commit_after_replaced_foreign_key_keeps_node_running(start_cluster, par
     assert try_execute(connection, "COMMIT").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("rolled-back OIDs are used again", strict=False)
 @pytest.mark.parametrize(
     ("aborted_table_count", "committed_table_count"),
     [

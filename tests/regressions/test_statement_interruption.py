@@ -10,14 +10,11 @@ from node_operations import (
 )
 from outcomes import (
     SUCCESS,
-    fetch_value,
-    poll_until,
     try_execute,
 )
 from sql_workloads import (
     JOBS_SCHEMA,
     QUERY_CANCELED,
-    wait_for_constraint,
 )
 
 
@@ -152,31 +149,3 @@ def test_statement_timeout_ends_wait_for_sequence_reservation(start_cluster, sta
         cluster.send_signal(node, signal.SIGSTOP)
     outcome = try_execute(connection, statement)
     assert outcome.sqlstate != SUCCESS and outcome.duration_s < 1, outcome
-
-
-@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
-@pytest.mark.parametrize("has_slow_change", [True, pytest.param(False, id="control")])
-def test_takeover_of_index_build_ignores_change_of_other_table(start_cluster, has_slow_change):
-    cluster = start_cluster()
-    monitor = cluster.execute_setup(
-        "CREATE TABLE notes (id int PRIMARY KEY)",
-        "INSERT INTO notes SELECT generate_series(1, 20000)",
-        "CREATE TABLE parcels (id int PRIMARY KEY, code int)",
-        "INSERT INTO parcels SELECT g, g FROM generate_series(1, 400000) g",
-    )
-    slow_check = "ALTER TABLE notes ADD CONSTRAINT c CHECK (md5(repeat(id::text, 2000000)) <> '')"
-    query = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('by_code')"
-    with ThreadPoolExecutor(2) as executor:
-        if has_slow_change:
-            client = cluster.open_connection()
-            pid = fetch_value(client, "SELECT pg_backend_pid()")
-            executor.submit(try_execute, client, slow_check)
-            wait_for_constraint(monitor, "c")
-            monitor.execute(f"SELECT pg_terminate_backend({pid})")
-            time.sleep(11)
-        create_index = "CREATE INDEX by_code ON parcels (code)"
-        executor.submit(try_execute, cluster.open_connection(2), create_index)
-        while not try_execute(monitor, query).rows:
-            time.sleep(0.005)
-        cluster.send_signal(2, signal.SIGKILL)
-    assert poll_until(lambda: try_execute(monitor, query).rows == [(True,)], 25)

@@ -1,16 +1,16 @@
 """A change of ttl deletes no live row or index entry."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from outcomes import SUCCESS, fetch_value, try_execute
 from release_upgrades import start_old_cluster, upgrade_nodes
-from sql_workloads import FEATURE_NOT_SUPPORTED, execute_all, fetch_rows, read_linearizable
+from sql_workloads import FEATURE_NOT_SUPPORTED, execute_all, read_linearizable
 
 RETYPE_TTL_COLUMN = "ALTER scanned_at TYPE timestamptz USING scanned_at AT TIME ZONE 'Asia/Tokyo'"
 
 
-@pytest.mark.known_bug("a change of ttl deletes live rows")
 @pytest.mark.parametrize(
     "action_lists",
     [
@@ -33,7 +33,6 @@ def test_retyping_with_ttl_change_keeps_rows(start_cluster, action_lists):
     assert fetch_value(connection, "SELECT count(*) FROM scans") == 100
 
 
-@pytest.mark.known_bug("a change of ttl deletes live rows", strict=False)
 @pytest.mark.parametrize(
     "delay_s", [pytest.param(3.5, id="long_block"), pytest.param(0, id="control_short_block")]
 )
@@ -42,13 +41,15 @@ def test_first_ttl_keeps_row_inserted_before_commit(start_cluster, delay_s):
     migrator = cluster.execute_setup("CREATE TABLE sessions (id int PRIMARY KEY)")
     migrator.execute("BEGIN; ALTER TABLE sessions SET (ttl = '3 seconds')")
     time.sleep(delay_s)
-    insert = cluster.try_execute(0, "INSERT INTO sessions VALUES (1)")
-    try_execute(migrator, "COMMIT")
-    expected_rows = [(1,)] if insert.sqlstate == SUCCESS else []
-    assert fetch_rows(migrator, "SELECT id FROM sessions") == expected_rows
+    insert = "INSERT INTO sessions VALUES (1) RETURNING now() + interval '3 seconds'"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(fetch_value, cluster.open_connection(), insert)
+        wait([future], timeout=1)
+        migrator.execute("COMMIT")
+    query = "SELECT count(*) = 1 OR clock_timestamp() >= %s FROM sessions"
+    assert migrator.execute(query, [future.result()]).fetchone()[0]
 
 
-@pytest.mark.known_bug("a change of ttl deletes live rows", strict=False)
 @pytest.mark.parametrize(
     "statements",
     [
@@ -74,7 +75,6 @@ def test_index_entries_expire_with_their_rows_after_ttl_reset(start_cluster, sta
     assert connection.execute("SELECT id FROM scans WHERE code = 5").fetchall() == [(5,)]
 
 
-@pytest.mark.known_bug("a change of ttl deletes live rows")
 @pytest.mark.parametrize(
     "clauses",
     [

@@ -36,6 +36,18 @@ void cancel_invalid_reclustering(const Relation& old_table, Relation& new_table)
   }
 }
 
+// A rewrite does not depend on them, and must not keep a failed foreign key from being removed.
+bool only_loses_referencing_tables(const Relation& old_table, Relation new_table) {
+  const std::vector<Oid> oids =
+      std::exchange(new_table.referencing_table_oids, old_table.referencing_table_oids);
+  return std::ranges::all_of(oids,
+                             [&](Oid oid) {
+                               return std::ranges::count(old_table.referencing_table_oids, oid) !=
+                                      0;
+                             }) &&
+         encode(new_table) == encode(old_table);
+}
+
 void discard_unreferenced_storage(Transaction& transaction, const Relation& relation,
                                   const Relation* replacement) {
   for (const StorageId storage_id : list_storage_ids(relation)) {
@@ -101,7 +113,8 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
                       relation->name, max_table_element_count);
     }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
-      if (old_relation->column_rewrite && relation->column_rewrite) {
+      if (old_relation->column_rewrite && relation->column_rewrite &&
+          !only_loses_referencing_tables(*old_relation, *relation)) {
         throw SqlError(SqlState::lock_not_available,
                        fmt::format("could not obtain lock on relation \"{}\"", relation->name))
             .with_detail(fmt::format("Its column \"{}\" is being rewritten.",

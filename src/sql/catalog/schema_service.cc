@@ -55,8 +55,9 @@ Relation make_virtual_table(Oid schema_oid, std::string name,
 }
 
 SchemaService::SchemaService(TransactionManager& transaction_manager,
-                             std::vector<Relation> virtual_tables)
+                             std::vector<Relation> virtual_tables, NodeMemory* memory)
     : transaction_manager_(transaction_manager),
+      memory_(memory),
       catalog_cache_(
           std::make_unique<CatalogCache>(make_system_catalog(std::move(virtual_tables)))),
       sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)),
@@ -64,14 +65,16 @@ SchemaService::SchemaService(TransactionManager& transaction_manager,
       change_workers_(std::make_unique<ChangeWorkers>()),
       change_supervisor_(std::make_unique<ChangeSupervisor>(*this)) {}
 
-SchemaService::~SchemaService() = default;
+SchemaService::~SchemaService() {
+  stop_change_supervisor();
+}
 
 std::shared_ptr<const Catalog> SchemaService::get_catalog(Transaction& transaction) {
   return catalog_cache_->get_catalog(transaction);
 }
 
 void SchemaService::stop_change_supervisor() {
-  change_supervisor_.reset();
+  change_supervisor_->stop_threads();
 }
 
 std::vector<std::string> SchemaService::check_all_indexes(std::function<void()> check_interrupts) {

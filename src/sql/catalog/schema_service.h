@@ -16,6 +16,7 @@ class CatalogCache;
 class ChangeSupervisor;
 class ChangeWorkers;
 class FunctionRegistry;
+class NodeMemory;
 class SequenceAllocator;
 class StatisticsService;
 
@@ -31,10 +32,11 @@ void register_catalog_functions(FunctionRegistry& registry);
 // The schema state that a node's sessions share. Thread-safe.
 class SchemaService {
  public:
-  // `transaction_manager` must outlive the service. `virtual_tables`, such as quorate.nodes, are
-  // added to those of pg_catalog and information_schema.
+  // `transaction_manager` and `memory`, which limits background work unless it is null, must
+  // outlive the service. `virtual_tables`, such as quorate.nodes, are added to those of pg_catalog
+  // and information_schema.
   explicit SchemaService(TransactionManager& transaction_manager,
-                         std::vector<Relation> virtual_tables = {});
+                         std::vector<Relation> virtual_tables = {}, NodeMemory* memory = nullptr);
   ~SchemaService();
 
   // Returns the catalog that `transaction` sees, its own changes included. Takes no lock and reads
@@ -53,10 +55,13 @@ class SchemaService {
   [[nodiscard]] CatalogCache& get_catalog_cache() { return *catalog_cache_; }
   [[nodiscard]] SequenceAllocator& get_sequence_allocator() { return *sequence_allocator_; }
   [[nodiscard]] ChangeWorkers& get_change_workers() { return *change_workers_; }
+  [[nodiscard]] ChangeSupervisor& get_change_supervisor() { return *change_supervisor_; }
+  [[nodiscard]] NodeMemory* find_memory() { return memory_; }
   [[nodiscard]] StatisticsService& get_statistics_service() { return *statistics_service_; }
 
  private:
   TransactionManager& transaction_manager_;
+  NodeMemory* memory_;
   std::unique_ptr<CatalogCache> catalog_cache_;
   std::unique_ptr<SequenceAllocator> sequence_allocator_;
   std::unique_ptr<StatisticsService> statistics_service_;

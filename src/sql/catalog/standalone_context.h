@@ -1,13 +1,17 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
+#include "runtime/thread_allocations.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/executor/node_memory.h"
 #include "sql/functions/registry.h"
 
 namespace quorate::sql {
 
-// A statement context for work that has no client, with the administrator's privileges.
+// A statement context for work that has no client, with the administrator's privileges. It is
+// used where it was created: on one fiber, or on one thread.
 struct StandaloneContext {
   // `check_interrupts` is called periodically and may throw.
   StandaloneContext(SchemaService& service, std::function<void()> check_interrupts)
@@ -17,7 +21,20 @@ struct StandaloneContext {
         session(service, context) {
     evaluation.transaction_time = SystemClock().get_wall_time();
     evaluation.statement_time = evaluation.transaction_time;
-    evaluation.check_interrupts = std::move(check_interrupts);
+    evaluation.check_interrupts = check_interrupts ? std::move(check_interrupts) : [] {};
+    if (NodeMemory* node_memory = service.find_memory()) {
+      memory = std::make_unique<RequestMemory>(*node_memory, get_current_fiber() != nullptr
+                                                                 ? get_fiber_allocated_size
+                                                                 : get_thread_allocated_size);
+      memory->reset_usage();
+    }
+    // A thread has no time slice whose end would check for interrupts within a slow expression.
+    evaluation.check_memory = [this](std::size_t upcoming_size) {
+      evaluation.check_interrupts();
+      if (memory) {
+        memory->check_usage(upcoming_size);
+      }
+    };
   }
 
   [[nodiscard]] static const FunctionRegistry& get_functions() {
@@ -29,6 +46,7 @@ struct StandaloneContext {
     return functions;
   }
 
+  std::unique_ptr<RequestMemory> memory;
   EvaluationContext evaluation;
   StatementContext context;
   SchemaSession session;

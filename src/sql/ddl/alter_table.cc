@@ -64,7 +64,10 @@ void validate_named_constraint(DdlContext& ddl, const Relation& table, const Com
   }
   if (!constraint.is_validated) {
     edit_constraint(ddl, table, constraint, [](Constraint& edited) {
-      edited.pending_validation = PendingValidation::keep_on_failure;
+      // Otherwise the statement that is still adding it could no longer remove it.
+      if (edited.pending_validation == PendingValidation::none) {
+        edited.pending_validation = PendingValidation::keep_on_failure;
+      }
     });
     complete_pending_change(ddl, table.oid, constraint.oid);
   }

@@ -3,81 +3,212 @@
 #include <spdlog/spdlog.h>
 
 #include "common/random.h"
+#include "runtime/thread_name.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/provisional_index.h"
+#include "transaction/snapshot_reads.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
 namespace {
 
-// Nodes draw different intervals, so one of them usually takes over alone.
-constexpr std::uint64_t min_interval_milliseconds = 2000;
-constexpr std::uint64_t interval_spread_milliseconds = 3000;
+constexpr Duration inspection_interval = std::chrono::milliseconds(500);
+constexpr Duration stall_timeout = std::chrono::seconds(4);
+// Takeovers in a row without progress. The change itself may be what stops the nodes.
+constexpr std::uint32_t max_takeover_count = 2;
+
+struct TakeoverRecord {
+  std::uint32_t count = 0;
+  // The stored partitions at the latest takeover.
+  std::string progress;
+  bool is_cancelled = false;
+
+  void serialize(auto& archive) { archive(count, progress, is_cancelled); }
+};
+
+// Both follow the keys of the partitions.
+std::string make_heartbeat_key(Oid pending_oid) {
+  return make_progress_key(pending_oid) + 'h';
+}
+
+std::string make_takeover_key(Oid pending_oid) {
+  return make_progress_key(pending_oid) + 't';
+}
+
+std::string concatenate_values(Cursor cursor) {
+  std::string values;
+  while (cursor.next()) {
+    values += cursor.get_value();
+  }
+  return values;
+}
+
+TakeoverRecord read_takeover_record(Transaction& transaction, Oid pending_oid) {
+  std::string value;
+  return transaction.get(make_takeover_key(pending_oid), value) ? decode<TakeoverRecord>(value)
+                                                                : TakeoverRecord{};
+}
+
+void commit_heartbeat(Transaction& transaction, Oid table_oid, Oid pending_oid) {
+  // The end of the change discards its rows, and none may follow.
+  transaction.certify_key(make_descriptor_key(table_oid));
+  transaction.put(make_heartbeat_key(pending_oid), encode(generate_random_id()));
+  transaction.commit();
+}
 
 }  // namespace
 
 ChangeSupervisor::ChangeSupervisor(SchemaService& service)
     : service_(service), thread_([this] { supervise_changes(); }) {}
 
-ChangeSupervisor::~ChangeSupervisor() {
+void ChangeSupervisor::add_local_change(Oid pending_oid) {
+  const std::lock_guard lock(mutex_);
+  local_oids_.insert(pending_oid);
+}
+
+void ChangeSupervisor::remove_local_change(Oid pending_oid) {
+  const std::lock_guard lock(mutex_);
+  local_oids_.erase(local_oids_.find(pending_oid));
+}
+
+bool ChangeSupervisor::is_local_change(Oid pending_oid) {
+  const std::lock_guard lock(mutex_);
+  return local_oids_.contains(pending_oid);
+}
+
+void ChangeSupervisor::stop_threads() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
   stop_requested_.notify_one();
-  thread_.join();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
+  takeovers_.clear();
 }
 
 void ChangeSupervisor::supervise_changes() {
-  std::map<Oid, std::string> positions;
   while (true) {
-    const std::chrono::milliseconds interval(min_interval_milliseconds +
-                                             generate_random_id() % interval_spread_milliseconds);
     if (std::unique_lock lock(mutex_);
-        stop_requested_.wait_for(lock, interval, [&] { return is_stopping_.load(); })) {
+        stop_requested_.wait_for(lock, inspection_interval, [&] { return is_stopping_.load(); })) {
       return;
     }
+    takeovers_.remove_if([](const std::future<void>& takeover) {
+      return takeover.wait_for(Duration::zero()) == std::future_status::ready;
+    });
     try {
-      resume_stalled_changes(positions);
+      inspect_changes();
     } catch (const TransactionError&) {
-      positions.clear();  // The node cannot commit now; the change stays pending.
+      observations_.clear();  // The node cannot commit now; the changes stay pending.
     } catch (const std::exception& error) {
-      spdlog::warn("online schema change failed error={}", error.what());
+      spdlog::warn("the supervision of online schema changes failed: error={}", error.what());
     }
   }
 }
 
-void ChangeSupervisor::resume_stalled_changes(std::map<Oid, std::string>& positions) {
-  std::map<Oid, Oid> table_oids_by_stalled_oid;
-  {
-    const std::map<Oid, std::string> previous_positions = std::exchange(positions, {});
-    Transaction transaction = service_.get_transaction_manager().begin();
-    const std::shared_ptr<const Catalog> catalog = service_.get_catalog(transaction);
-    for (const auto& [table_oid, table] : catalog->get_relations()) {
+void ChangeSupervisor::inspect_changes() {
+  std::map<Oid, Observation> previous_observations = std::exchange(observations_, {});
+  Transaction transaction = service_.get_transaction_manager().begin();
+  const std::shared_ptr<const Catalog> catalog = service_.get_catalog(transaction);
+  for (const auto& [table_oid, table] : catalog->get_relations()) {
+    for (const Oid oid : table->list_pending_oids()) {
+      try {
+        inspect_change(table_oid, oid, observations_[oid] = std::move(previous_observations[oid]));
+      } catch (const ConflictError&) {
+        continue;  // The next inspection sees what has changed.
+      }
+    }
+  }
+}
+
+void ChangeSupervisor::inspect_change(Oid table_oid, Oid pending_oid, Observation& observation) {
+  Transaction transaction = service_.get_transaction_manager().begin();
+  const std::shared_ptr<const Catalog> catalog = service_.get_catalog(transaction);
+  const Relation* table = catalog->find_relation(table_oid);
+  if (table == nullptr || std::ranges::count(table->list_pending_oids(), pending_oid) == 0) {
+    return;
+  }
+  // A takeover certifies these rows, so it loses to a step, a heartbeat or another takeover.
+  const std::string progress_key = make_progress_key(pending_oid);
+  std::string stored_state = concatenate_values(transaction.scan_prefix(progress_key));
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  const bool has_moved = !observation.time || observation.stored_state != stored_state;
+  if (has_moved) {
+    observation = {std::move(stored_state), current_time};
+  }
+  const bool is_stalled = current_time - *observation.time >= stall_timeout;
+  if (table->has_provisional_index(pending_oid)) {
+    if (is_stalled) {
+      drop_abandoned_index(service_, table_oid, pending_oid);
+    }
+    return;
+  }
+  if (is_local_change(pending_oid)) {
+    if (!has_moved) {
+      commit_heartbeat(transaction, table_oid, pending_oid);
+    }
+    return;
+  }
+  TakeoverRecord record = read_takeover_record(transaction, pending_oid);
+  if (!is_stalled && !record.is_cancelled) {
+    return;
+  }
+  const std::string progress =
+      concatenate_values(transaction.scan({progress_key, make_heartbeat_key(pending_oid)}));
+  record.count = std::exchange(record.progress, progress) == progress ? record.count + 1 : 1;
+  record.is_cancelled |= record.count > max_takeover_count;
+  transaction.put(make_takeover_key(pending_oid), encode(record));
+  commit_heartbeat(transaction, table_oid, pending_oid);
+  takeovers_.push_back(std::async(std::launch::async, &ChangeSupervisor::run_takeover, this,
+                                  table_oid, pending_oid, table->access.owner,
+                                  record.is_cancelled));
+}
+
+void ChangeSupervisor::run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid,
+                                    bool is_cancelled) try {
+  set_thread_name("schema-change");
+  spdlog::info("{} online schema change table_oid={} oid={}",
+               is_cancelled ? "removing" : "resuming", table_oid, pending_oid);
+  StandaloneContext standalone(service_, [&] {
+    if (is_stopping_) {
+      throw NotSyncedError();
+    }
+  });
+  standalone.context.role_oid = role_oid;
+  if (is_cancelled) {
+    remove_online_change(standalone.context, table_oid, pending_oid);
+  } else {
+    run_online_change(standalone.context, table_oid, pending_oid, standalone.memory.get());
+  }
+} catch (const std::exception& error) {
+  spdlog::warn("online schema change failed table_oid={} oid={} error={}", table_oid, pending_oid,
+               error.what());
+}
+
+void append_change_cancellations(std::string& mutations, const Snapshot& snapshot) {
+  std::set<std::string> keys;
+  const std::string prefix(1, catalog_key_prefix);
+  const std::string prefix_end = get_prefix_end(prefix);
+  const auto rows = snapshot.scan({prefix, prefix_end}, ScanDirection::forward);
+  while (const StoredRow* row = read_next_row(*rows)) {
+    if (!row->version.is_present() || row->key == make_descriptor_key(catalog_header_oid)) {
+      continue;
+    }
+    const auto descriptor = decode<StoredDescriptor>(row->value);
+    if (const auto* table = std::get_if<Relation>(&descriptor)) {
       for (const Oid oid : table->list_pending_oids()) {
-        if (table->has_provisional_index(oid)) {
-          drop_abandoned_index(service_, table_oid, oid);
-          continue;
-        }
-        std::string& position = positions[oid];
-        for (Cursor cursor = transaction.scan_prefix(make_progress_key(oid)); cursor.next();) {
-          position += cursor.get_value();
-        }
-        if (previous_positions.contains(oid) && previous_positions.at(oid) == position) {
-          table_oids_by_stalled_oid[oid] = table_oid;
+        // A reclustering changes no result, and follows a primary key that is complete.
+        if (oid != table->oid) {
+          keys.insert(make_takeover_key(oid));
         }
       }
     }
   }
-  for (const auto& [oid, table_oid] : table_oids_by_stalled_oid) {
-    spdlog::info("resuming online schema change table_oid={} oid={}", table_oid, oid);
-    StandaloneContext standalone(service_, [&] {
-      if (is_stopping_) {
-        throw NotSyncedError();
-      }
-    });
-    run_online_change(standalone.context, table_oid, oid);
+  const std::string value = encode(TakeoverRecord{.is_cancelled = true});
+  for (const std::string& key : keys) {
+    append_mutation(mutations, {MutationKind::put, key, value});
   }
 }
 

@@ -2,35 +2,69 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <future>
+#include <list>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <string>
 #include <thread>
 
 #include "sql/catalog/descriptors.h"
 
+namespace quorate {
+class Snapshot;
+}
+
 namespace quorate::sql {
 
 class SchemaService;
 
-// Continues the online changes whose session has gone, with its node or its connection. Every node
-// runs one; it takes over a change whose stored position has not moved for a few seconds.
+// Continues the online changes whose node has failed. Every node runs one. It stores a heartbeat
+// for each slow change that runs on its own node, and takes over a change whose stored progress and
+// heartbeat have not moved for a few seconds. Thread-safe.
 class ChangeSupervisor {
  public:
   // `service` must outlive the supervisor.
   explicit ChangeSupervisor(SchemaService& service);
-  ~ChangeSupervisor();
+  ~ChangeSupervisor() { stop_threads(); }
+
+  // Enclose the time in which this node runs a change.
+  void add_local_change(Oid pending_oid);
+  void remove_local_change(Oid pending_oid);
+  // The changes that it has taken over stay pending.
+  void stop_threads();
 
  private:
+  struct Observation {
+    // The change's rows under make_progress_key().
+    std::string stored_state;
+    // Since when they have been the same.
+    std::optional<MonotonicTime> time;
+  };
+
   void supervise_changes();
-  // Updates `positions`, the stored position of each pending change at the previous call.
-  void resume_stalled_changes(std::map<Oid, std::string>& positions);
+  void inspect_changes();
+  // Updates `observation`, which is that of the previous call.
+  void inspect_change(Oid table_oid, Oid pending_oid, Observation& observation);
+  [[nodiscard]] bool is_local_change(Oid pending_oid);
+  void run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid, bool is_cancelled);
 
   SchemaService& service_;
   std::mutex mutex_;
   std::condition_variable stop_requested_;
   std::atomic<bool> is_stopping_ = false;
+  // Guarded by mutex_.
+  std::multiset<Oid> local_oids_;
+  // Only thread_ uses these two. Each takeover has a thread, so that a slow one delays no other.
+  std::map<Oid, Observation> observations_;
+  std::list<std::future<void>> takeovers_;
   std::thread thread_;
 };
+
+// Appends the mutations that make supervisors remove, instead of continue, the changes that are
+// pending in `snapshot`.
+void append_change_cancellations(std::string& mutations, const Snapshot& snapshot);
 
 }  // namespace quorate::sql

@@ -37,13 +37,15 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
                                 ScanDirection::forward, get_read_mode(step));
   const RowDecoder decoder(table, needed_columns);
   Row row(table.columns.size());
+  // Outside a fiber, no time slice notices slow rows.
+  const std::uint32_t row_step_count = get_current_fiber() != nullptr ? 1 : 64;
   std::size_t byte_count = 0;
   for (std::size_t row_count = 0; cursor.next(); ++row_count) {
     if (row_count == step.max_row_count ||
         (step.online_range && byte_count > max_online_step_size)) {
       return std::string(cursor.get_key());
     }
-    context.check_interrupts();
+    context.check_interrupts(row_step_count);
     byte_count += cursor.get_value().size();
     decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
     visitor(row, cursor);

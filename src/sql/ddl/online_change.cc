@@ -7,12 +7,14 @@
 
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/standalone_context.h"
+#include "sql/ddl/change_supervisor.h"
 #include "sql/ddl/change_workers.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/scan_partitions.h"
 #include "sql/planner/expression.h"
 #include "sql/planner/standalone_expression.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "transaction/transaction_manager.h"
 
@@ -96,15 +98,26 @@ bool can_rewrite_for_index(StatementContext& context, const Relation& table, Oid
          measure_table(context, table, max_rewritten_table_size) <= max_rewritten_table_size;
 }
 
+// Whether this node, and not the change or its statement, has failed, so that another continues.
+bool is_node_failure(const std::exception& error) {
+  return dynamic_cast<const TransactionError*>(&error) != nullptr &&
+         dynamic_cast<const TransactionLimitError*>(&error) == nullptr;
+}
+
 class OnlineChange {
  public:
-  OnlineChange(StatementContext& context, Oid table_oid, Oid pending_oid)
+  OnlineChange(StatementContext& context, Oid table_oid, Oid pending_oid,
+               RequestMemory* memory = nullptr)
       : context_(context),
+        memory_(memory),
         session_(SchemaSession::from_context(context)),
         table_oid_(table_oid),
         pending_oid_(pending_oid) {}
 
   void run_to_completion() {
+    ChangeSupervisor& supervisor = session_.get_service().get_change_supervisor();
+    supervisor.add_local_change(pending_oid_);
+    const absl::Cleanup end_heartbeats = [&] { supervisor.remove_local_change(pending_oid_); };
     try {
       bool prefers_workers = true;
       while (state_ == State::pending) {
@@ -117,19 +130,54 @@ class OnlineChange {
           prefers_workers = true;
         }
       }
-    } catch (const SqlError&) {
+    } catch (const std::exception& error) {
+      if (is_node_failure(error)) {
+        throw;
+      }
       remove_change();
       if (state_ != State::complete) {
         throw;
       }
-    } catch (const TransactionLimitError&) {
-      remove_change();
-      throw;
     }
     if (state_ == State::removed) {
       throw_sql_error(SqlState::object_not_in_prerequisite_state,
                       "the schema change was dropped, or failed on another node, before it "
                       "was complete");
+    }
+  }
+
+  // Throws CommitOutcomeUnknownError if the change may still be pending.
+  void remove_change() {
+    const auto remove_from = [&](const Relation& table) {
+      CatalogEditor editor(context_);
+      const Constraint* constraint = table.find_constraint(pending_oid_);
+      if (pending_oid_ == table_oid_ || table.column_rewrite) {
+        editor.edit_relation(table_oid_, [](Relation& edited) {
+          edited.column_rewrite.reset();
+          edited.pending_expiry.reset();
+          for (Index& index : edited.indexes) {
+            index.next_storage_id = {};
+          }
+        });
+      } else if (constraint == nullptr) {
+        editor.edit_relation(table_oid_,
+                             [&](Relation& edited) { erase_index(edited, pending_oid_); });
+      } else if (constraint->pending_validation == PendingValidation::drop_on_failure) {
+        erase_constraint(editor, table_oid_, pending_oid_);
+      } else {
+        editor.edit_relation(table_oid_, [&](Relation& edited) {
+          std::ranges::find(edited.constraints, pending_oid_, &Constraint::oid)
+              ->pending_validation = PendingValidation::none;
+        });
+      }
+      editor.finish();
+    };
+    try {
+      while (!try_transaction(remove_from)) {
+      }
+    } catch (const std::exception& error) {
+      throw CommitOutcomeUnknownError(
+          fmt::format("the removal of a pending schema change failed ({})", error.what()));
     }
   }
 
@@ -184,7 +232,18 @@ class OnlineChange {
     if (context_.evaluation->check_interrupts) {
       context_.evaluation->check_interrupts();
     }
-    const bool is_committed = try_transaction(body);
+    const bool is_committed = try_transaction([&](const Relation& table) {
+      // A CHECK that calls now() must accept the rows that were written during the change.
+      EvaluationContext& evaluation = *context_.evaluation;
+      evaluation.transaction_time = evaluation.statement_time =
+          std::max(SystemClock().get_wall_time(), context_.transaction->get_snapshot_timestamp());
+      const EvaluationScope scope(evaluation);
+      body(table);
+    });
+    // Other threads free much of what a commit allocates.
+    if (memory_ != nullptr) {
+      memory_->reset_usage();
+    }
     has_conflicted_ |= !is_committed;
     step_row_count_ = is_committed ? std::min(step_row_count_ * 2, max_validation_step_row_count)
                                    : std::max<std::size_t>(step_row_count_ / 4, 1);
@@ -228,9 +287,8 @@ class OnlineChange {
       StandaloneContext worker(service, std::move(check_interrupts));
       worker.context.role_oid = context_.role_oid;
       worker.evaluation.settings = evaluation.settings;
-      worker.evaluation.transaction_time = evaluation.transaction_time;
-      worker.evaluation.statement_time = evaluation.statement_time;
-      OnlineChange(worker.context, table_oid_, pending_oid_).scan_partition(index);
+      OnlineChange(worker.context, table_oid_, pending_oid_, worker.memory.get())
+          .scan_partition(index);
     };
     return service.get_change_workers().try_run_tasks(indexes, run_worker,
                                                       evaluation.check_interrupts);
@@ -261,36 +319,8 @@ class OnlineChange {
     write_scan_partition(*context_.transaction, pending_oid_, index, partition);
   }
 
-  void remove_change() {
-    const auto remove_from = [&](const Relation& table) {
-      CatalogEditor editor(context_);
-      const Constraint* constraint = table.find_constraint(pending_oid_);
-      if (pending_oid_ == table_oid_ || table.column_rewrite) {
-        editor.edit_relation(table_oid_, [](Relation& edited) {
-          edited.column_rewrite.reset();
-          edited.pending_expiry.reset();
-          for (Index& index : edited.indexes) {
-            index.next_storage_id = {};
-          }
-        });
-      } else if (constraint == nullptr) {
-        editor.edit_relation(table_oid_,
-                             [&](Relation& edited) { erase_index(edited, pending_oid_); });
-      } else if (constraint->pending_validation == PendingValidation::drop_on_failure) {
-        erase_constraint(editor, table_oid_, pending_oid_);
-      } else {
-        editor.edit_relation(table_oid_, [&](Relation& edited) {
-          std::ranges::find(edited.constraints, pending_oid_, &Constraint::oid)
-              ->pending_validation = PendingValidation::none;
-        });
-      }
-      editor.finish();
-    };
-    while (!try_transaction(remove_from)) {
-    }
-  }
-
   StatementContext& context_;
+  RequestMemory* memory_;
   SchemaSession& session_;
   Oid table_oid_;
   Oid pending_oid_;
@@ -309,9 +339,12 @@ void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
   SchemaSession::from_context(ddl.context).add_post_commit_task([=](StatementContext& context) {
     try {
       run_online_change(context, table_oid, pending_oid);
-    } catch (const TransactionLimitError&) {
+    } catch (const CommitOutcomeUnknownError&) {
       throw;
-    } catch (const TransactionError&) {
+    } catch (const TransactionError& error) {
+      if (!is_node_failure(error)) {
+        throw;
+      }
       // The statement has committed, so no error may claim that nothing was written.
       throw CommitOutcomeUnknownError();
     }
@@ -406,16 +439,19 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
   }
 }
 
-void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid) {
-  OnlineChange(context, table_oid, pending_oid).run_to_completion();
+void remove_online_change(StatementContext& context, Oid table_oid, Oid pending_oid) {
+  OnlineChange(context, table_oid, pending_oid).remove_change();
+}
+
+void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid,
+                       RequestMemory* memory) {
+  OnlineChange(context, table_oid, pending_oid, memory).run_to_completion();
   const Relation* table = context.catalog->find_relation(table_oid);
   if (table != nullptr && is_pending(*table, table_oid)) {
     // The statement has succeeded however this ends: a reclustering changes no result.
     try {
-      OnlineChange(context, table_oid, table_oid).run_to_completion();
-    } catch (const SqlError& error) {
-      spdlog::warn("reclustering was cancelled table_oid={} error={:?}", table_oid, error.message);
-    } catch (const TransactionError& error) {
+      OnlineChange(context, table_oid, table_oid, memory).run_to_completion();
+    } catch (const std::exception& error) {
       spdlog::warn("reclustering was interrupted table_oid={} error={:?}", table_oid,
                    std::string_view(error.what()));
     }

@@ -8,6 +8,8 @@
 
 namespace quorate::sql {
 
+class RequestMemory;
+
 // Completes the change now, in the statement's transaction, or schedules it for after the commit.
 void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid);
 
@@ -23,8 +25,12 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid);
 [[nodiscard]] bool try_set_deadlines_online(DdlContext& ddl, const Relation& table,
                                             PendingExpiry pending);
 
-// Waits until the change is complete. On SqlError, removes it and rethrows. After a
-// TransactionError it stays pending. Overwrites context.catalog.
-void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid);
+// Waits until the change is complete. After an error or an interruption of any kind, removes it and
+// rethrows. It may stay pending only after a TransactionError other than TransactionLimitError.
+// Overwrites context.catalog. Resets `memory`, unless it is null, after each step.
+void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid,
+                       RequestMemory* memory = nullptr);
+// Does nothing unless the change is pending.
+void remove_online_change(StatementContext& context, Oid table_oid, Oid pending_oid);
 
 }  // namespace quorate::sql

@@ -100,7 +100,7 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   ddl.context.is_snapshot_current = true;
   StandaloneContext builder(service, ddl.context.evaluation->check_interrupts);
   builder.context.role_oid = ddl.context.role_oid;
-  run_online_change(builder.context, table.oid, index.oid);
+  run_online_change(builder.context, table.oid, index.oid, builder.memory.get());
   ddl.context.transaction->advance_past_own_commit(entry);
   // The build has copied the committed deadlines.
   ddl.context.transaction->repeat_ttl_changes(

@@ -14,6 +14,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
 #include "sql/table/table_lock.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -314,6 +315,7 @@ std::string get_object_type_name(PgQuery__ObjectType type) {
 
 std::string execute_utility_statement(const ParsedStatement& statement, StatementContext& context,
                                       UtilityClient& client, const UtilityOptions& options) {
+  const EvaluationScope scope(*context.evaluation);
   return StatementRunner(statement, context, client, options).run_statement();
 }
 

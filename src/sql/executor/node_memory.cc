@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/fiber.h"
-
 namespace quorate::sql {
 namespace {
 
@@ -38,7 +36,7 @@ bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcomin
 }
 
 std::int64_t RequestMemory::get_usage() const {
-  return usage_offset_ + get_fiber_allocated_size();
+  return usage_offset_ + get_allocated_size_();
 }
 
 void RequestMemory::check_usage(std::size_t upcoming_size) {
@@ -57,7 +55,7 @@ void RequestMemory::check_usage(std::size_t upcoming_size) {
 }
 
 void RequestMemory::reset_usage() {
-  usage_offset_ = -get_fiber_allocated_size();
+  usage_offset_ = -get_allocated_size_();
   if (charged_byte_count_ != 0) {
     node_memory_.remove_request_bytes(std::exchange(charged_byte_count_, 0));
   }

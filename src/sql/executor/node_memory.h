@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "common/time.h"
+#include "runtime/fiber.h"
 #include "sql/executor/statement_context.h"
 
 namespace quorate::sql {
@@ -49,7 +50,10 @@ class NodeMemory {
 // allocator counts it, so that no operator or function can escape the count. Not thread-safe.
 class RequestMemory {
  public:
-  explicit RequestMemory(NodeMemory& node_memory) : node_memory_(node_memory) {}
+  // Work outside a fiber passes get_thread_allocated_size, and then calls reset_usage().
+  explicit RequestMemory(NodeMemory& node_memory,
+                         std::int64_t (*get_allocated_size)() = get_fiber_allocated_size)
+      : node_memory_(node_memory), get_allocated_size_(get_allocated_size) {}
   RequestMemory(const RequestMemory&) = delete;
   RequestMemory& operator=(const RequestMemory&) = delete;
   ~RequestMemory() { reset_usage(); }
@@ -65,6 +69,7 @@ class RequestMemory {
   [[nodiscard]] std::int64_t get_usage() const;
 
   NodeMemory& node_memory_;
+  std::int64_t (*get_allocated_size_)();
   std::int64_t usage_offset_ = 0;
   std::int64_t charged_byte_count_ = 0;
 };

@@ -3,6 +3,7 @@
 #include "sql/executor/evaluator.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/binder.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -120,6 +121,7 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
 }  // namespace
 
 Value StandaloneExpression::evaluate(std::span<const Value> row, EvaluationContext& context) const {
+  const EvaluationScope scope(context);
   // Only operators assign slots, and a standalone expression has none.
   Frame frame{.slots = const_cast<Value*>(row.data()), .evaluation = &context};
   return evaluate_expression(*root, frame);
@@ -127,6 +129,7 @@ Value StandaloneExpression::evaluate(std::span<const Value> row, EvaluationConte
 
 StandaloneExpression bind_standalone_expression(const Node& expression, StatementContext& context,
                                                 const ExpressionOptions& options) {
+  const EvaluationScope scope(*context.evaluation);
   PlanBody body;
   Binder binder(context, {.allows_parameters = false, .source_text = options.source_text}, body);
   const ExpressionPtr root = binder.bind_standalone(expression, options);

@@ -37,7 +37,7 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       functions(get_function_registry()),
       start_time(SystemClock().get_wall_time()),
       memory(options.query_memory_size, options.measure_free_memory),
-      schema_service(manager, list_virtual_tables(options)) {
+      schema_service(manager, list_virtual_tables(options), &memory) {
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
 }

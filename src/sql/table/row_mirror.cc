@@ -176,6 +176,7 @@ Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context
   EvaluationContext evaluation = conversion_->evaluation;
   evaluation.catalog = context.evaluation->catalog;
   evaluation.check_interrupts = context.evaluation->check_interrupts;
+  evaluation.check_memory = context.evaluation->check_memory;
   // Otherwise random() would read the system's entropy source for each row.
   thread_local std::mt19937_64 generator(generate_random_id());
   evaluation.variables.random_state = {generator(), generator()};
@@ -187,7 +188,8 @@ Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context
     require_existing_values(context, table_, std::span(&column, 1), new_row);
   }
   for (const auto& [constraint, check] : conversion_->checks) {
-    require_existing_check(context, table_, *constraint, check.evaluate(new_row, evaluation));
+    require_existing_check(context, table_, *constraint,
+                           check.evaluate(new_row, *context.evaluation));
   }
   return new_row;
 }
