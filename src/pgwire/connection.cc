@@ -104,6 +104,10 @@ bool Connection::process_handshake() {
   if (result != HandshakeResult::authenticated) {
     return result == HandshakeResult::incomplete;
   }
+  loop_.finish_handshake(id_);
+  loop_.get_context().admit_session();
+  is_admitted_ = true;
+  ++loop_.get_context().accepted_connection_count;
   session_.emplace(loop_.get_context().engine, channel_, handshake_->get_request(),
                    [&loop = loop_, id = id_] { loop.terminate_connection(id); });
   handshake_.reset();
@@ -155,8 +159,13 @@ void Connection::close_connection() {
   is_closed_ = true;
   dispatcher_.reset();
   session_.reset();
+  if (std::exchange(is_admitted_, false)) {
+    loop_.get_context().record_closed_session();
+  }
   stream_.abort_waits();
   if (fatal_error_) {
+    loop_.get_context().refused_connection_count +=
+        fatal_error_->sqlstate == SqlState::too_many_connections ? 1 : 0;
     if (fatal_error_->sqlstate == SqlState::invalid_password && handshake_) {
       loop_.get_context().record_authentication_failure(handshake_->get_request());
     }

@@ -42,6 +42,8 @@ class Connection final : public DescriptorHandler {
   bool has_fiber_ = false;
   bool is_closed_ = false;
   bool is_handshake_queued_ = false;
+  // It counts against max_connections.
+  bool is_admitted_ = false;
   SocketStream stream_;
   MessageReader reader_;
   ProtocolChannel channel_;

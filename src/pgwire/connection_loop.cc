@@ -28,6 +28,13 @@ void ServerContext::record_authentication_failure(const sql::StartupRequest& req
   }
 }
 
+void ServerContext::admit_session() {
+  if (session_count++ >= max_session_count) {
+    --session_count;
+    throw make_connection_limit_error();
+  }
+}
+
 void ServerContext::record_closed_connection() {
   if (--open_connection_count == 0) {
     const std::lock_guard lock(mutex);
@@ -52,6 +59,7 @@ ConnectionLoop::~ConnectionLoop() {
 void ConnectionLoop::add_connection(int descriptor, ClientOrigin origin) {
   loop_.post([this, descriptor, origin = std::move(origin)]() mutable {
     const std::uint64_t id = next_connection_id_++;
+    unauthenticated_ids_.insert(id);
     Connection& connection = *(
         connections_[id] = std::make_unique<Connection>(*this, id, descriptor, std::move(origin)));
     if (!loop_.watch_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
@@ -66,6 +74,15 @@ void ConnectionLoop::terminate_connection(std::uint64_t id) {
   loop_.post([this, id] {
     if (Connection* connection = find_connection(id)) {
       connection->terminate(make_shutdown_error());
+    }
+  });
+}
+
+void ConnectionLoop::terminate_oldest_handshake() {
+  loop_.post([this] {
+    if (!unauthenticated_ids_.empty()) {
+      const std::uint64_t id = unauthenticated_ids_.extract(unauthenticated_ids_.begin()).value();
+      connections_.at(id)->terminate(make_connection_limit_error());
     }
   });
 }
@@ -93,6 +110,7 @@ Connection* ConnectionLoop::find_connection(std::uint64_t id) {
 }
 
 void ConnectionLoop::remove_connection(std::uint64_t id) {
+  finish_handshake(id);
   loop_.post([this, id] {
     connections_.erase(id);
     context_.record_closed_connection();

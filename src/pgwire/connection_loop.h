@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include <absl/container/flat_hash_map.h>
@@ -22,12 +23,19 @@ namespace quorate::pgwire {
 struct ServerContext {
   // Counts the failure, and logs at most one a second.
   void record_authentication_failure(const sql::StartupRequest& request);
+  // Throws 53300 if the node has max_session_count sessions. Else call record_closed_session()
+  // later.
+  void admit_session();
+  void record_closed_session() { --session_count; }
   void record_closed_connection();
   // Returns false on timeout.
   bool wait_until_connections_close(Duration timeout);
 
   sql::Engine& engine;
   const SqlServerOptions options;
+  // Set before the first connection. Only authenticated connections count as sessions.
+  std::uint64_t max_session_count = 0;
+  std::atomic<std::uint64_t> session_count = 0;
   std::atomic<std::uint64_t> open_connection_count = 0;
   std::atomic<std::uint64_t> accepted_connection_count = 0;
   std::atomic<std::uint64_t> refused_connection_count = 0;
@@ -44,14 +52,18 @@ class ConnectionLoop {
   // Precondition: every connection has closed.
   ~ConnectionLoop();
 
-  // These four are thread-safe.
+  // These five are thread-safe.
   void add_connection(int descriptor, ClientOrigin origin);
   void terminate_connection(std::uint64_t id);
+  // Frees the socket of the connection that has been unauthenticated for longest.
+  void terminate_oldest_handshake();
   void close_connections_when_idle();
   void terminate_connections();
 
   // Null once the connection has been destroyed.
   [[nodiscard]] Connection* find_connection(std::uint64_t id);
+  // Call when the connection has authenticated or closed.
+  void finish_handshake(std::uint64_t id) { unauthenticated_ids_.erase(id); }
   // Destroys the connection in a later task.
   void remove_connection(std::uint64_t id);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
@@ -62,6 +74,7 @@ class ConnectionLoop {
  private:
   ServerContext& context_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  std::set<std::uint64_t> unauthenticated_ids_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
   // A TLS handshake computes for milliseconds, and cannot yield.

@@ -69,6 +69,10 @@ std::vector<std::pair<std::string, std::string>> parse_options(std::string_view 
 
 }  // namespace
 
+sql::SqlError make_connection_limit_error() {
+  return {SqlState::too_many_connections, "sorry, too many clients already"};
+}
+
 Handshake::Handshake(sql::Engine& engine, ByteStream& stream, MessageReader& reader,
                      ProtocolChannel& channel, ClientOrigin origin)
     : engine_(engine),
@@ -173,7 +177,7 @@ void Handshake::begin_authentication() {
                      "no PostgreSQL user name specified in startup packet");
   }
   if (origin_.exceeds_connection_limit) {
-    throw FatalError(SqlState::too_many_connections, "sorry, too many clients already");
+    throw FatalError(make_connection_limit_error());
   }
   if (!origin_.is_same_host && !stream_.is_encrypted()) {
     throw FatalError(sql::SqlError(SqlState::invalid_authorization_specification,

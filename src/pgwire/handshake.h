@@ -20,6 +20,8 @@ struct ClientOrigin {
   bool exceeds_connection_limit = false;
 };
 
+[[nodiscard]] sql::SqlError make_connection_limit_error();
+
 enum class HandshakeResult : std::uint8_t {
   incomplete,
   authenticated,

@@ -14,39 +14,21 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "common/descriptor_reserve.h"
 #include "pgwire/connection_loop.h"
 
 namespace quorate {
 namespace {
 
-// Connections past the limit that are kept long enough to be told so, or to cancel a statement.
+// Sockets past the session limit, which are kept long enough to be told so or to cancel a
+// statement.
 constexpr std::size_t max_refusing_connection_count = 256;
 // The kernel lowers this to net.core.somaxconn.
 constexpr int listen_backlog = 65'535;
 constexpr Duration accept_retry_delay = std::chrono::milliseconds(200);
-
-// The descriptors that clients may not have: for the log, table files, peers and HTTP.
-struct DescriptorReserve {
-  DescriptorReserve() {
-    rlimit open_file_limit{};
-    getrlimit(RLIMIT_NOFILE, &open_file_limit);
-    limit = std::min<std::size_t>(open_file_limit.rlim_cur, INT32_MAX);
-    count = std::max(limit / 4, std::min<std::size_t>(limit / 4 * 3, 1024));
-  }
-
-  // The kernel returns the lowest free descriptor, so a high one means that table files have taken
-  // most of the reserve.
-  [[nodiscard]] bool is_nearly_exhausted(int new_descriptor) const {
-    return static_cast<std::size_t>(new_descriptor) >= limit - count / 4;
-  }
-
-  std::size_t limit;
-  std::size_t count;
-};
 
 bool set_socket_option(int descriptor, int level, int option, int value) {
   return setsockopt(descriptor, level, option, &value, sizeof(value)) == 0;
@@ -112,9 +94,11 @@ struct SqlServer::State final : DescriptorHandler {
           std::make_unique<pgwire::ConnectionLoop>(context, fmt::format("sql-{}", index)));
     }
     port = describe_local_address(listener).port;
-    if (max_connection_count < context.options.max_connection_count) {
+    context.max_session_count = std::min(context.options.max_connection_count,
+                                         descriptor_reserve.limit - descriptor_reserve.count);
+    if (context.max_session_count < context.options.max_connection_count) {
       spdlog::warn("open_file_limit={} lowers max_connections to {}", descriptor_reserve.limit,
-                   max_connection_count);
+                   context.max_session_count);
     }
   }
 
@@ -153,25 +137,29 @@ struct SqlServer::State final : DescriptorHandler {
     origin.is_same_host =
         origin.is_same_host || origin.address == describe_local_address(descriptor).address;
     const std::uint64_t open_count = context.open_connection_count;
-    origin.exceeds_connection_limit =
-        open_count >= max_connection_count || descriptor_reserve.is_nearly_exhausted(descriptor);
-    ++(origin.exceeds_connection_limit ? context.refused_connection_count
-                                       : context.accepted_connection_count);
-    const auto refusing_count =
-        static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
-    if (open_count >= max_connection_count + refusing_count ||
-        descriptor_reserve.is_nearly_exhausted(std::max(descriptor - refusing_count, 0))) {
+    const std::uint64_t refusing_count =
+        std::min(max_refusing_connection_count, descriptor_reserve.count / 16);
+    const auto exceeds_limits_by = [&](std::uint64_t count) {
+      return open_count >= context.max_session_count + count ||
+             descriptor_reserve.is_nearly_exhausted(
+                 std::max(descriptor - static_cast<int>(count), 0));
+    };
+    if (exceeds_limits_by(refusing_count)) {
+      ++context.refused_connection_count;
       close(descriptor);
       return;
     }
+    origin.exceeds_connection_limit = descriptor_reserve.is_nearly_exhausted(descriptor);
+    pgwire::ConnectionLoop& loop = *loops[next_loop_index++ % loops.size()];
+    if (exceeds_limits_by(refusing_count / 2)) {
+      loop.terminate_oldest_handshake();
+    }
     ++context.open_connection_count;
-    loops[next_loop_index++ % loops.size()]->add_connection(descriptor, std::move(origin));
+    loop.add_connection(descriptor, std::move(origin));
   }
 
   pgwire::ServerContext context;
   const DescriptorReserve descriptor_reserve;
-  const std::size_t max_connection_count = std::min(
-      context.options.max_connection_count, descriptor_reserve.limit - descriptor_reserve.count);
   std::vector<std::unique_ptr<pgwire::ConnectionLoop>> loops;
   int listener;
   std::uint16_t port = 0;

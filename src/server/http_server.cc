@@ -1,5 +1,6 @@
 #include "server/http_server.h"
 
+#include <deque>
 #include <utility>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -23,14 +24,9 @@ constexpr Duration accept_retry_interval = std::chrono::milliseconds(100);
 
 // Beast limits the header to 8 KiB and refuses a body.
 struct Exchange {
-  Exchange(tcp::socket socket, std::size_t& count)
-      : stream(std::move(socket)), connection_count(count) {
-    ++connection_count;
-  }
-  ~Exchange() { --connection_count; }
+  explicit Exchange(tcp::socket socket) : stream(std::move(socket)) {}
 
   boost::beast::tcp_stream stream;
-  std::size_t& connection_count;
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   http::response<http::string_body> response;
@@ -62,9 +58,15 @@ class HttpServer::Implementation {
         loop_.post_after(accept_retry_interval, [this] { accept_connection(); });
         return;
       }
-      if (connection_count_ < max_connection_count) {
-        read_request(std::make_shared<Exchange>(std::move(socket), connection_count_));
+      std::erase_if(exchanges_, [](const auto& exchange) { return exchange.expired(); });
+      // Idle connections must not keep a health check out.
+      if (exchanges_.size() >= max_connection_count) {
+        exchanges_.front().lock()->stream.close();
+        exchanges_.pop_front();
       }
+      const auto exchange = std::make_shared<Exchange>(std::move(socket));
+      exchanges_.push_back(exchange);
+      read_request(exchange);
       accept_connection();
     });
   }
@@ -99,8 +101,8 @@ class HttpServer::Implementation {
   }
 
   Handler handler_;
-  // Outlives the loop, whose pending handlers own the exchanges.
-  std::size_t connection_count_ = 0;
+  // Oldest first. The loop's pending handlers own them.
+  std::deque<std::weak_ptr<Exchange>> exchanges_;
   EventLoop loop_{"http"};
   tcp::acceptor acceptor_;
 };

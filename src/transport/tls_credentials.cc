@@ -13,11 +13,11 @@ namespace quorate {
 namespace {
 
 absl::StatusOr<std::shared_ptr<SSL_CTX>> create_context(const CredentialFiles& files,
-                                                        X509& certificate, EVP_PKEY& private_key,
+                                                        EVP_PKEY& private_key,
                                                         int minimum_version) {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (!context || SSL_CTX_set_min_proto_version(context.get(), minimum_version) != 1 ||
-      SSL_CTX_use_certificate(context.get(), &certificate) != 1 ||
+      SSL_CTX_use_certificate_chain_file(context.get(), files.certificate.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey(context.get(), &private_key) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
     return absl::FailedPreconditionError(
@@ -66,9 +66,10 @@ absl::Status trust_authorities(SSL_CTX& context, const CredentialFiles& files) {
 absl::StatusOr<WallTime> verify_chain(SSL_CTX& context, const CredentialFiles& files,
                                       X509& certificate, int purpose) {
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
-  if (!verification ||
+  STACK_OF(X509)* intermediates = nullptr;
+  if (!verification || SSL_CTX_get0_chain_certs(&context, &intermediates) != 1 ||
       X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(&context), &certificate,
-                          nullptr) != 1 ||
+                          intermediates) != 1 ||
       X509_STORE_CTX_set_purpose(verification.get(), purpose) != 1) {
     return absl::InternalError(take_openssl_error());
   }
@@ -123,8 +124,8 @@ absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
     return absl::FailedPreconditionError(fmt::format("{}: {}", files.certificate.string(),
                                                      std::string(identity.status().message())));
   }
-  const auto peer_context = create_context(files, **certificate, **private_key, TLS1_3_VERSION);
-  const auto sql_context = create_context(files, **certificate, **private_key, TLS1_2_VERSION);
+  const auto peer_context = create_context(files, **private_key, TLS1_3_VERSION);
+  const auto sql_context = create_context(files, **private_key, TLS1_2_VERSION);
   if (!peer_context.ok() || !sql_context.ok()) {
     return peer_context.ok() ? sql_context.status() : peer_context.status();
   }

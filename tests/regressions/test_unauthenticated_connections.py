@@ -48,8 +48,9 @@ def issue_certificate(directory, name, subject, extensions, issuer_name=None):
     return (directory / f"{name}.crt").read_text()
 
 
-@pytest.mark.known_bug("unauthenticated connections are not isolated", strict=False)
-@pytest.mark.parametrize("socket_count", [50, 10], ids=["max_connections", "control"])
+@pytest.mark.parametrize(
+    "socket_count", [50, 1000, 10], ids=["max_connections", "beyond_socket_limit", "control"]
+)
 def test_unauthenticated_connections_do_not_block_login(start_cluster, socket_count):
     cluster = start_cluster(node_count=1, max_connections=50)
     for _ in range(socket_count):
@@ -59,7 +60,6 @@ def test_unauthenticated_connections_do_not_block_login(start_cluster, socket_co
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("unauthenticated connections are not isolated", strict=False)
 @pytest.mark.parametrize("socket_count", [256, 10], ids=["connection_limit", "control"])
 def test_idle_http_connections_do_not_block_health_check(start_cluster, socket_count):
     cluster = start_cluster(node_count=1)
@@ -78,7 +78,6 @@ def test_scram_salt_is_equal_on_all_nodes(start_cluster, role):
     assert len({fetch_scram_salt(cluster, node, role) for node in range(3)}) == 1
 
 
-@pytest.mark.known_bug("unauthenticated connections are not isolated", strict=False)
 @pytest.mark.parametrize("issuer_name", ["intermediate", "root"], ids=["intermediate", "control"])
 def test_client_verifies_certificate_chain_with_root_only(start_cluster, issuer_name):
     cluster = start_cluster(node_count=1)

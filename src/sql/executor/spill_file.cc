@@ -10,6 +10,7 @@
 #include <sys/statfs.h>
 #include <unistd.h>
 
+#include "common/descriptor_reserve.h"
 #include "common/disk_reserve.h"
 
 namespace quorate::sql {
@@ -32,6 +33,12 @@ SpillFile::SpillFile(const StatementContext& context) {
     throw_file_error("create", errno);
   }
   unlink(path.c_str());
+  if (const DescriptorReserve reserve; reserve.is_nearly_exhausted(descriptor_)) {
+    close(descriptor_);
+    throw_sql_error(SqlState::insufficient_resources,
+                    "too many temporary files: the rest of open_file_limit={} is reserved",
+                    reserve.limit);
+  }
 }
 
 SpillFile::~SpillFile() {
