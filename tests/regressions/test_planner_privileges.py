@@ -5,7 +5,6 @@ from outcomes import try_execute
 from sql_workloads import INSUFFICIENT_PRIVILEGE, QUERY_CANCELED
 
 
-@pytest.mark.known_bug("the planner evaluates conditions on sampled rows", strict=False)
 @pytest.mark.parametrize("row_count", [50, 0], ids=["sampled_rows", "control_empty_table"])
 def test_planner_discloses_no_rows_without_privilege(start_cluster, row_count):
     """The condition is slow only for a matching row, so 57014 instead of 42501 confirms a digit."""

@@ -5,13 +5,13 @@ import subprocess
 
 import pytest
 from outcomes import SUCCESS, try_execute
+from release_upgrades import start_old_cluster, upgrade_nodes
 from sql_workloads import PARCEL_TABLES, create_user, dump_and_restore, fetch_rows, run_client
 
 JOIN_ALIAS_VIEW = "SELECT j.d FROM (depots CROSS JOIN cards) j(a, b, c, d)"
 SWAP_COLUMNS = "ALTER TABLE cards RENAME holder TO old; ALTER TABLE cards RENAME pin TO holder"
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize("column_name", ["name", pytest.param("region", id="control")])
 def test_natural_join_view_survives_add_column(start_cluster, column_name):
     """A column that both tables have only after CREATE VIEW is not a join column of the view."""
@@ -27,7 +27,6 @@ def test_natural_join_view_survives_add_column(start_cluster, column_name):
         assert outcome.rows == [(1, 10, "lost", "north"), (2, 20, "sorted", "south")]
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize("column_name", ["name", pytest.param("label", id="control")])
 @pytest.mark.parametrize(
     ("view_query", "expected_rows"),
@@ -59,7 +58,6 @@ def test_view_keeps_column_references_after_add_column(
     assert fetch_rows(connection, "SELECT * FROM report ORDER BY 1") == expected_rows
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize("column_name", ["status", pytest.param("label", id="control")])
 def test_view_survives_replacement_of_renamed_column(start_cluster, column_name):
     connection = start_cluster(node_count=1).execute_setup(
@@ -71,7 +69,6 @@ def test_view_survives_replacement_of_renamed_column(start_cluster, column_name)
     assert fetch_rows(connection, "TABLE report ORDER BY id") == [(10, "lost"), (20, "sorted")]
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     "statements",
     [
@@ -90,7 +87,6 @@ def test_view_with_renamed_columns_is_updatable(start_cluster, statements):
     assert fetch_rows(connection, "INSERT INTO v VALUES (1, 'new') RETURNING b") == [("new",)]
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize("column_name", ["depot_id", "remark"], ids=["same_name", "control"])
 def test_added_column_does_not_change_view(start_cluster, column_name):
     """In the view, depot_id is the column of parcels, because assignments has none."""
@@ -113,7 +109,6 @@ def test_added_column_does_not_change_view(start_cluster, column_name):
     assert clerk.execute("SELECT id FROM own_parcels").fetchall() == [(1,)]
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     "query, column_name",
     [
@@ -140,7 +135,6 @@ def test_added_column_keeps_join_view(start_cluster, query, column_name):
     assert (outcome.sqlstate, outcome.rows) == (SUCCESS, [(1, "sorted")])
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize("column_name", ["city", "remark"], ids=["same_name", "control"])
 def test_natural_join_view_survives_added_column(start_cluster, column_name):
     """A client reads the view on one node after another, as a driver with several hosts does."""
@@ -158,7 +152,6 @@ def test_natural_join_view_survives_added_column(start_cluster, column_name):
     assert results == [[(1, "sorted", "Graz")]] * 3, f"states={cluster.get_states()}"
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     ("query", "change"),
     [
@@ -192,7 +185,6 @@ def test_view_keeps_its_column_after_table_change(start_cluster, query, change):
     assert outcome.rows == [("Ann",)], outcome.message
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     "change",
     [
@@ -215,7 +207,6 @@ def test_restored_view_accepts_writes(start_cluster, change):
     assert try_execute(connection, "INSERT INTO heavy VALUES (1, 20)").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     "query",
     [
@@ -236,7 +227,6 @@ def test_view_survives_rename_of_unused_column(start_cluster, query):
     assert fetch_rows(connection, "SELECT * FROM weights") == [(5,)]
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     ("query", "change"),
     [
@@ -266,7 +256,6 @@ def test_view_reads_same_column_after_change(start_cluster, query, change):
     assert fetch_rows(connection, "SELECT * FROM weights") == [(5,)]
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     "grouping", [pytest.param("id", id="by_key"), pytest.param("id, name", id="control")]
 )
@@ -283,7 +272,6 @@ def test_dropping_primary_key_leaves_no_invalid_view(start_cluster, grouping):
     assert [try_execute(connection, text).sqlstate for text in statements] == [SUCCESS] * 2
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     "change",
     [
@@ -306,7 +294,6 @@ def test_restored_view_stays_updatable(start_cluster, change):
     assert try_execute(connection, "INSERT INTO depot.heavy VALUES (2, 40)").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize(
     ("definition", "new_type", "value"),
     [
@@ -325,7 +312,6 @@ def test_check_keeps_its_meaning_after_retyping(start_cluster, definition, new_t
         assert try_execute(connection, statement).sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize("cast", ["", "::regclass"], ids=["untyped", "control_cast"])
 def test_dump_with_regclass_default_restores(start_cluster, tmp_path, cast):
     cluster = start_cluster(node_count=1)
@@ -337,7 +323,6 @@ def test_dump_with_regclass_default_restores(start_cluster, tmp_path, cast):
     assert restore.returncode == 0, restore.stderr
 
 
-@pytest.mark.known_bug("stored definitions are bound again from text")
 @pytest.mark.parametrize("group_keys", ["id", "id, label"], ids=["key_only", "control_all_columns"])
 def test_dump_of_view_grouped_by_primary_key_restores(start_cluster, tmp_path, group_keys):
     cluster = start_cluster(node_count=1)
@@ -348,3 +333,39 @@ def test_dump_of_view_grouped_by_primary_key_restores(start_cluster, tmp_path, g
     )
     restore = dump_and_restore(cluster, tmp_path / "dump")
     assert restore.returncode == 0, restore.stderr
+
+
+def test_views_of_earlier_release_regain_their_meaning(start_cluster, tmp_path):
+    """The migration runs on the earlier release, where it breaks each of these views."""
+    queries = {
+        "natural_join": "SELECT * FROM parcels NATURAL JOIN depots",
+        "qualified": "SELECT depot.parcels.weight FROM depot.parcels",
+        "field": "SELECT (parcels).weight FROM parcels",
+        "same_name": "SELECT weight FROM depot.parcels, public.parcels",
+        "renamed (a, b, c)": "SELECT * FROM parcels ORDER BY weight",
+    }
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 7 AS other; CREATE SCHEMA depot; SET search_path = depot",
+        "CREATE TABLE parcels AS SELECT 1 AS depot_id, 5 AS weight, 99 AS price",
+        "CREATE TABLE depots AS SELECT 1 AS depot_id, 'Graz' AS city",
+        "CREATE TABLE stops AS SELECT 1 AS id, 2 AS unused",
+        "CREATE VIEW stop_rows AS SELECT to_json(stops)::text FROM stops",
+        *(f"CREATE VIEW {name} AS {query}" for name, query in queries.items()),
+    )
+    statements = [f"TABLE depot.{name.split()[0]}" for name in queries]
+    expected_rows = [fetch_rows(connection, statement) for statement in statements]
+    connection.execute(
+        """ALTER TABLE parcels RENAME weight TO net; ALTER TABLE parcels RENAME price TO weight;
+           ALTER TABLE parcels ADD city text"""
+    )
+
+    upgrade_nodes(cluster, [0])
+
+    connection = cluster.execute_setup("ALTER TABLE depot.stops DROP unused")
+    assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
+    restore = dump_and_restore(cluster, tmp_path / "dump")
+    assert restore.returncode == 0, restore.stderr
+    assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
+    assert fetch_rows(connection, "TABLE depot.stop_rows") == [('{"id":1}',)]
+    assert fetch_rows(connection, "UPDATE depot.renamed SET b = 6 RETURNING *") == [(1, 6, 99)]

@@ -6,8 +6,10 @@
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include "sql/catalog/definition_rewriter.h"
 #include "sql/catalog/syntax_tree.h"
 #include "sql/parser/parser.h"
+#include "sql/table/row_codec.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
@@ -39,42 +41,6 @@ std::string format_foreign_key(const Relation& table, const Constraint& constrai
   text += constraint.is_deferrable ? " DEFERRABLE" : "";
   text += constraint.is_initially_deferred ? " INITIALLY DEFERRED" : "";
   return text;
-}
-
-// Replaces each relation that has gained columns by a subquery without them, so that `*` in the
-// printed definition expands as it does in the view.
-std::string hide_later_columns(const Relation& view, const Catalog& catalog) {
-  if (view.view_query.find('*') == std::string::npos) {
-    return view.view_query;
-  }
-  SyntaxTree tree(*parse_statements(view.view_query).at(0).node);
-  visit_all_messages(tree.get_root().base, [&](ProtobufCMessage& message) {
-    Node* node = cast_message<Node>(message, pg_query__node__descriptor);
-    if (node == nullptr || node->node_case != PG_QUERY__NODE__NODE_RANGE_VAR) {
-      return;
-    }
-    PgQuery__RangeVar& range = *node->range_var;
-    const Relation* relation = catalog.find_relation({range.schemaname, range.relname}, {});
-    const auto dependency =
-        std::ranges::find(view.view_dependencies, relation != nullptr ? relation->oid : 0,
-                          &ViewDependency::relation_oid);
-    if (dependency == view.view_dependencies.end() ||
-        dependency->column_count == relation->columns.size()) {
-      return;
-    }
-    std::vector<ColumnIndex> columns;
-    for (ColumnIndex column = 0; column < dependency->column_count; ++column) {
-      if (relation->columns[column].is_visible()) {
-        columns.push_back(column);
-      }
-    }
-    const std::string query = fmt::format("SELECT FROM (SELECT {} FROM {}) source",
-                                          quote_column_names(*relation, columns),
-                                          quote_relation_name(catalog, *relation));
-    *node = *tree.copy_node(*parse_statements(query).at(0).node->select_stmt->from_clause[0]);
-    node->range_subselect->alias = &tree.require_alias(range);
-  });
-  return tree.print_text();
 }
 
 }  // namespace
@@ -115,16 +81,25 @@ std::string quote_column_names(const Relation& table, std::span<const ColumnInde
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::string wrap_view_query(std::string_view query, const Relation& view) {
+  const std::string names = quote_column_names(view, list_all_columns(view));
+  return fmt::format("SELECT {} FROM ({}) source({})", names, query, names);
+}
+
+std::string format_literal_type(Type type, const StatementContext& context) {
+  // "character" alone would mean a length of 1.
+  std::string name = format_type(get_literal_input_type(type), context.evaluation->catalog);
+  RE2::Replace(&name, R"(^character(\[\]|)$)", R"(bpchar\1)");
+  return name;
+}
+
 std::string get_typed_default(const Column& column, const StatementContext& context) {
   static const RE2 literal_pattern("'(?:[^']|'')*'");
   if (!RE2::FullMatch(column.default_expression, literal_pattern)) {
     return column.default_expression;
   }
-  // "character" alone would mean a length of 1.
-  std::string type_name =
-      format_type(get_literal_input_type(column.type), context.evaluation->catalog);
-  RE2::Replace(&type_name, R"(^character(\[\]|)$)", R"(bpchar\1)");
-  return fmt::format("{}::{}", column.default_expression, type_name);
+  return fmt::format("{}::{}", column.default_expression,
+                     format_literal_type(column.type, context));
 }
 
 std::string format_expression(std::string_view stored_text, const StatementContext& context,
@@ -193,9 +168,8 @@ std::string format_constraint_definition(const Relation& table, const Constraint
   }
 }
 
-std::string format_view_definition(const Relation& view, const StatementContext& context) {
-  return fmt::format(" {};",
-                     format_expression(hide_later_columns(view, *context.catalog), context));
+std::string format_view_definition(const Relation& view, StatementContext& context) {
+  return fmt::format(" {};", format_expression(make_portable_view_query(view, context), context));
 }
 
 std::string_view get_action_keywords(ReferentialAction action) {

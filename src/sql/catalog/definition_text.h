@@ -26,6 +26,12 @@ namespace quorate::sql {
 [[nodiscard]] std::string quote_column_names(const Relation& table,
                                              std::span<const ColumnIndex> columns);
 
+// A query with the rows of `query` and the column names of `view`.
+[[nodiscard]] std::string wrap_view_query(std::string_view query, const Relation& view);
+
+// The name for a cast to `type` that does not limit the length of the value.
+[[nodiscard]] std::string format_literal_type(Type type, const StatementContext& context);
+
 // The column's default or generation expression. A string literal gets the cast by which ORMs
 // recognize a constant.
 [[nodiscard]] std::string get_typed_default(const Column& column, const StatementContext& context);
@@ -42,8 +48,7 @@ namespace quorate::sql {
                                                        const Constraint& constraint,
                                                        const StatementContext& context,
                                                        bool is_pretty);
-[[nodiscard]] std::string format_view_definition(const Relation& view,
-                                                 const StatementContext& context);
+[[nodiscard]] std::string format_view_definition(const Relation& view, StatementContext& context);
 [[nodiscard]] std::string_view get_action_keywords(ReferentialAction action);
 
 }  // namespace quorate::sql

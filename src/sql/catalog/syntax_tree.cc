@@ -144,6 +144,14 @@ void visit_all_messages(ProtobufCMessage& message,
   visitor(message);
 }
 
+void visit_all_nodes(Node& root, absl::FunctionRef<void(Node&)> visitor) {
+  visit_all_messages(root.base, [&](ProtobufCMessage& message) {
+    if (Node* node = cast_message<Node>(message, pg_query__node__descriptor)) {
+      visitor(*node);
+    }
+  });
+}
+
 SyntaxTree::SyntaxTree(const Node& root) : root_(copy_node(root)) {}
 
 char* SyntaxTree::copy_string(std::string_view text) {
@@ -161,26 +169,44 @@ Node* SyntaxTree::make_expression(std::string_view text) {
 
 void SyntaxTree::assign_strings(Node**& nodes, std::size_t& node_count,
                                 const std::vector<std::string>& values) {
-  std::vector<Node*>& list = node_lists_.emplace_back();
+  std::vector<Node*> list;
+  list.reserve(values.size());
   for (const std::string& value : values) {
-    PgQuery__String string = PG_QUERY__STRING__INIT;
-    string.sval = const_cast<char*>(value.c_str());
-    Node node = PG_QUERY__NODE__INIT;
-    node.node_case = PG_QUERY__NODE__NODE_STRING;
-    node.string = &string;
-    list.push_back(copy_node(node));
+    list.push_back(make_string(value));
   }
-  nodes = list.data();
-  node_count = list.size();
+  assign_nodes(nodes, node_count, std::move(list));
 }
 
-PgQuery__Alias& SyntaxTree::require_alias(PgQuery__RangeVar& range) {
-  if (range.alias == nullptr) {
-    const PgQuery__Alias alias = PG_QUERY__ALIAS__INIT;
-    range.alias = &aliases_.emplace_back(alias);
-    range.alias->aliasname = range.relname;
+void SyntaxTree::assign_nodes(Node**& nodes, std::size_t& node_count, std::vector<Node*> values) {
+  node_count = values.size();
+  nodes = node_lists_.emplace_back(std::move(values)).data();
+}
+
+Node* SyntaxTree::make_string(std::string_view text) {
+  PgQuery__String string = PG_QUERY__STRING__INIT;
+  string.sval = copy_string(text);
+  Node node = PG_QUERY__NODE__INIT;
+  node.node_case = PG_QUERY__NODE__NODE_STRING;
+  node.string = &string;
+  return copy_node(node);
+}
+
+Node* SyntaxTree::make_target(Node& value, std::string_view name) {
+  PgQuery__ResTarget target = PG_QUERY__RES_TARGET__INIT;
+  target.name = copy_string(name);
+  target.val = &value;
+  Node node = PG_QUERY__NODE__INIT;
+  node.node_case = PG_QUERY__NODE__NODE_RES_TARGET;
+  node.res_target = &target;
+  return copy_node(node);
+}
+
+void SyntaxTree::assign_alias(PgQuery__Alias*& alias, std::string_view name) {
+  if (alias == nullptr) {
+    const PgQuery__Alias empty_alias = PG_QUERY__ALIAS__INIT;
+    alias = &aliases_.emplace_back(empty_alias);
   }
-  return *range.alias;
+  alias->aliasname = copy_string(name);
 }
 
 bool SyntaxTree::parses_to_tree(const std::string& text) const {

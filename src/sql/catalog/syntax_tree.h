@@ -25,6 +25,8 @@ void visit_child_messages(ProtobufCMessage& message,
 // Visits descendants before their parents.
 void visit_all_messages(ProtobufCMessage& message,
                         absl::FunctionRef<void(ProtobufCMessage&)> visitor);
+// Likewise, but only the messages that are a Node.
+void visit_all_nodes(Node& root, absl::FunctionRef<void(Node&)> visitor);
 
 // A private, mutable copy of an expression or a SELECT, from which the catalog's text is printed.
 class SyntaxTree {
@@ -40,8 +42,12 @@ class SyntaxTree {
   // Points a repeated Node field to String nodes with `values`.
   void assign_strings(Node**& nodes, std::size_t& node_count,
                       const std::vector<std::string>& values);
-  // Returns the alias of `range`, after giving it its own name as one if it has none.
-  PgQuery__Alias& require_alias(PgQuery__RangeVar& range);
+  void assign_nodes(Node**& nodes, std::size_t& node_count, std::vector<Node*> values);
+  [[nodiscard]] Node* make_string(std::string_view text);
+  // An element of a select list. `name` may be empty.
+  [[nodiscard]] Node* make_target(Node& value, std::string_view name);
+  // Sets the name of `alias`, after creating it if it is null.
+  void assign_alias(PgQuery__Alias*& alias, std::string_view name);
 
   // Prints every operator expression in parentheses. Throws 0A000 unless the text parses to this
   // tree again, since libpg_query's deparser does not guarantee that.

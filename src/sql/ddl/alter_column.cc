@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/definition_text.h"
+#include "sql/ddl/dependent_definitions.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
@@ -177,22 +178,21 @@ void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTabl
   }
 }
 
-void alter_column_type(DdlContext& ddl, const Relation& table,
+void alter_column_type(DdlContext& ddl, const Relation& original_table,
                        const PgQuery__AlterTableCmd& command) {
   const PgQuery__ColumnDef& definition = *command.def->column_def;
-  const ColumnIndex index = resolve_column(table, command.name);
-  const Column& column = table.columns[index];
+  const ColumnIndex index = resolve_column(original_table, command.name);
   if (definition.coll_clause != nullptr) {
     require_default_collation(QUORATE_NODES(*definition.coll_clause, collname));
   }
   const Type type = resolve_type_name(*definition.type_name, ddl.context);
+  const Relation& table = pin_expression_types(ddl, original_table, index, type);
+  const Column& column = table.columns[index];
   const StandaloneExpression conversion =
       bind_conversion(ddl, table, index, type, definition.raw_default);
-  for (const Relation* view : ddl.list_dependent_views(table.oid)) {
-    if (view->reads_column(table.oid, index)) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a view or rule");
-    }
+  if (!list_reading_views(ddl, table.oid, index).empty()) {
+    throw_sql_error(SqlState::feature_not_supported,
+                    "cannot alter type of a column used by a view or rule");
   }
   for (const ColumnIndex other : list_all_columns(table)) {
     if (is_generated_from(table, other, index, ddl.context)) {

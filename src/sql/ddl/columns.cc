@@ -194,7 +194,8 @@ std::string make_default_text(DdlContext& ddl, const Column& column, const Node&
       return {};
     }
     // A literal such as 'now' is converted once, and is shown with its type.
-    if (expression.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL) {
+    if (expression.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL &&
+        !is_object_name_type(column.type)) {
       EvaluationContext evaluation = *ddl.context.evaluation;
       evaluation.settings = {.time_zone = evaluation.settings.time_zone};
       const Type type = get_literal_input_type(column.type);

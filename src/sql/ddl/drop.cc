@@ -4,10 +4,9 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/catalog/definition_text.h"
+#include "sql/catalog/bound_definition.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/index_entry.h"
 
@@ -20,20 +19,6 @@ std::string describe_relation(const Relation& relation) {
 
 std::string describe_column(const Relation& relation, ColumnIndex column) {
   return fmt::format("column {} of {}", relation.columns[column].name, describe_relation(relation));
-}
-
-// Keeps a view's column alias list, which is positional, aligned with the remaining columns.
-void remove_column_aliases(DdlContext& ddl, const Relation& table, ColumnIndex column) {
-  const auto position =
-      std::ranges::count_if(std::span(table.columns).first(column), &Column::is_visible);
-  rewrite_view_references(
-      ddl, table, [&](SyntaxTree& tree, PgQuery__RangeVar& range, const ViewDependency&) {
-        if (range.alias != nullptr && std::cmp_less(position, range.alias->n_colnames)) {
-          std::vector<std::string> names = get_strings(QUORATE_NODES(*range.alias, colnames));
-          names.erase(names.begin() + position);
-          tree.assign_strings(range.alias->colnames, range.alias->n_colnames, names);
-        }
-      });
 }
 
 // Returns zero, after a notice, if there is no such relation or index and IF EXISTS is set.
@@ -119,6 +104,7 @@ void ObjectDropper::drop_relations(const std::set<Oid>& relation_oids) {
   for (const Oid oid : relation_oids) {
     drop_relation(oid);
   }
+  drop_dependent_definitions();
 }
 
 void ObjectDropper::drop_relation(Oid relation_oid) {
@@ -134,8 +120,11 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
       drop_relation(view->oid);
     }
   }
-  if (relation->sequence) {
-    drop_sequence_uses(*relation, description);
+  record_dropped_object(relation_oid, relation->name, description);
+  for (const Index& index : relation->indexes) {
+    if (index.oid != 0) {
+      record_dropped_object(index.oid, index.name, description);
+    }
   }
   drop_incoming_foreign_keys(relation_oid, 0, description);
   for (const Constraint& constraint : ddl_.catalog.get_relation(relation_oid).constraints) {
@@ -149,21 +138,80 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
   ddl_.editor.remove_descriptor(relation_oid);
 }
 
-void ObjectDropper::drop_sequence_uses(const Relation& sequence, std::string_view description) {
-  for (const Relation* table : ddl_.list_user_relations()) {
-    for (const ColumnIndex column : list_all_columns(*table)) {
-      if (target_oids_.contains(table->oid) ||
-          std::ranges::count(list_mentioned_relations(table->columns[column].default_expression),
-                             sequence.oid) == 0) {
-        continue;
-      }
-      if (table->columns[column].is_identity()) {
-        throw_required_by(description, describe_column(*table, column));
-      }
-      require_cascade(description, "default value for " + describe_column(*table, column));
-      ddl_.editor.edit_relation(
-          table->oid, [&](Relation& edited) { edited.columns[column].default_expression.clear(); });
+void ObjectDropper::record_dropped_object(Oid oid, std::string_view name,
+                                          std::string_view description) {
+  dropped_descriptions_.emplace(oid, description);
+  dropped_names_.add_name(name);
+  dropped_names_.add_name(std::to_string(oid));
+}
+
+void ObjectDropper::drop_dependent_definitions() {
+  const Catalog& old_catalog = ddl_.editor.get_old_catalog();
+  while (!dropped_descriptions_.empty()) {
+    const std::map<Oid, std::string> descriptions = std::exchange(dropped_descriptions_, {});
+    const NameFilter names = std::exchange(dropped_names_, {});
+    for (const Relation* relation : ddl_.list_user_relations()) {
+      ddl_.context.check_interrupts();
+      const Relation* old_relation = old_catalog.find_relation(relation->oid);
+      visit_definitions(*relation, [&](const std::string& text, const DefinitionSite& site) {
+        if (old_relation == nullptr || !names.matches_text(text)) {
+          return;
+        }
+        std::set<Oid> required_oids;
+        {
+          const ScopedAssignment selected_catalog(ddl_.context.catalog, &old_catalog);
+          required_oids = list_required_oids({old_relation, text, site.target_type}, ddl_.context);
+        }
+        for (const Oid oid : required_oids) {
+          if (const auto dropped = descriptions.find(oid); dropped != descriptions.end()) {
+            drop_definition(relation->oid, site, dropped->second);
+          }
+        }
+      });
     }
+  }
+}
+
+// Does nothing if an earlier cascade has dropped the definition.
+void ObjectDropper::drop_definition(Oid relation_oid, const DefinitionSite& site,
+                                    std::string_view description) {
+  const Relation* relation = ddl_.catalog.find_relation(relation_oid);
+  if (relation == nullptr) {
+    return;
+  }
+  const auto column = static_cast<ColumnIndex>(site.element);
+  switch (site.kind) {
+    case DefinitionSite::Kind::view:
+      require_cascade(description, describe_relation(*relation));
+      return drop_relation(relation_oid);
+    case DefinitionSite::Kind::column_rewrite:
+      throw_required_by(description, describe_relation(*relation));
+    case DefinitionSite::Kind::constraint:
+      if (const Constraint* constraint = relation->find_constraint(site.element)) {
+        require_cascade(description,
+                        fmt::format("constraint {} on table {}", constraint->name, relation->name));
+        remove_constraint(relation_oid, site.element);
+      }
+      return;
+    case DefinitionSite::Kind::index:
+      if (const Index* index = relation->find_index(site.element)) {
+        require_cascade(description, "index " + index->name);
+        drop_index(relation_oid, site.element);
+      }
+      return;
+    case DefinitionSite::Kind::column:
+      break;
+  }
+  if (relation->columns[column].is_identity()) {
+    throw_required_by(description, describe_column(*relation, column));
+  }
+  if (relation->columns[column].generation == ColumnGeneration::stored) {
+    require_cascade(description, describe_column(*relation, column));
+    remove_column(relation_oid, column);
+  } else if (!relation->columns[column].default_expression.empty()) {
+    require_cascade(description, "default value for " + describe_column(*relation, column));
+    ddl_.editor.edit_relation(
+        relation_oid, [&](Relation& edited) { edited.columns[column].default_expression.clear(); });
   }
 }
 
@@ -186,10 +234,14 @@ void ObjectDropper::drop_incoming_foreign_keys(Oid table_oid, Oid index_oid,
 }
 
 void ObjectDropper::drop_index(Oid table_oid, Oid index_oid) {
-  drop_incoming_foreign_keys(
-      table_oid, index_oid,
-      "index " + ddl_.catalog.get_relation(table_oid).find_index(index_oid)->name);
+  const std::string& name = ddl_.catalog.get_relation(table_oid).find_index(index_oid)->name;
+  drop_incoming_foreign_keys(table_oid, index_oid, "index " + name);
   const Relation& table = ddl_.catalog.get_relation(table_oid);
+  record_dropped_object(index_oid, name, "index " + name);
+  if (table.find_constraint_of_index(index_oid) != nullptr) {
+    // A view that groups by a primary key names only the table.
+    dropped_names_.add_name(table.name);
+  }
   Relation new_table = table;
   erase_index(new_table, index_oid);
   if (table.get_clustered_index().oid == index_oid) {
@@ -201,6 +253,11 @@ void ObjectDropper::drop_index(Oid table_oid, Oid index_oid) {
 }
 
 void ObjectDropper::drop_constraint(Oid table_oid, Oid constraint_oid) {
+  remove_constraint(table_oid, constraint_oid);
+  drop_dependent_definitions();
+}
+
+void ObjectDropper::remove_constraint(Oid table_oid, Oid constraint_oid) {
   const Constraint* constraint =
       ddl_.catalog.get_relation(table_oid).find_constraint(constraint_oid);
   if (constraint != nullptr && constraint->has_own_index()) {
@@ -211,13 +268,18 @@ void ObjectDropper::drop_constraint(Oid table_oid, Oid constraint_oid) {
 }
 
 void ObjectDropper::drop_column(Oid table_oid, ColumnIndex column) {
+  remove_column(table_oid, column);
+  drop_dependent_definitions();
+}
+
+void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   const Relation& table = ddl_.catalog.get_relation(table_oid);
   const std::string description = describe_column(table, column);
   if (table.expiry && table.expiry->column == column) {
     throw_required_by(description, "option ttl_column of table " + table.name);
   }
-  for (const Relation* view : ddl_.list_dependent_views(table_oid)) {
-    if (view->reads_column(table_oid, column) && ddl_.catalog.find_relation(view->oid) != nullptr) {
+  for (const Relation* view : list_reading_views(ddl_, table_oid, column)) {
+    if (ddl_.catalog.find_relation(view->oid) != nullptr) {
       require_cascade(description, describe_relation(*view));
       drop_relation(view->oid);
     }
@@ -225,12 +287,12 @@ void ObjectDropper::drop_column(Oid table_oid, ColumnIndex column) {
   for (const ColumnIndex other : list_all_columns(table)) {
     if (other != column && is_generated_from(table, other, column, ddl_.context)) {
       require_cascade(description, describe_column(table, other));
-      drop_column(table_oid, other);
+      remove_column(table_oid, other);
     }
   }
   for (const Constraint& constraint : table.constraints) {
     if (!constraint.has_own_index() && std::ranges::count(constraint.columns, column) != 0) {
-      drop_constraint(table_oid, constraint.oid);
+      remove_constraint(table_oid, constraint.oid);
     }
   }
   for (const Index& index : table.indexes) {
@@ -240,7 +302,6 @@ void ObjectDropper::drop_column(Oid table_oid, ColumnIndex column) {
       drop_index(table_oid, index.oid);
     }
   }
-  remove_column_aliases(ddl_, ddl_.catalog.get_relation(table_oid), column);
   ddl_.editor.edit_relation(table_oid, [&](Relation& edited) {
     edited.columns[column] = {.type = types::int8, .is_dropped = true};
   });
@@ -262,14 +323,12 @@ void ObjectDropper::drop_enum(const EnumDescriptor& enumeration) {
       if (relation->kind == RelationKind::view) {
         drop_relation(relation->oid);
       } else {
-        drop_column(relation->oid, column);
+        remove_column(relation->oid, column);
       }
     }
   }
   ddl_.editor.remove_descriptor(enumeration.oid);
-  if (const Relation* relation = find_unbindable_relation(ddl_)) {
-    throw_required_by(description, "an expression in " + describe_relation(*relation));
-  }
+  record_dropped_object(enumeration.oid, enumeration.name, description);
 }
 
 void ObjectDropper::drop_schema(const Schema& schema) {
@@ -291,6 +350,7 @@ void ObjectDropper::drop_schema(const Schema& schema) {
   }
   drop_default_privileges(ddl_, schema.oid);
   ddl_.editor.remove_descriptor(schema.oid);
+  record_dropped_object(schema.oid, schema.name, description);
 }
 
 void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
 
 #include "sql/ddl/ddl_context.h"
+#include "sql/ddl/dependent_definitions.h"
 
 namespace quorate::sql {
 
@@ -21,15 +23,21 @@ class ObjectDropper {
 
   // The relations may depend on each other.
   void drop_relations(const std::set<Oid>& relation_oids);
-  void drop_index(Oid table_oid, Oid index_oid);
   void drop_constraint(Oid table_oid, Oid constraint_oid);
   void drop_column(Oid table_oid, ColumnIndex column);
+  // These leave the dependent views and expressions to a later call of drop_relations().
+  void drop_index(Oid table_oid, Oid index_oid);
   void drop_enum(const EnumDescriptor& enumeration);
   void drop_schema(const Schema& schema);
 
  private:
   void drop_relation(Oid relation_oid);
-  void drop_sequence_uses(const Relation& sequence, std::string_view description);
+  void remove_constraint(Oid table_oid, Oid constraint_oid);
+  void remove_column(Oid table_oid, ColumnIndex column);
+  void record_dropped_object(Oid oid, std::string_view name, std::string_view description);
+  // Drops the views and expressions that require a recorded object.
+  void drop_dependent_definitions();
+  void drop_definition(Oid relation_oid, const DefinitionSite& site, std::string_view description);
   // Of one index, or of the whole table if `index_oid` is 0.
   void drop_incoming_foreign_keys(Oid table_oid, Oid index_oid, std::string_view description);
   void require_cascade(std::string_view dropped, std::string_view dependent);
@@ -38,6 +46,8 @@ class ObjectDropper {
   bool is_cascade_;
   // The relations that the statement names or is in the middle of dropping.
   std::set<Oid> target_oids_;
+  std::map<Oid, std::string> dropped_descriptions_;
+  NameFilter dropped_names_;
 };
 
 }  // namespace quorate::sql

@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "sql/ddl/statements.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -95,9 +94,6 @@ void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement) {
                  new_label);
   }
   ddl.editor.put_descriptor(std::move(enumeration));
-  if (is_rename) {
-    require_bindable_texts(ddl, "renaming an enum label that a view or an expression mentions");
-  }
 }
 
 }  // namespace quorate::sql

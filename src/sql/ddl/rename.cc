@@ -1,47 +1,25 @@
 #include <algorithm>
 
+#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/statements.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
 
 namespace quorate::sql {
 namespace {
 
-// Gives a relation a new schema or name. The views that use it keep the old name as an alias.
 void relocate_relation(DdlContext& ddl, const Relation& relation, const Schema& schema,
                        const std::string& name) {
   ddl.require_unused_class_name(schema.oid, name);
-  rewrite_view_references(ddl, relation,
-                          [&](SyntaxTree& tree, PgQuery__RangeVar& range, const ViewDependency&) {
-                            if (name != relation.name) {
-                              tree.require_alias(range);
-                            }
-                            range.schemaname = tree.copy_string(schema.name);
-                            range.relname = tree.copy_string(name);
-                          });
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.schema_oid = schema.oid;
     edited.name = name;
   });
-  if (!ddl.list_dependent_views(relation.oid).empty()) {
-    require_bindable_texts(ddl, "renaming a relation that a view names in a column reference");
-  }
 }
 
 void relocate_enum(DdlContext& ddl, EnumDescriptor enumeration, const Schema& schema,
                    const std::string& name) {
   require_unused_type_name(ddl, schema, name);
-  const std::vector<std::string> old_name = {ddl.catalog.get_schema(enumeration.schema_oid).name,
-                                             enumeration.name};
-  rewrite_catalog_texts(ddl, [&](SyntaxTree& tree, ProtobufCMessage& message) {
-    auto* type = cast_message<PgQuery__TypeName>(message, pg_query__type_name__descriptor);
-    if (type == nullptr || get_strings(QUORATE_NODES(*type, names)) != old_name) {
-      return false;
-    }
-    tree.assign_strings(type->names, type->n_names, {schema.name, name});
-    return true;
-  });
   enumeration.schema_oid = schema.oid;
   enumeration.name = name;
   ddl.editor.put_descriptor(std::move(enumeration));
@@ -89,23 +67,6 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
     throw_sql_error(SqlState::duplicate_column, R"(column "{}" of relation "{}" already exists)",
                     name, relation.name);
   }
-  // Views keep the old names in a column alias list, which reaches up to the renamed column.
-  rewrite_view_references(
-      ddl, relation,
-      [&](SyntaxTree& tree, PgQuery__RangeVar& range, const ViewDependency& dependency) {
-        if (column >= dependency.column_count) {
-          return;
-        }
-        PgQuery__Alias& alias = tree.require_alias(range);
-        std::vector<std::string> names = get_strings(QUORATE_NODES(alias, colnames));
-        std::size_t position = 0;
-        for (const Column& earlier : std::span(relation.columns).first(column + 1)) {
-          if (earlier.is_visible() && position++ == names.size()) {
-            names.push_back(earlier.name);
-          }
-        }
-        tree.assign_strings(alias.colnames, alias.n_colnames, names);
-      });
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.columns[column].name = name;
     if (edited.expiry && edited.expiry->column == column) {
@@ -114,15 +75,6 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
     if (edited.kind == RelationKind::view) {
       edited.view_query = wrap_view_query(edited.view_query, edited);
     }
-    rewrite_expression_texts(edited, [&](SyntaxTree& tree, ProtobufCMessage& message) {
-      auto* reference = cast_message<PgQuery__ColumnRef>(message, pg_query__column_ref__descriptor);
-      if (reference == nullptr ||
-          get_string(*QUORATE_NODES(*reference, fields).back()) != old_name) {
-        return false;
-      }
-      tree.assign_strings(reference->fields, reference->n_fields, {name});
-      return true;
-    });
   });
 }
 
@@ -132,21 +84,8 @@ void rename_schema(DdlContext& ddl, std::string_view old_name, const std::string
   if (ddl.catalog.find_schema(name) != nullptr) {
     throw_sql_error(SqlState::duplicate_schema, "schema \"{}\" already exists", name);
   }
-  rewrite_catalog_texts(ddl, [&](SyntaxTree& tree, ProtobufCMessage& message) {
-    auto* range = cast_message<PgQuery__RangeVar>(message, pg_query__range_var__descriptor);
-    auto* type = cast_message<PgQuery__TypeName>(message, pg_query__type_name__descriptor);
-    char** schema_name = range != nullptr                        ? &range->schemaname
-                         : type != nullptr && type->n_names == 2 ? &type->names[0]->string->sval
-                                                                 : nullptr;
-    if (schema_name == nullptr || *schema_name != old_name) {
-      return false;
-    }
-    *schema_name = tree.copy_string(name);
-    return true;
-  });
   schema.name = name;
   ddl.editor.put_descriptor(std::move(schema));
-  require_bindable_texts(ddl, "renaming a schema that a view names in a column reference");
 }
 
 bool is_relation_type(PgQuery__ObjectType type) {

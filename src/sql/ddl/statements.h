@@ -28,8 +28,6 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement);
 void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement);
 
 // views.cc
-// A query with the rows of `query` and the column names of `view`.
-[[nodiscard]] std::string wrap_view_query(std::string_view query, const Relation& view);
 void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement);
 
 // enums.cc

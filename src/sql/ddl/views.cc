@@ -5,7 +5,6 @@
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/planner/plan.h"
-#include "sql/table/row_codec.h"
 
 namespace quorate::sql {
 namespace {
@@ -128,11 +127,6 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
     require_no_cycle(ddl.catalog, view);
   }
   ddl.editor.put_descriptor(std::move(view));
-}
-
-std::string wrap_view_query(std::string_view query, const Relation& view) {
-  const std::string names = quote_column_names(view, list_all_columns(view));
-  return fmt::format("SELECT {} FROM ({}) source({})", names, query, names);
 }
 
 }  // namespace quorate::sql

@@ -28,8 +28,8 @@ struct QueryMemoryPool {
   std::atomic<std::size_t> used_byte_count = 0;
 };
 
-// For each date or time literal whose value depends on the session, by its location and text: a
-// text that has the same value in every session.
+// For each literal whose value depends on the session, by its location and text: an expression
+// that has the same value in every session.
 using ResolvedLiterals = std::map<std::pair<int, std::string>, std::string>;
 
 // What planning and running a statement use. The session owns everything that it points to, keeps

@@ -1,8 +1,10 @@
 #include <algorithm>
 
+#include "sql/catalog/definition_text.h"
 #include "sql/executor/evaluator.h"
 #include "sql/planner/binder.h"
 #include "sql/types/comparison.h"
+#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -31,12 +33,6 @@ std::optional<Value> try_fold(const Expression& expression, EvaluationContext& c
   }
 }
 
-// True if a literal of `type` is resolved through the search path.
-bool is_object_name_type(Type type) {
-  const Type scalar_type = is_array_type(type) ? get_element_type(type) : type;
-  return scalar_type.is(types::regclass) || scalar_type.is(types::regtype);
-}
-
 // True if the literal would have another value in another time zone or at another time.
 bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
                         const EvaluationContext& context) {
@@ -56,6 +52,16 @@ bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
 }
 
 }  // namespace
+
+Type get_scalar_type(Type type) {
+  return is_array_type(type) ? get_element_type(type) : type;
+}
+
+bool is_object_name_type(Type type) {
+  const Type scalar_type = get_scalar_type(type);
+  return scalar_type.is(types::regclass) || scalar_type.is(types::regtype) ||
+         scalar_type.is(types::regnamespace) || scalar_type.is(types::regrole);
+}
 
 ExpressionPtr Binder::finish_expression(Expression expression) {
   const std::shared_ptr<Expression> result = make_expression(std::move(expression));
@@ -87,6 +93,11 @@ ExpressionPtr Binder::try_coerce(const ExpressionPtr& expression, Type type,
     literal_input_types_.resize(parameter_types_.size(), types::unknown);
     literal_input_types_[expression->index] = get_literal_input_type(type);
     return try_coerce(infer_parameter_type(*expression, type.drop_typmod()), type, cast_context);
+  }
+  if (const auto tracked = tracked_expressions_.find(expression);
+      tracked != tracked_expressions_.end() && !expression->type.is(type) &&
+      (cast_context == CastContext::implicit || expression->type.is(types::unknown))) {
+    bindings_->implicit_casts[tracked->second] = {expression->type, type};
   }
   const std::optional<Cast> cast = find_cast(expression->type, type, cast_context);
   if (!cast) {
@@ -127,8 +138,13 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   if (value.is_null()) {
     return make_constant({}, type);
   }
-  if (type.is(types::regclass)) {
+  // A regclass can also be an index, or any number.
+  if (type.is(types::regclass) &&
+      catalog_.find_relation(static_cast<Oid>(value.get_integer())) != nullptr) {
     record_dependency(static_cast<Oid>(value.get_integer()));
+  }
+  if (bindings_ != nullptr && (is_object_name_type(type) || is_enum_type(get_scalar_type(type)))) {
+    bindings_->catalog_literals.emplace(literal->location, make_constant(value, type));
   }
   // Stored definitions are bound without a source text.
   const bool is_new_definition = context_.resolved_literals != nullptr && !source_text_.empty();
@@ -138,7 +154,9 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   }
   if (is_new_definition) {
     const ScopedAssignment qualified_names(context_.search_path, {});
-    const std::string text = format_value(value, type, *context_.evaluation);
+    const std::string text = type.is(types::regclass)
+                                 ? format_stored_regclass(static_cast<Oid>(value.get_integer()))
+                                 : quote_literal(format_value(value, type, *context_.evaluation));
     const auto key = std::pair(literal->location, std::string(literal->value.get_string()));
     if (context_.resolved_literals->try_emplace(key, text).first->second != text) {
       throw_unsupported("reading one literal as two types in a definition");

@@ -42,16 +42,40 @@ ScopeColumn Binder::bind_column_reference(const PgQuery__ColumnRef& reference) {
       }
     }
   }
-  for (const Scope* scope = scope_; scope != nullptr && !name.empty(); scope = scope->parent) {
-    if (const RangeEntry* entry = scope->find_entry(name)) {
-      return {.expression = bind_whole_row(*entry)};
-    }
+  if (const RangeEntry* entry = find_row_entry(reference)) {
+    return {.expression = bind_whole_row(*entry)};
   }
   if (is_standalone_ && scope_->entries.empty()) {
     throw_sql_error(SqlState::feature_not_supported, "cannot use column reference in {}",
                     scope_->clause.name);
   }
   throw_sql_error(SqlState::undefined_column, "column \"{}\" does not exist", name);
+}
+
+const RangeEntry* Binder::find_row_entry(const PgQuery__ColumnRef& reference) {
+  const NodeList parts = QUORATE_NODES(reference, fields);
+  if (parts.size() > 1) {
+    return ends_with_star(parts) ? &resolve_entry(parts.first(parts.size() - 1)) : nullptr;
+  }
+  const std::string_view name = get_string(*parts[0]);
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    if (scope->find_column(name) != nullptr) {
+      return nullptr;
+    }
+  }
+  for (const Scope* scope = scope_; scope != nullptr && !name.empty(); scope = scope->parent) {
+    if (const RangeEntry* entry = scope->find_entry(name)) {
+      return &record_qualifier(*parts[0], *entry);
+    }
+  }
+  return nullptr;
+}
+
+const RangeEntry* Binder::find_record_entry(const Node& record) {
+  const RangeEntry* entry = record.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
+                                ? find_row_entry(*record.column_ref)
+                                : nullptr;
+  return entry != nullptr && !entry->is_scalar_function ? entry : nullptr;
 }
 
 const RangeEntry& Binder::resolve_entry(NodeList qualifiers) {
@@ -66,38 +90,102 @@ const RangeEntry& Binder::resolve_entry(NodeList qualifiers) {
                              ? catalog_.find_schema(get_string(*qualifiers[qualifiers.size() - 2]))
                              : nullptr;
   bool is_out_of_reach = false;
+  const RangeEntry* aliased_entry = nullptr;
   for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
     if (qualifiers.size() == 1) {
       if (const RangeEntry* entry = scope->find_entry(alias)) {
-        return *entry;
+        return record_qualifier(*qualifiers[0], *entry);
       }
     }
     for (const RangeEntry& entry : scope->entries) {
       const bool names_relation = entry.relation != nullptr && entry.relation->name == alias;
       if (names_relation && schema != nullptr && entry.relation->schema_oid == schema->oid &&
-          !entry.has_explicit_alias && !scope->hides_entries) {
-        return entry;
+          !scope->hides_entries) {
+        if (!entry.has_explicit_alias) {
+          return record_qualifier(*qualifiers[0], entry);
+        }
+        aliased_entry = aliased_entry == nullptr && entry.alias == alias ? &entry : aliased_entry;
       }
       is_out_of_reach |= names_relation || entry.alias == alias;
     }
+  }
+  // Earlier releases added that alias when a column was renamed.
+  if (aliased_entry != nullptr && !open_views_.empty()) {
+    return record_qualifier(*qualifiers[0], *aliased_entry);
   }
   throw_sql_error(SqlState::undefined_table, "{} FROM-clause entry for table \"{}\"",
                   is_out_of_reach ? "invalid reference to" : "missing", alias);
 }
 
+const RangeEntry& Binder::record_qualifier(const Node& first_part, const RangeEntry& entry) {
+  if (bindings_ != nullptr) {
+    bindings_->qualifiers.emplace(&first_part, entry.syntax);
+  }
+  return entry;
+}
+
+bool Binder::is_newer_than_view(const ScopeColumn& column) const {
+  if (open_views_.empty() || column.relation == nullptr) {
+    return false;
+  }
+  const Relation& view = *open_views_.back();
+  const auto dependency = std::ranges::find(view.view_dependencies, column.relation->oid,
+                                            &ViewDependency::relation_oid);
+  // A release can insert a column of a system table before one that the view names.
+  return dependency != view.view_dependencies.end() &&
+         column.column_index >= dependency->column_count &&
+         (column.relation->kind != RelationKind::virtual_table ||
+          view.view_query.find(column.name) == std::string::npos);
+}
+
+void Binder::hide_later_columns(RangeEntry& entry) const {
+  if (!open_views_.empty()) {
+    for (ScopeColumn& column : std::exchange(entry.columns, {})) {
+      (is_newer_than_view(column) ? entry.later_columns : entry.columns)
+          .push_back(std::move(column));
+    }
+  }
+}
+
+std::optional<ScopeColumn> Binder::bind_record_field(const ExpressionPtr& record,
+                                                     std::size_t field_index, const Node& step) {
+  const auto row = row_columns_.find(record->record_shape);
+  ScopeColumn field = row != row_columns_.end()
+                          ? row->second[field_index]
+                          : ScopeColumn{.name = (*record->record_shape)[field_index].name};
+  if (step.node_case == PG_QUERY__NODE__NODE_A_STAR && is_newer_than_view(field)) {
+    return std::nullopt;
+  }
+  use_column(field);
+  if (bindings_ != nullptr) {
+    bindings_->selected_fields[&step].push_back(field);
+  }
+  return ScopeColumn{field.name, select_field(record, field_index)};
+}
+
 ExpressionPtr Binder::bind_whole_row(const RangeEntry& entry) {
+  if (bindings_ != nullptr) {
+    bindings_->whole_row_items.insert(entry.syntax);
+  }
   if (entry.is_scalar_function) {
     return entry.columns[0].expression;
   }
   std::vector<ScopeColumn> fields = entry.columns;
+  fields.insert(fields.end(), entry.later_columns.begin(), entry.later_columns.end());
   for (ScopeColumn& field : fields) {
-    use_column(field);
-    // Column aliases do not rename the fields of a table's row type.
-    if (entry.relation != nullptr) {
+    if (entry.relation == nullptr) {
+      use_column(field);
+    } else {
+      // Column aliases do not rename the fields of a table's row type.
       field.name = entry.relation->columns[field.column_index].name;
     }
   }
   ExpressionPtr row = make_row(fields);
+  // The row of a relation follows the changes of its columns, so a view depends on none of them.
+  if (entry.relation != nullptr && !is_in_stored_expression_) {
+    require_relation_privilege(*entry.relation, Privilege::select);
+    row_columns_.emplace(row->record_shape, std::move(fields));
+  }
   if (entry.presence_test == nullptr) {
     return row;
   }
@@ -127,19 +215,12 @@ ExpressionPtr Binder::bind_system_column(const RangeEntry& entry, std::string_vi
 
 void Binder::append_expanded_columns(std::vector<ScopeColumn>& columns, const Node& node) {
   const auto append_entry = [&](const RangeEntry& entry) {
-    // A view keeps the columns that `*` had when it was created.
     for (const ScopeColumn& column : entry.columns) {
-      const bool is_newer_than_view =
-          !open_views_.empty() && column.relation != nullptr &&
-          std::ranges::any_of(open_views_.back()->view_dependencies,
-                              [&](const ViewDependency& used) {
-                                return used.relation_oid == column.relation->oid &&
-                                       column.column_index >= used.column_count;
-                              });
-      if (!is_newer_than_view) {
-        use_column(column);
-        columns.push_back(column);
-      }
+      use_column(column);
+      columns.push_back(column);
+    }
+    if (bindings_ != nullptr) {
+      bindings_->expanded_items[&node].push_back(entry.syntax);
     }
   };
   if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
@@ -148,6 +229,7 @@ void Binder::append_expanded_columns(std::vector<ScopeColumn>& columns, const No
       if (!ends_with_star(parts)) {
         columns.push_back(bind_column_reference(*node.column_ref));
         columns.back().name = get_string(*parts.back());
+        columns.back().expression = track_implicit_casts(columns.back().expression, node);
       } else if (parts.size() > 1) {
         append_entry(resolve_entry(parts.first(parts.size() - 1)));
       } else if (scope_->entries.empty()) {
@@ -168,6 +250,10 @@ void Binder::append_expanded_columns(std::vector<ScopeColumn>& columns, const No
   if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) {
     const NodeList steps = QUORATE_NODES(*node.a_indirection, indirection);
     if (ends_with_star(steps)) {
+      if (const RangeEntry* entry =
+              steps.size() == 1 ? find_record_entry(*node.a_indirection->arg) : nullptr) {
+        return append_entry(*entry);
+      }
       const ExpressionPtr record =
           bind_indirection(*node.a_indirection->arg, steps.first(steps.size() - 1));
       if (record->record_shape == nullptr) {
@@ -175,7 +261,9 @@ void Binder::append_expanded_columns(std::vector<ScopeColumn>& columns, const No
                         describe_type(record->type));
       }
       for (std::size_t index = 0; index < record->record_shape->size(); ++index) {
-        columns.push_back({(*record->record_shape)[index].name, select_field(record, index)});
+        if (std::optional<ScopeColumn> field = bind_record_field(record, index, *steps.back())) {
+          columns.push_back(std::move(*field));
+        }
       }
       return;
     }

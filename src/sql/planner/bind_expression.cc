@@ -42,7 +42,7 @@ ExpressionPtr Binder::bind_expression(const Node& node) {
   check_stack_space();
   context_.check_interrupts();
   try {
-    return dispatch_expression(node);
+    return track_implicit_casts(dispatch_expression(node), node);
   } catch (SqlError& error) {
     set_error_position(error, get_node_location(node));
     throw;
@@ -303,7 +303,11 @@ ExpressionPtr Binder::bind_row(const PgQuery__RowExpr& row) {
 }
 
 ExpressionPtr Binder::bind_indirection(const Node& base, NodeList steps) {
-  ExpressionPtr result = bind_expression(base);
+  const RangeEntry* entry = steps.empty() ? nullptr : find_record_entry(base);
+  const ScopeColumn* column =
+      entry != nullptr ? find_named_column(entry->columns, get_string(*steps[0])) : nullptr;
+  ExpressionPtr result = column != nullptr ? use_column(*column) : bind_expression(base);
+  steps = steps.subspan(column != nullptr ? 1 : 0);
   for (const Node* step : steps) {
     if (step->node_case == PG_QUERY__NODE__NODE_A_INDICES) {
       if (result->kind == ExpressionKind::subscript || result->kind == ExpressionKind::slice) {
@@ -331,7 +335,8 @@ ExpressionPtr Binder::bind_indirection(const Node& base, NodeList steps) {
       throw_sql_error(SqlState::undefined_column,
                       "could not identify column \"{}\" in record data type", name);
     }
-    result = select_field(result, field - result->record_shape->begin());
+    result =
+        bind_record_field(result, field - result->record_shape->begin(), *step).value().expression;
   }
   return result;
 }

@@ -80,6 +80,15 @@ PlanNodePtr Binder::bind_from_clause(NodeList items, PlanNodePtr input) {
 Binder::FromItem Binder::bind_from_item(const Node& item) {
   check_stack_space();
   context_.check_interrupts();
+  FromItem result = dispatch_from_item(item);
+  result.entries.back().syntax = &item;
+  if (bindings_ != nullptr) {
+    bindings_->from_items.emplace(&item, result.entries.back());
+  }
+  return result;
+}
+
+Binder::FromItem Binder::dispatch_from_item(const Node& item) {
   switch (item.node_case) {
     case PG_QUERY__NODE__NODE_RANGE_VAR:
       return bind_relation(*item.range_var);
@@ -109,8 +118,10 @@ Binder::FromItem Binder::bind_relation(const PgQuery__RangeVar& range) {
     if (lock_clause) {
       require_relation_privilege(relation, Privilege::update);
     }
-    item = relation.kind == RelationKind::view ? bind_view(relation, alias)
-                                               : make_table_scan(relation, alias);
+    item = relation.kind == RelationKind::view && bindings_ == nullptr
+               ? bind_view(relation, alias)
+               : make_table_scan(relation, alias);
+    hide_later_columns(item->entries[0]);
     if (lock_clause && relation.kind == RelationKind::table) {
       scope_->locked_tables.push_back({item->entries[0].table, *lock_clause});
     }
@@ -146,7 +157,7 @@ RangeEntry Binder::make_table_entry(const Relation& relation, std::string_view a
           {column.name, make_slot_reference(slot, column.type), &relation, index});
     }
   }
-  if (!is_standalone_) {
+  if (!is_standalone_ && bindings_ == nullptr) {
     for (const Index& index : relation.indexes) {
       try {
         table->indexes.push_back(bind_index(index, entry));
@@ -164,7 +175,7 @@ RangeEntry Binder::make_table_entry(const Relation& relation, std::string_view a
 }
 
 Binder::FromItem Binder::make_table_scan(const Relation& relation, std::string_view alias) {
-  if (relation.kind != RelationKind::table && !relation.row_producer) {
+  if (relation.kind == RelationKind::sequence && !relation.row_producer) {
     throw_unsupported(fmt::format("selecting from sequence \"{}\"", relation.name));
   }
   RangeEntry entry = make_table_entry(relation, alias);
@@ -202,7 +213,8 @@ Binder::OpenView::OpenView(Binder& binder, const Relation& view)
 Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias) {
   const std::optional<RowLockClause> lock_clause = scope_->find_lock_clause(alias);
   const OpenView open_view(*this, view);
-  BoundQuery query = bind_query(open_view.get_query(), {.inherited_lock = lock_clause});
+  BoundQuery query =
+      bind_query(*open_view.get_query().select_stmt, {.inherited_lock = lock_clause});
   convert_view_columns(query.columns, view);
   FromItem item = make_derived_table(std::move(query), alias);
   item.entries[0].relation = &view;
@@ -210,6 +222,11 @@ Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias)
 }
 
 void Binder::convert_view_columns(std::vector<ScopeColumn>& columns, const Relation& view) {
+  if (columns.size() < view.columns.size()) {
+    throw_sql_error(SqlState::invalid_object_definition,
+                    "the query of view \"{}\" returns {} columns instead of {}", view.name,
+                    columns.size(), view.columns.size());
+  }
   columns.resize(view.columns.size());
   for (const ColumnIndex index : list_all_columns(view)) {
     const Column& column = view.columns[index];
@@ -457,6 +474,9 @@ std::vector<ScopeColumn> Binder::merge_join_columns(const PgQuery__JoinExpr& joi
     }
   }
   merged_count = columns.size();
+  if (bindings_ != nullptr) {
+    bindings_->merged_names.emplace(&join, std::move(names));
+  }
   std::ranges::move(left_columns, std::back_inserter(columns));
   std::ranges::move(right_columns, std::back_inserter(columns));
   return columns;
@@ -505,10 +525,11 @@ void Binder::append_entries(std::vector<RangeEntry>& entries,
   const std::size_t existing_count = entries.size();
   for (RangeEntry& entry : new_entries) {
     for (const RangeEntry& existing : std::span(entries).first(existing_count)) {
+      // In views, earlier releases added an alias when a column was renamed.
       const bool are_different_relations =
           entry.relation != nullptr && existing.relation != nullptr &&
-          entry.relation != existing.relation && !entry.has_explicit_alias &&
-          !existing.has_explicit_alias;
+          entry.relation != existing.relation &&
+          (!open_views_.empty() || (!entry.has_explicit_alias && !existing.has_explicit_alias));
       if (!entry.alias.empty() && entry.alias == existing.alias && !are_different_relations) {
         throw_sql_error(SqlState::duplicate_alias, "table name \"{}\" specified more than once",
                         entry.alias);

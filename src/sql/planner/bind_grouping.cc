@@ -43,20 +43,24 @@ void reject_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets)
   }
 }
 
-// True if the keys include the primary key of the table that `slot` belongs to.
-bool is_functionally_dependent(Slot slot, const SlotSet& common_key_slots, const Scope& scope) {
-  return std::ranges::any_of(scope.entries, [&](const RangeEntry& entry) {
+// The primary key of the table that `slot` belongs to, if the keys include it. Otherwise null.
+const Constraint* find_determining_key(Slot slot, const SlotSet& common_key_slots,
+                                       const Scope& scope) {
+  for (const RangeEntry& entry : scope.entries) {
     const TableReference* table = entry.table.get();
     if (table == nullptr || slot < table->first_slot ||
         slot >= table->first_slot + table->relation->columns.size()) {
-      return false;
+      continue;
     }
     const Constraint* primary_key = table->relation->find_primary_key();
-    return primary_key != nullptr &&
-           std::ranges::all_of(primary_key->columns, [&](ColumnIndex column) {
-             return common_key_slots.contains(table->first_slot + column);
-           });
-  });
+    if (primary_key != nullptr &&
+        std::ranges::all_of(primary_key->columns, [&](ColumnIndex column) {
+          return common_key_slots.contains(table->first_slot + column);
+        })) {
+      return primary_key;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -216,7 +220,12 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
       if (!input->produced_slots.contains(slot) || available_slots.contains(slot)) {
         continue;
       }
-      if (!is_functionally_dependent(slot, common_key_slots, scope)) {
+      const Constraint* key = find_determining_key(slot, common_key_slots, scope);
+      if (key != nullptr && bindings_ != nullptr) {
+        bindings_->grouping_index_oids.insert(key->index_oid);
+      }
+      // A view that an earlier release left without its key must still follow renames.
+      if (key == nullptr && bindings_ == nullptr) {
         throw_sql_error(SqlState::grouping_error,
                         "column \"{}\" must appear in the GROUP BY clause or be used in an "
                         "aggregate function",

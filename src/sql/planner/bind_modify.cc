@@ -210,7 +210,7 @@ Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_
   }
   const Oid writer_oid = view_owner_oid_;
   const OpenView open_view(*this, view);
-  const PgQuery__SelectStmt& select = open_view.get_query();
+  const PgQuery__SelectStmt& select = *unwrap_view_query(open_view.get_query()).select_stmt;
   const auto require_updatable = [&](bool is_updatable) {
     if (!is_updatable) {
       throw SqlError(SqlState::object_not_in_prerequisite_state,
@@ -231,6 +231,7 @@ Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_
 
   // Replaces `row` by the view's columns over it, and returns the table's column for each.
   const auto project_row = [&](RangeEntry& row) {
+    hide_later_columns(row);
     if (range.alias != nullptr) {
       apply_column_aliases(row.columns, QUORATE_NODES(*range.alias, colnames), "table");
     }
@@ -240,7 +241,7 @@ Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_
     require_updatable(scope_->aggregates.empty() && scope_->windows.empty() &&
                       scope_->set_functions.empty());
     std::vector<std::optional<ColumnIndex>> table_columns;
-    for (const ScopeColumn& column : std::span(columns).first(view.columns.size())) {
+    for (const ScopeColumn& column : columns) {
       const auto source =
           std::ranges::find(row.columns, column.column_index, &ScopeColumn::column_index);
       table_columns.push_back(column.relation == row.relation
@@ -248,6 +249,7 @@ Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_
                                   : std::nullopt);
     }
     convert_view_columns(columns, view);
+    table_columns.resize(columns.size());
     row = {.alias = std::string(alias),
            .columns = std::move(columns),
            .relation = &view,

@@ -7,10 +7,12 @@
 
 namespace quorate::sql {
 
-Binder::Binder(StatementContext& context, const PlanOptions& options, PlanBody& body)
+Binder::Binder(StatementContext& context, const PlanOptions& options, PlanBody& body,
+               DefinitionBindings* bindings)
     : context_(context),
       catalog_(*context.catalog),
       body_(body),
+      bindings_(bindings),
       source_text_(options.source_text),
       allows_parameters_(options.allows_parameters),
       literal_context_(options.literal_context) {
@@ -24,6 +26,11 @@ BoundQuery Binder::bind_statement(const Node& statement) {
     return bind_query(*statement.select_stmt);
   }
   return bind_modification(statement);
+}
+
+BoundQuery Binder::bind_view_query(const Relation& view, const PgQuery__SelectStmt& query) {
+  const ScopedAssignment open_views(open_views_, {&view});
+  return bind_query(query);
 }
 
 ExpressionPtr Binder::bind_standalone(const Node& expression, const ExpressionOptions& options) {
@@ -102,6 +109,9 @@ RelationDependency* Binder::record_dependency(Oid relation_oid) {
 const ExpressionPtr& Binder::use_column(const ScopeColumn& column) {
   if (column.relation != nullptr && !is_in_stored_expression_) {
     require_relation_privilege(*column.relation, Privilege::select);
+    if (bindings_ != nullptr) {
+      bindings_->read_columns.emplace_back(column.relation->oid, column.column_index);
+    }
     if (RelationDependency* dependency = record_dependency(column.relation->oid)) {
       std::vector<std::uint16_t>& positions = dependency->column_positions;
       const auto position = std::ranges::lower_bound(positions, column.column_index);
@@ -111,6 +121,15 @@ const ExpressionPtr& Binder::use_column(const ScopeColumn& column) {
     }
   }
   return column.expression;
+}
+
+ExpressionPtr Binder::track_implicit_casts(ExpressionPtr expression, const Node& node) {
+  if (bindings_ != nullptr && is_standalone_) {
+    // All references to one column share an expression.
+    expression = std::make_shared<Expression>(*expression);
+    tracked_expressions_.emplace(expression, &node);
+  }
+  return expression;
 }
 
 ExpressionPtr Binder::bind_stored_expression(std::string_view text, const RangeEntry* entry) {
@@ -146,6 +165,29 @@ std::string_view get_unqualified_name(NodeList name, const Catalog& catalog) {
     }
   }
   return last_part;
+}
+
+const Node& unwrap_view_query(const Node& query) {
+  const PgQuery__SelectStmt& select = *query.select_stmt;
+  if (select.n_from_clause != 1 ||
+      select.from_clause[0]->node_case != PG_QUERY__NODE__NODE_RANGE_SUBSELECT ||
+      select.with_clause != nullptr || select.where_clause != nullptr ||
+      select.having_clause != nullptr || select.limit_count != nullptr ||
+      select.limit_offset != nullptr ||
+      select.n_distinct_clause + select.n_group_clause + select.n_sort_clause > 0) {
+    return query;
+  }
+  const PgQuery__RangeSubselect& source = *select.from_clause[0]->range_subselect;
+  const auto selects_column = [](const Node* target, const Node* name) {
+    const Node& value = *target->res_target->val;
+    return value.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && value.column_ref->n_fields == 1 &&
+           get_string(*value.column_ref->fields[0]) == get_string(*name);
+  };
+  const bool is_wrapper =
+      source.alias != nullptr && std::string_view(source.alias->aliasname) == "source" &&
+      std::ranges::equal(QUORATE_NODES(select, target_list), QUORATE_NODES(*source.alias, colnames),
+                         selects_column);
+  return is_wrapper ? unwrap_view_query(*source.subquery) : query;
 }
 
 void apply_column_aliases(std::vector<ScopeColumn>& columns, NodeList aliases,

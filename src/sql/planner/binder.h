@@ -12,6 +12,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
+#include "sql/planner/definition_bindings.h"
 #include "sql/planner/plan_body.h"
 #include "sql/planner/scope.h"
 #include "sql/planner/standalone_expression.h"
@@ -34,10 +35,14 @@ struct QueryOptions {
 // grouped by the file that defines them. All throw SqlError, after which the binder is unusable.
 class Binder {
  public:
-  // Allocates slots and records subqueries, privileges and dependencies in `body`.
-  Binder(StatementContext& context, const PlanOptions& options, PlanBody& body);
+  // Allocates slots and records subqueries, privileges and dependencies in `body`. With
+  // `bindings`, it also records what names resolve to, and the result cannot be executed.
+  Binder(StatementContext& context, const PlanOptions& options, PlanBody& body,
+         DefinitionBindings* bindings = nullptr);
 
   BoundQuery bind_statement(const Node& statement);
+  // `query` is a copy of the view's query, or of a part of it.
+  BoundQuery bind_view_query(const Relation& view, const PgQuery__SelectStmt& query);
   ExpressionPtr bind_standalone(const Node& expression, const ExpressionOptions& options);
   // Throws 42P18 if a type could not be inferred.
   std::vector<Type> take_parameter_types();
@@ -66,9 +71,7 @@ class Binder {
     OpenView& operator=(const OpenView&) = delete;
     ~OpenView() { binder_.open_views_.pop_back(); }
 
-    [[nodiscard]] const PgQuery__SelectStmt& get_query() const {
-      return *statement_.node->select_stmt;
-    }
+    [[nodiscard]] const Node& get_query() const { return *statement_.node; }
 
    private:
     Binder& binder_;
@@ -122,6 +125,8 @@ class Binder {
   void require_relation_privilege(const Relation& relation, Privilege privilege);
   RelationDependency* record_dependency(Oid relation_oid);
   const ExpressionPtr& use_column(const ScopeColumn& column);
+  // Returns an expression whose implicit casts are recorded as those of `node`.
+  ExpressionPtr track_implicit_casts(ExpressionPtr expression, const Node& node);
   // Binds an expression from the catalog, in which only the columns of `entry` are visible.
   ExpressionPtr bind_stored_expression(std::string_view text, const RangeEntry* entry);
   [[nodiscard]] std::string describe_type(Type type) const;
@@ -175,7 +180,17 @@ class Binder {
 
   // bind_column.cc
   ScopeColumn bind_column_reference(const PgQuery__ColumnRef& reference);
+  // The item whose whole row `reference` means, or null.
+  const RangeEntry* find_row_entry(const PgQuery__ColumnRef& reference);
+  // The item for which `(record).name` means `record.name`, or null.
+  const RangeEntry* find_record_entry(const Node& record);
   const RangeEntry& resolve_entry(NodeList qualifiers);
+  const RangeEntry& record_qualifier(const Node& first_part, const RangeEntry& entry);
+  [[nodiscard]] bool is_newer_than_view(const ScopeColumn& column) const;
+  void hide_later_columns(RangeEntry& entry) const;
+  // `step` is the field's name or `*`. Nullopt for a field that `*` in a view does not include.
+  std::optional<ScopeColumn> bind_record_field(const ExpressionPtr& record, std::size_t field_index,
+                                               const Node& step);
   ExpressionPtr bind_whole_row(const RangeEntry& entry);
   ExpressionPtr bind_system_column(const RangeEntry& entry, std::string_view name);
   // Appends one column, or all those of `*`, `alias.*` or `(record).*`.
@@ -230,6 +245,7 @@ class Binder {
   // Adds the items to the current scope, and joins them to `input` if it is not null.
   PlanNodePtr bind_from_clause(NodeList items, PlanNodePtr input = nullptr);
   FromItem bind_from_item(const Node& item);
+  FromItem dispatch_from_item(const Node& item);
   FromItem bind_relation(const PgQuery__RangeVar& range);
   const Relation& resolve_relation(const PgQuery__RangeVar& range);
   RangeEntry make_table_entry(const Relation& relation, std::string_view alias);
@@ -317,6 +333,7 @@ class Binder {
   StatementContext& context_;
   const Catalog& catalog_;
   PlanBody& body_;
+  DefinitionBindings* bindings_;
   std::string_view source_text_;
   Scope* scope_ = nullptr;
 
@@ -327,6 +344,9 @@ class Binder {
   absl::flat_hash_set<ExpressionPtr> untyped_parameters_;
 
   absl::flat_hash_map<const Column*, ExpressionPtr> default_values_;
+  // The columns behind the fields of each whole row of a table or a view.
+  absl::flat_hash_map<RecordShape, std::vector<ScopeColumn>> row_columns_;
+  absl::flat_hash_map<ExpressionPtr, const Node*> tracked_expressions_;
 
   const EvaluationContext* literal_context_;
   bool has_session_literals_ = false;
@@ -343,6 +363,8 @@ class Binder {
 
 // The last part of a function's or an operator's name. Throws unless the schema is a system schema.
 [[nodiscard]] std::string_view get_unqualified_name(NodeList name, const Catalog& catalog);
+// Removes the outer queries that only give a view's columns their names.
+[[nodiscard]] const Node& unwrap_view_query(const Node& query);
 // Renames the leading columns.
 void apply_column_aliases(std::vector<ScopeColumn>& columns, NodeList aliases,
                           std::string_view object_description);

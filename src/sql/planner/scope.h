@@ -36,6 +36,11 @@ struct RangeEntry {
   // Empty for a join without an alias.
   std::string alias;
   std::vector<ScopeColumn> columns;
+  // Those that the relation gained after the enclosing view was created. Only a whole-row reference
+  // has them.
+  std::vector<ScopeColumn> later_columns;
+  // The item in the parse tree, if there is one.
+  const Node* syntax = nullptr;
   // Set for tables and views.
   const Relation* relation = nullptr;
   std::shared_ptr<const TableReference> table;

@@ -76,6 +76,11 @@ struct StandaloneExpression {
 [[nodiscard]] Type resolve_type_name(const PgQuery__TypeName& type_name,
                                      const StatementContext& context);
 
+// The element type of an array, or `type` itself.
+[[nodiscard]] Type get_scalar_type(Type type);
+// True if a literal of `type` is the name of a catalog object, or an array of such names.
+[[nodiscard]] bool is_object_name_type(Type type);
+
 // The name that PostgreSQL gives a result column or an index expression; "?column?" if none.
 [[nodiscard]] std::string derive_column_name(const PgQuery__Node& expression);
 

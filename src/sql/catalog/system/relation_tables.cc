@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/bound_definition.h"
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/system/system_tables.h"
@@ -200,6 +201,18 @@ void scan_column_dependencies(SystemScan& scan, const Relation& relation, Column
   }
 }
 
+// pg_dump then defines the view after the indexes and keys.
+void scan_view_index_dependencies(SystemScan& scan, const Relation& view) {
+  for (const Oid oid : list_required_oids({&view, view.view_query}, scan.context)) {
+    if (const Relation* table = scan.catalog.find_table_of_index(oid)) {
+      const Constraint* key = table->find_constraint_of_index(oid);
+      scan.emit_row({pg_rewrite_oid, make_view_rule_oid(view), 0,
+                     key != nullptr ? pg_constraint_oid : pg_class_oid,
+                     key != nullptr ? key->oid : oid, 0, 'n'});
+    }
+  }
+}
+
 void scan_dependencies(SystemScan& scan, const Relation& relation) {
   const Oid oid = relation.oid;
   if (relation.schema_oid == quorate_schema_oid) {
@@ -225,6 +238,9 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
     scan.emit_row({pg_rewrite_oid, make_view_rule_oid(relation), 0, pg_class_oid,
                    dependency.relation_oid, 0, 'n'});
   }
+  if (relation.kind == RelationKind::view) {
+    scan_view_index_dependencies(scan, relation);
+  }
   for (const Index& index : list_named_indexes(relation)) {
     if (const Constraint* constraint = relation.find_constraint_of_index(index.oid)) {
       scan.emit_row({pg_class_oid, index.oid, 0, pg_constraint_oid, constraint->oid, 0, 'i'});
@@ -234,6 +250,9 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
   }
   for (const Constraint& constraint : relation.constraints) {
     scan.emit_row({pg_constraint_oid, constraint.oid, 0, pg_class_oid, oid, 0, 'a'});
+    for (const Oid mentioned_oid : list_mentioned_relations(constraint.check_expression)) {
+      scan.emit_row({pg_constraint_oid, constraint.oid, 0, pg_class_oid, mentioned_oid, 0, 'n'});
+    }
     if (constraint.kind == ConstraintKind::foreign_key) {
       scan.emit_row(
           {pg_constraint_oid, constraint.oid, 0, pg_class_oid, constraint.index_oid, 0, 'n'});
