@@ -119,6 +119,16 @@ bool Election::has_better_candidate() const {
   });
 }
 
+// A peer promises only a candidate whose log is at least as long as its own, so this node will
+// promise that candidate too, once its heartbeat arrives.
+bool Election::has_peer_promised_later_epoch() const {
+  return std::ranges::any_of(context_.nodes.get_peers(), [&](const auto& entry) {
+    const MemberStatus& status = entry.second.get_status();
+    return entry.second.is_reachable() && status.promised_epoch > context_.get_promised_epoch() &&
+           status.last_position >= context_.get_last_position();
+  });
+}
+
 bool Election::should_start_candidacy(bool had_sequencer) {
   if (requires_unanimous_election() && may_be_outdated_copy() &&
       !std::exchange(has_reported_outdated_copy_, true)) {
@@ -142,12 +152,15 @@ bool Election::should_start_candidacy(bool had_sequencer) {
   if (!had_sequencer && !has_timed_out()) {
     return false;
   }
-  // A better candidate goes first, but it may be unable to reach a quorum.
+  // A better candidate goes first, as does one that already has promises, such as the successor in
+  // a handover. But either may be unable to reach a quorum.
   const Duration timeout = context_.options.election_timeout;
   if (!eligible_time_) {
     eligible_time_ = context_.current_time + Duration(context_.random() % timeout.count());
   }
-  return !has_better_candidate() || context_.current_time > *eligible_time_ + timeout;
+  const bool should_defer =
+      has_better_candidate() || (had_sequencer && has_peer_promised_later_epoch());
+  return !should_defer || context_.current_time > *eligible_time_ + timeout;
 }
 
 Epoch Election::select_next_epoch() {

@@ -60,6 +60,7 @@ class Election {
                                             NodeTable::StatusPredicate predicate) const;
   [[nodiscard]] bool may_be_outdated_copy() const;
   [[nodiscard]] bool has_better_candidate() const;
+  [[nodiscard]] bool has_peer_promised_later_epoch() const;
   [[nodiscard]] View make_elected_view(bool is_unanimous);
 
   GroupContext& context_;

@@ -67,6 +67,7 @@ absl::StatusOr<WallTime> verify_chain(SSL_CTX& context, const CredentialFiles& f
                                       X509& certificate, int purpose) {
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
   STACK_OF(X509)* intermediates = nullptr;
+  // NOLINTNEXTLINE(bugprone-multi-level-implicit-pointer-conversion): inside an OpenSSL macro.
   if (!verification || SSL_CTX_get0_chain_certs(&context, &intermediates) != 1 ||
       X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(&context), &certificate,
                           intermediates) != 1 ||

@@ -39,5 +39,19 @@ TEST(HandoverTest, SequencerDoesNotDeposeASuccessorThatItHearsLate) {
   EXPECT_EQ(cluster.get_member(0).get_promised_epoch(), Epoch{2});
 }
 
+// Node 2 is the best candidate, and sees the sequencer resign before it sees the successor's
+// request.
+TEST(HandoverTest, FollowerDoesNotDeposeASuccessorThatItHearsLate) {
+  TestCluster cluster = make_three_site_cluster();
+  cluster.initialize_cluster(0);
+  cluster.get_member(2).set_service_status({.is_synced = false});
+  cluster.advance_time(100ms);
+  cluster.get_link_delay(3, 2) = 100ms;
+  cluster.get_member(0).set_service_status({.is_synced = true, .is_lagging = true});
+  cluster.advance_time(1s);
+  EXPECT_THAT(cluster.list_sequencers(), ElementsAre(3));
+  EXPECT_EQ(cluster.get_member(0).get_promised_epoch(), Epoch{2});
+}
+
 }  // namespace
 }  // namespace quorate
