@@ -35,7 +35,6 @@ PROTOCOLS = [
 ]
 
 
-@pytest.mark.known_bug("the scan runs after the pipeline's commit")
 @pytest.mark.parametrize("execute_batch", PROTOCOLS)
 def test_failed_index_build_rolls_back_its_implicit_transaction(start_cluster, execute_batch):
     connection = start_cluster(node_count=1).execute_setup(
@@ -49,7 +48,6 @@ def test_failed_index_build_rolls_back_its_implicit_transaction(start_cluster, e
     assert connection.execute("TABLE migrations").fetchall() == []
 
 
-@pytest.mark.known_bug("the scan runs after the pipeline's commit")
 @pytest.mark.parametrize("execute_batch", PROTOCOLS)
 def test_insert_after_type_change_is_not_converted(start_cluster, execute_batch):
     connection = start_cluster(node_count=1).execute_setup(
@@ -65,7 +63,6 @@ def test_insert_after_type_change_is_not_converted(start_cluster, execute_batch)
     assert connection.execute("TABLE parcels ORDER BY id").fetchall() == [(1, 1500), (2, 4000)]
 
 
-@pytest.mark.known_bug("the scan runs after the pipeline's commit")
 @pytest.mark.parametrize("protocol", ["pipeline", "control_query"])
 def test_write_after_type_change_stores_its_value(start_cluster, protocol):
     connection = create_parcels_and_migrations(start_cluster(node_count=1))
@@ -77,7 +74,6 @@ def test_write_after_type_change_stores_its_value(start_cluster, protocol):
     assert fetch_value(connection, "SELECT weight::text FROM parcels WHERE id = 3") == "2500.5"
 
 
-@pytest.mark.known_bug("the scan runs after the pipeline's commit")
 @pytest.mark.parametrize("protocol", ["pipeline", "control_query"])
 @pytest.mark.parametrize(
     "schema_change",
@@ -92,7 +88,6 @@ def test_failed_schema_change_rolls_back_its_transaction(start_cluster, schema_c
     assert cluster.try_execute(0, "SELECT version FROM migrations").rows == []
 
 
-@pytest.mark.known_bug("the scan runs after the pipeline's commit", strict=False)
 @pytest.mark.parametrize("is_pipeline", [True, pytest.param(False, id="control_query_message")])
 def test_statement_timeout_in_pipeline_writes_nothing(start_cluster, is_pipeline):
     connection = start_cluster(node_count=1).execute_setup(

@@ -91,6 +91,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
 
   void defer_check(DeferredCheck check);
   void add_post_commit_task(std::function<void(StatementContext&)> task);
+  [[nodiscard]] bool has_post_commit_tasks() const { return !post_commit_tasks_.empty(); }
   // For work after the transaction has ended, either way, and released its locks. ChangeSupervisor
   // does it instead if the session ends first or the node cannot commit.
   void add_cleanup_task(std::function<void()> task) { cleanup_tasks_.push_back(std::move(task)); }

@@ -84,6 +84,9 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
 }
 
 void Session::State::begin_work() {
+  if (online_change) [[unlikely]] {
+    complete_online_change(*this);
+  }
   monitor.begin_work();
   transaction.ensure_active(environment.get_evaluation().statement_time);
 }
@@ -102,6 +105,13 @@ void Session::State::send_command_complete(std::string_view tag) {
   completion_begin = channel.get_output_position();
   channel.send_command_complete(tag);
   completion_end = channel.get_output_position();
+}
+
+void Session::State::retract_command_complete() {
+  if (completion_begin >= channel.get_flushed_position() &&
+      completion_end == channel.get_output_position()) {
+    channel.retract_output(*completion_begin);
+  }
 }
 
 void Session::State::replace_prepared_statement(std::string_view name,

@@ -26,11 +26,14 @@ namespace quorate::sql {
 struct Session::State {
   State(Engine::State& engine, ClientChannel& client_channel);
 
-  // Starts timing a message or statement, and an implicit transaction if none is active.
+  // Starts timing a message or statement, and an implicit transaction if none is active. First
+  // completes `online_change`, which is then not alone.
   void begin_work();
   // Sends a WARNING for SQLSTATE classes 01 and 25, otherwise a NOTICE, if the settings allow.
   void send_notice(const SqlError& notice);
   void send_command_complete(std::string_view tag);
+  // Makes an error take the place of the last CommandComplete, if that ends the buffered output.
+  void retract_command_complete();
   // Nullopt removes the statement.
   void replace_prepared_statement(std::string_view name,
                                   std::optional<PreparedStatement> statement);
@@ -51,6 +54,8 @@ struct Session::State {
   PreparedStatementSet prepared_statements;
   RestartPoint restart_point{*this};
   ReplayLog replay_log{environment, channel};
+  // The transaction's only statement so far, if it has left a scan or rewrite for after the commit.
+  StatementPointer online_change;
   // Counts the calls of forbid_rerun().
   std::uint32_t irreversible_effect_count = 0;
   bool has_multiple_statements = false;

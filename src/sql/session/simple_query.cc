@@ -172,10 +172,7 @@ void run_simple_query(SessionState& session, std::string_view text) {
     commit_transaction(session);
   } catch (...) {
     // As in PostgreSQL, the error takes the place of the last statement's CommandComplete.
-    if (session.completion_begin >= session.channel.get_flushed_position() &&
-        session.completion_end == session.channel.get_output_position()) {
-      session.channel.retract_output(*session.completion_begin);
-    }
+    session.retract_command_complete();
     throw;
   }
 }

@@ -1,5 +1,6 @@
 #include "sql/session/statement_runner.h"
 
+#include <tuple>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -18,9 +19,14 @@ namespace {
 
 class SessionUtilityClient final : public UtilityClient {
  public:
-  explicit SessionUtilityClient(SessionState& session) : session_(session) {}
+  explicit SessionUtilityClient(SessionState& session, bool sends_notices = true)
+      : session_(session), sends_notices_(sends_notices) {}
 
-  void send_notice(const SqlError& notice) override { session_.send_notice(notice); }
+  void send_notice(const SqlError& notice) override {
+    if (sends_notices_) {
+      session_.send_notice(notice);
+    }
+  }
   void begin_copy_in(std::size_t column_count, bool is_binary) override {
     session_.forbid_rerun();
     session_.channel.begin_copy_in(column_count,
@@ -44,6 +50,7 @@ class SessionUtilityClient final : public UtilityClient {
 
  private:
   SessionState& session_;
+  bool sends_notices_;
 };
 
 // Whether a newer catalog could make the statement succeed.
@@ -124,6 +131,9 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     session.send_command_complete(execute_utility_statement(
         portal.statement->parsed, environment.get_context(), client,
         {.is_only_statement = is_first && !session.is_in_statement_group()}));
+    if (environment.get_schema().has_post_commit_tasks()) {
+      session.online_change = portal.statement;
+    }
     return;
   }
   environment.revalidate_statement(portal.statement);
@@ -290,6 +300,34 @@ RowFormat make_row_format(const Plan& plan, std::span<const ValueFormat> formats
                     plan.columns.size());
   }
   return {plan.columns, formats};
+}
+
+void complete_online_change(SessionState& session) {
+  const StatementPointer statement = std::move(session.online_change);
+  ParsedStatement parsed = statement->parsed;
+  Node node = *parsed.node;
+  parsed.node = &node;
+  // CONCURRENTLY has been accepted, and would now be refused.
+  PgQuery__IndexStmt index_command{};
+  if (node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT) {
+    index_command = *node.index_stmt;
+    index_command.concurrent = 0;
+    node.index_stmt = &index_command;
+  }
+  session.monitor.begin_work();
+  session.transaction.discard_attempt();
+  try {
+    run_with_snapshot(session, true, [&] {
+      session.transaction.has_used_snapshot = true;
+      SessionUtilityClient client(session, /*sends_notices=*/false);
+      std::ignore =
+          execute_utility_statement(parsed, session.environment.get_context(), client, {});
+    });
+  } catch (...) {
+    session.retract_command_complete();
+    throw;
+  }
+  session.monitor.end_work();
 }
 
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {

@@ -29,6 +29,10 @@ void check_block_state(const SessionState& session, const CompiledStatement& sta
 // Throws 08P01 unless `formats` fits the columns.
 [[nodiscard]] RowFormat make_row_format(const Plan& plan, std::span<const ValueFormat> formats);
 
+// Runs session.online_change again, with its scan or rewrite inside the transaction. A pipeline
+// shows only after its first statement whether that one is alone.
+void complete_online_change(SessionState& session);
+
 // Runs or continues `portal`, which the statement may close. Zero means no row limit.
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count);
 

@@ -10,6 +10,7 @@ void finish_transaction(SessionState& session, bool is_committed) {
   session.portals.finish_transaction(is_committed);
   session.transaction.finish_transaction(is_committed);
   session.replay_log.clear_entries();
+  session.online_change = nullptr;
 }
 
 // After a conflict, an implicit transaction first restarts here, because the rejection serves as a

@@ -1,0 +1,74 @@
+// The statements before one Sync are one transaction, whichever of them changes the schema.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "test_client.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using testing::EndsWith;
+
+class PipelineTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(other.run_query("CREATE TABLE t (id int PRIMARY KEY, w int);"
+                              "INSERT INTO t VALUES (1, 2), (2, 2)"),
+              "C(CREATE TABLE) C(INSERT 0 2) Z(I)");
+  }
+
+  std::string read_weights() { return other.run_query("SELECT w FROM t ORDER BY id"); }
+
+  TestDatabase node;
+  TestClient other{node.engine};
+  TestClient client{node.engine};
+  const std::string rewrite = make_statement("ALTER TABLE t ALTER w TYPE numeric USING w * 10");
+  const std::string insert = make_statement("INSERT INTO t VALUES (3, $1)", {"0.5"});
+};
+
+TEST_F(PipelineTest, LaterStatementUsesTheRewrittenColumnAfterAFlush) {
+  EXPECT_EQ(client.exchange(rewrite + flush_message), "1 2 C(ALTER TABLE)");
+  EXPECT_EQ(client.exchange(insert + sync_message), "1 2 C(INSERT 0 1) Z(I)");
+  EXPECT_EQ(read_weights(), "T D(20) D(20) D(0.5) C(SELECT 3) Z(I)");
+}
+
+TEST_F(PipelineTest, RerunConvertsEachRowOnce) {
+  client.exchange(rewrite + insert);
+  other.run_query("CREATE TABLE unrelated ()");
+  EXPECT_EQ(client.exchange(sync_message), "1 2 C(ALTER TABLE) 1 2 C(INSERT 0 1) Z(I)");
+  EXPECT_EQ(read_weights(), "T D(20) D(20) D(0.5) C(SELECT 3) Z(I)");
+}
+
+TEST_F(PipelineTest, ViolationIsTheErrorOfTheSchemaChange) {
+  for (const std::string text :
+       {"CREATE UNIQUE INDEX ON t (w)", "CREATE UNIQUE INDEX CONCURRENTLY ON t (w)"}) {
+    EXPECT_EQ(
+        client.exchange(make_statement(text) + make_statement("DELETE FROM t") + sync_message),
+        "1 2 E(23505) Z(I)");
+  }
+  EXPECT_EQ(read_weights(), "T D(2) D(2) C(SELECT 2) Z(I)");
+}
+
+TEST_F(PipelineTest, AnyLaterStatementSeesTheCompletedChange) {
+  for (const std::string& later :
+       {make_query("SELECT u FROM t WHERE u IS NULL"),
+        make_statement("BEGIN") + make_statement("SELECT u FROM t WHERE u IS NULL") +
+            make_statement("COMMIT") + sync_message,
+        make_statement("CREATE UNIQUE INDEX ON t (u)") + sync_message}) {
+    const std::string replies = client.exchange(
+        make_statement("ALTER TABLE t ADD u uuid DEFAULT gen_random_uuid()") + later);
+    EXPECT_THAT(replies, testing::Not(testing::ContainsRegex(R"((D|E)\()")));
+    EXPECT_EQ(client.run_query("ALTER TABLE t DROP u"), "C(ALTER TABLE) Z(I)");
+  }
+}
+
+TEST_F(PipelineTest, ChangeBeforeFlushAndSyncTakesNoTableLock) {
+  EXPECT_THAT(client.exchange(rewrite + flush_message), EndsWith("C(ALTER TABLE)"));
+  EXPECT_EQ(other.run_query("SELECT count(*) FROM pg_locks"), "T D(0) C(SELECT 1) Z(I)");
+  EXPECT_EQ(client.exchange(sync_message), "Z(I)");
+  EXPECT_EQ(read_weights(), "T D(20) D(20) C(SELECT 2) Z(I)");
+}
+
+}  // namespace
+}  // namespace quorate::pgwire
