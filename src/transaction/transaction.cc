@@ -358,6 +358,20 @@ void Transaction::confirm_reads() {
   }
 }
 
+void Transaction::confirm_catalog_reads() {
+  const SequenceNumber barrier_sequence_number = state_->wait_for_barrier();
+  std::string reads;
+  state_->reads.append_untraced_reads(reads);
+  try {
+    std::ignore =
+        Revalidator(*state_, state_->services.storage, *state_->services.channel, state_->client)
+            .validate_reads(reads);
+  } catch (ConflictError& conflict) {
+    conflict.barrier_sequence_number = barrier_sequence_number;
+    throw;
+  }
+}
+
 CommitResult Transaction::commit(const CommitOptions& options) {
   State& state = *state_;
   QUORATE_ASSERT(!state.is_finished && !state.is_replay,

@@ -143,6 +143,8 @@ class Transaction {
   // Waits. Call before reporting an error or a missing row to a write. Throws ConflictError if a
   // certified read is stale, which makes that answer doubtful.
   void confirm_reads();
+  // As confirm_reads(), but ignores the rows.
+  void confirm_catalog_reads();
   // Waits until the commit is stable and visible on this node, and returns its sequence number.
   // Returns zero at once if there is nothing to certify. The transaction is finished either way.
   SequenceNumber commit() { return commit({}).sequence_number; }

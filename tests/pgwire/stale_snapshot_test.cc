@@ -239,5 +239,55 @@ TEST_F(SecondAttemptTest, ImplicitLockDoesNotMoveTheSnapshotUnderASkipLockedRow)
               Not(HasSubstr("D(")));
 }
 
+// The stale snapshot infers `int` for the parameter, and the current one `numeric`.
+class StaleTypesTest : public ReadCommittedTest {
+ protected:
+  void commit_type_change() { commit_change("ALTER TABLE other ALTER v TYPE numeric"); }
+
+  const std::string insert = "INSERT INTO other VALUES (1, $1) RETURNING v::text";
+};
+
+TEST_F(StaleTypesTest, BlockOnAStaleSnapshotFixesNoTypes) {
+  const std::string requests[] = {
+      make_parse("s", insert) + make_message('D', std::string("Ss") + '\0') + sync_message,
+      make_parse("t", insert) + make_bind("t", {"1"}) + sync_message,
+      make_query("PREPARE u AS " + insert)};
+  for (const std::string& request : requests) {
+    commit_change("ALTER TABLE other ALTER v TYPE int");
+    client.run_query("BEGIN; SELECT 1");
+    commit_type_change();
+    EXPECT_THAT(client.exchange(request), testing::EndsWith("E(40001) Z(E)"));
+    client.run_query("ROLLBACK");
+  }
+  for (const std::string name : {"s", "t"}) {
+    EXPECT_THAT(client.exchange(make_bind(name, {"2.5"}) + make_execute() + make_query("ROLLBACK")),
+                HasSubstr("D(2.5)"));
+  }
+}
+
+TEST_F(StaleTypesTest, ConfirmationIgnoresChangedRowsAndOtherTables) {
+  client.run_query("BEGIN; UPDATE t SET v = 1");
+  commit_change("UPDATE t SET v = 2; CREATE TABLE unrelated ()");
+  EXPECT_EQ(client.run_query("PREPARE u AS " + insert), "C(PREPARE) Z(T)");
+}
+
+TEST_F(StaleTypesTest, ErrorOfAParameterIsConfirmed) {
+  client.exchange(make_parse("", insert) + make_bind("", {"1"}) + sync_message);
+  client.exchange(make_statement("SELECT 1"));
+  commit_type_change();
+  EXPECT_THAT(client.exchange(make_statement(insert, {"2.5"}) + sync_message),
+              testing::EndsWith("D(2.5) C(INSERT 0 1) Z(I)"));
+}
+
+TEST_F(StaleTypesTest, RerunDoesNotKeepParametersOfTheOldTypes) {
+  commit_change("ALTER TABLE other ALTER v TYPE real");
+  const std::string bind = make_bind("", {"1234.56789"});
+  client.exchange(make_parse("", insert) + bind + flush_message);
+  commit_change("ALTER TABLE other ALTER v TYPE float8");
+  EXPECT_EQ(client.exchange(make_execute() + sync_message), "E(40001) Z(I)");
+  EXPECT_EQ(client.exchange(bind + make_execute() + sync_message),
+            "2 D(1234.56789) C(INSERT 0 1) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

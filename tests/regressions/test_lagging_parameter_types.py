@@ -15,7 +15,6 @@ from sql_workloads import JOBS_SCHEMA, LAGGING_NODE
 LINEARIZABLE = {"quorate.read_consistency": "linearizable"}
 
 
-@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
 @pytest.mark.parametrize(
     ("settings", "statement_cache_size", "delay_s"),
     [
@@ -52,7 +51,6 @@ def test_insert_on_lagging_node_uses_new_column_types(
     assert admin.execute("SELECT * FROM scans").fetchall() in ([row], [])
 
 
-@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
 @pytest.mark.parametrize("prepare", [True, pytest.param(False, id="control_unnamed_statement")])
 def test_retried_block_on_lagging_node_uses_new_column_type(start_cluster, prepare):
     cluster = start_cluster(emulate_network=True)
@@ -71,7 +69,6 @@ def test_retried_block_on_lagging_node_uses_new_column_type(start_cluster, prepa
     assert fetch_value(client, "SELECT at::text FROM scans") == "2026-01-02 18:30:00"
 
 
-@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
 @pytest.mark.parametrize(
     ("statement", "parameters"),
     [
@@ -88,7 +85,6 @@ def test_bind_on_lagging_node_accepts_value_of_widened_column(start_cluster, sta
     assert try_execute(client, statement, parameters).sqlstate in (SUCCESS, "40001")
 
 
-@pytest.mark.known_bug("parameters get the types of the old schema", strict=False)
 @pytest.mark.parametrize("delay_s", [0, 1], ids=["lagging_node", "control"])
 def test_statement_prepared_after_schema_change_executes(start_cluster, delay_s):
     cluster = start_cluster(emulate_network=True)

@@ -65,7 +65,7 @@ void Portal::reset() {
   rows.clear();
   rows_plan = nullptr;
   position = 0;
-  is_started = is_past_end = has_failed = false;
+  has_unconfirmed_types = is_started = is_past_end = has_failed = false;
 }
 
 Portal& PortalSet::create_portal(std::string_view name, StatementPointer statement) {

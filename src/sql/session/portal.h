@@ -65,6 +65,8 @@ struct Portal {
   // One-based; zero is before the first row.
   std::uint64_t position = 0;
   std::uint64_t creation_index = 0;
+  // See PreparedStatement.
+  bool has_unconfirmed_types = false;
   bool is_started = false;
   bool is_past_end = false;
   // Its statement threw, so it cannot continue.

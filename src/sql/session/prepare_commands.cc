@@ -6,6 +6,7 @@
 #include "sql/parser/nodes.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/session/statement_runner.h"
+#include "sql/session/statement_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -34,17 +35,18 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
   ParsedStatement query = parsed;
   query.node = command.query;
   const std::string text = get_prepared_text(std::string(parsed.text));
-  StatementPointer statement;
-  run_with_catalog(session, {.is_linearizable = environment.get_settings().is_linearizable}, [&] {
+  StatementPointer statement = classify_statement(query, text, {});
+  if (statement->kind != StatementKind::query) {
+    throw_unsupported("PREPARE of SELECT INTO");
+  }
+  const bool must_be_current = statement->is_writing || environment.get_settings().is_linearizable;
+  infer_types(session, statement, must_be_current, [&] {
     std::vector<Type> type_hints;
     for (const Node* type_name : QUORATE_NODES(command, argtypes)) {
       type_hints.push_back(
           resolve_type_name(*type_name->type_name, environment.get_context()).drop_typmod());
     }
     statement = classify_statement(query, text, type_hints);
-    if (statement->kind != StatementKind::query) {
-      throw_unsupported("PREPARE of SELECT INTO");
-    }
     environment.plan_named_statement(statement);
   });
   session.prepared_statements.replace_statement(

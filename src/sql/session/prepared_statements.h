@@ -18,6 +18,8 @@ struct PreparedStatement {
   StatementPointer statement;
   // False until the client has seen or used its types.
   bool has_fixed_types = true;
+  // Set for an unnamed write whose types come from a snapshot that may lag.
+  bool has_unconfirmed_types = false;
   bool is_from_sql = false;
   WallTime preparation_time;
   // Its part of the size of its PreparedStatementSet.

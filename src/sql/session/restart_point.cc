@@ -42,7 +42,7 @@ void RestartPoint::save_portal(std::string_view name, const Portal& portal) {
     is_allowed_ = false;
   }
   portals_.push_back({std::string(name), portal.statement, portal.parameters, portal.result_formats,
-                      portal.is_started});
+                      portal.has_unconfirmed_types, portal.is_started});
 }
 
 void RestartPoint::record_replacement(std::string_view name,
@@ -93,6 +93,7 @@ void RestartPoint::restart_transaction(const ConflictError& conflict) {
     Portal& portal = session_.portals.create_portal(saved.name, saved.statement);
     portal.parameters = saved.parameters;
     portal.result_formats = saved.result_formats;
+    portal.has_unconfirmed_types = saved.has_unconfirmed_types;
     portal.is_started = saved.is_started;
   }
   session_.has_multiple_statements = false;

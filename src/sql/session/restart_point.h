@@ -35,6 +35,12 @@ class RestartPoint {
   void record_replacement(std::string_view name, std::optional<PreparedStatement> previous);
   // The transaction has committed, or has had an effect that restart_transaction() does not undo.
   void forbid_restart();
+  // As forbid_restart(), unless a restart would bind every portal again.
+  void require_repeated_binds() {
+    if (!portals_.empty()) {
+      forbid_restart();
+    }
+  }
   // As forbid_restart(), and releases the saved settings, which an idle session must not retain.
   void finish_request();
 
@@ -57,6 +63,7 @@ class RestartPoint {
     StatementPointer statement;
     std::vector<Value> parameters;
     FormatList result_formats;
+    bool has_unconfirmed_types = false;
     bool is_started = false;
   };
   struct Replacement {

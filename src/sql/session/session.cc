@@ -5,11 +5,13 @@
 
 #include "common/prefetch.h"
 #include "runtime/fiber.h"
+#include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
 #include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
+#include "sql/session/statement_types.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/value_io.h"
@@ -27,18 +29,6 @@ Portal& resolve_portal(SessionState& session, std::string_view name) {
   return *portal;
 }
 
-// Needs an attached transaction.
-void validate_plan(SessionState& session, std::string_view name, PreparedStatement& prepared) {
-  if (prepared.has_fixed_types) {
-    session.environment.revalidate_statement(prepared.statement);
-  } else {
-    // A restart retracts the description, so it must not keep the types either.
-    session.restart_point.record_replacement(name, prepared);
-    session.environment.plan_statement(prepared.statement);
-    prepared.has_fixed_types = true;
-  }
-}
-
 void decode_parameters(SessionState& session, const BindRequest& request, Portal& portal) {
   const std::span<const Type> types = portal.statement->plan->parameter_types;
   const EvaluationContext& context = session.environment.get_evaluation();
@@ -53,6 +43,9 @@ void decode_parameters(SessionState& session, const BindRequest& request, Portal
       }
     }
   } catch (SqlError& error) {
+    // The confirmation of the error must cover what the types were inferred from.
+    session.environment.get_context().catalog->repeat_reads(
+        portal.statement->plan->body->catalog_reads);
     error.context =
         request.portal_name.empty()
             ? fmt::format("unnamed portal parameter ${}", index + 1)
@@ -234,8 +227,7 @@ void Session::bind_portal(const BindRequest& request) {
   }
   check_block_state(session, *prepared.statement);
   if (prepared.statement->plan) {
-    run_with_snapshot(session, prepared.statement->is_writing,
-                      [&] { validate_plan(session, request.statement_name, prepared); });
+    plan_for_bind(session, request.statement_name, prepared);
   }
   if (const std::size_t required_count = prepared.statement->get_parameter_types().size();
       request.parameters.size() != required_count) {
@@ -249,6 +241,7 @@ void Session::bind_portal(const BindRequest& request) {
   }
   Portal& portal = session.portals.create_portal(request.portal_name, prepared.statement);
   portal.result_formats.assign(request.result_formats.begin(), request.result_formats.end());
+  portal.has_unconfirmed_types = prepared.has_unconfirmed_types;
   if (portal.statement->plan) {
     portal.has_failed = true;
     const EvaluationScope scope(session.environment.get_evaluation());
@@ -265,8 +258,7 @@ void Session::describe_statement(std::string_view name) {
   session.begin_work();
   PreparedStatement& prepared = session.prepared_statements.resolve_statement(name);
   if (prepared.statement->plan && session.transaction.get_status() != TransactionStatus::failed) {
-    run_with_catalog(session, {.is_for_write = prepared.statement->is_writing},
-                     [&] { validate_plan(session, name, prepared); });
+    plan_for_describe(session, name, prepared);
   }
   const std::shared_ptr<const Plan> plan = describe_result(session, *prepared.statement);
   if (plan) {
@@ -320,6 +312,7 @@ void Session::confirm_answers() {
 void Session::report_current_exception() {
   SessionState& session = *state_;
   const SqlError error = convert_current_exception(session.environment.get_catalog());
+  release_unconfirmed_types(session);
   if (error.sqlstate == SqlState::serialization_failure) {
     session.transaction.mark_searches_lost();
   }

@@ -12,6 +12,7 @@
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepare_commands.h"
 #include "sql/session/setting_commands.h"
+#include "sql/session/statement_types.h"
 #include "sql/session/transaction_commands.h"
 
 namespace quorate::sql {
@@ -136,7 +137,7 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     }
     return;
   }
-  environment.revalidate_statement(portal.statement);
+  revalidate_portal(session, portal);
   if (const CommandKind command = portal.statement->plan->command;
       (command == CommandKind::update || command == CommandKind::remove) &&
       !environment.get_settings().is_serializable_now()) {

@@ -1,0 +1,32 @@
+#pragma once
+
+// When a prepared statement's parameter and result types become final. They outlive the
+// transaction, so certification cannot repair those that a write took from a lagging catalog.
+
+#include <string_view>
+
+#include "sql/session/session_state.h"
+
+namespace quorate::sql {
+
+// Whether the planned `statement` writes, and has a parameter or result type from the catalog.
+[[nodiscard]] bool has_inferred_write_types(const CompiledStatement& statement);
+
+// As run_with_catalog(). `plan_statement` gives `statement` a plan. With `must_be_current`, the
+// plan reflects every acknowledged schema change, or ConflictError is thrown.
+void infer_types(SessionState& session, const StatementPointer& statement, bool must_be_current,
+                 absl::FunctionRef<void()> plan_statement);
+
+// Both give the planned `prepared` a current plan and fix its types. Only the second takes the
+// transaction's snapshot.
+void plan_for_describe(SessionState& session, std::string_view name, PreparedStatement& prepared);
+void plan_for_bind(SessionState& session, std::string_view name, PreparedStatement& prepared);
+
+// Gives the portal a current plan. Throws ConflictError if its parameters were decoded as types
+// that a newer snapshot does not infer. Needs an attached transaction.
+void revalidate_portal(SessionState& session, Portal& portal);
+
+// Call after an error: no commit has certified the types of the unnamed statement.
+void release_unconfirmed_types(SessionState& session);
+
+}  // namespace quorate::sql
