@@ -8,7 +8,6 @@ from outcomes import fetch_value, poll_until
 from sql_workloads import JOBS_SCHEMA
 
 
-@pytest.mark.known_bug("the rule is not applied", strict=False)
 @pytest.mark.parametrize("source", ["role", "control_connection_option"])
 def test_login_without_quorum_obeys_allow_stale_reads(start_cluster, monkeypatch, source):
     cluster = start_cluster()

@@ -121,6 +121,7 @@ void Session::State::forbid_rerun() {
 
 // A restart costs the same barrier as a confirmation, and cannot fail on rows that keep changing.
 void Session::State::begin_irreversible_effect() {
+  transaction.confirm_login(/*is_for_write=*/true);
   Transaction& attempt = *environment.get_context().transaction;
   if (!restart_point.is_attempt_linearizable()) {
     if (restart_point.can_restart()) {

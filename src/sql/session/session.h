@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sql/session/client_channel.h"
+#include "sql/session/credentials.h"
 #include "sql/session/engine.h"
 #include "transaction/errors.h"
 
@@ -23,6 +24,8 @@ struct StartupRequest {
   std::vector<std::pair<std::string, std::string>> settings;
   std::string client_address;
   std::uint16_t client_port = 0;
+  // Set by find_password_verifier().
+  std::optional<Credentials> credentials;
 };
 
 struct BindRequest {
@@ -50,9 +53,10 @@ struct IdleTimeout {
 };
 
 // Returns the SCRAM verifier of the request's role, or nullopt if it has none or does not exist.
-// Throws 57P03 unless the node can serve the request.
+// Waits for every acknowledged commit if the node is synced. Throws 57P03 unless the node can serve
+// the request.
 [[nodiscard]] std::optional<std::string> find_password_verifier(Engine& engine,
-                                                                const StartupRequest& request);
+                                                                StartupRequest& request);
 
 // Cancels the running statement of the session that has `key`, if any. Thread-safe.
 void cancel_statement(Engine& engine, CancellationKey key);

@@ -13,33 +13,48 @@ namespace {
 
 constexpr std::string_view stale_reads_name = "quorate.allow_stale_reads";
 
-bool requests_stale_reads(const StartupRequest& request) {
-  bool is_requested = false;
-  for (const auto& [name, value] : request.settings) {
-    if (convert_to_lower_case(name) == stale_reads_name) {
-      is_requested = normalize_setting(stale_reads_name, value) == "on";
+// The connection's options override the role's settings.
+bool allows_stale_reads(const StartupRequest& request, const Role* role) {
+  bool is_allowed = false;
+  const auto apply_settings = [&is_allowed](const auto& settings) {
+    for (const auto& [name, value] : settings) {
+      if (convert_to_lower_case(name) == stale_reads_name) {
+        is_allowed = normalize_setting(stale_reads_name, value) == "on";
+      }
     }
+  };
+  if (role != nullptr) {
+    apply_settings(role->settings);
   }
-  return is_requested;
+  apply_settings(request.settings);
+  return is_allowed;
 }
 
-// Returns a snapshot that has the request's role, if it was created before this call.
-Transaction take_login_snapshot(Engine::State& engine, const StartupRequest& request) {
+struct LoginSnapshot {
+  Transaction transaction;
+  bool is_stale = false;
+};
+
+// Falls back to the last consistent prefix if the node is not synced and the request allows that.
+LoginSnapshot take_login_snapshot(Engine::State& engine, const StartupRequest& request,
+                                  bool is_linearizable) try {
+  std::optional<LoginSnapshot> snapshot;
   try {
-    const bool allows_stale_reads = requests_stale_reads(request);
-    Transaction snapshot =
-        engine.transaction_manager.begin({.allows_stale_reads = allows_stale_reads});
-    if (!allows_stale_reads &&
-        engine.schema_service.get_catalog(snapshot)->find_role(request.user_name) == nullptr) {
-      snapshot = engine.transaction_manager.begin({.is_linearizable = true});
-    }
-    if (engine.schema_service.get_catalog(snapshot)->get_roles().empty()) {
-      throw SqlError(SqlState::cannot_connect_now, "the cluster is being initialized");
-    }
-    return snapshot;
-  } catch (const TransactionError&) {
-    throw convert_current_exception(Catalog());
+    snapshot = {engine.transaction_manager.begin({.is_linearizable = is_linearizable})};
+  } catch (const NotSyncedError&) {
+    snapshot = {engine.transaction_manager.begin({.allows_stale_reads = true}), true};
   }
+  const std::shared_ptr<const Catalog> catalog =
+      engine.schema_service.get_catalog(snapshot->transaction);
+  if (snapshot->is_stale && !allows_stale_reads(request, catalog->find_role(request.user_name))) {
+    throw NotSyncedError();
+  }
+  if (catalog->get_roles().empty()) {
+    throw SqlError(SqlState::cannot_connect_now, "the cluster is being initialized");
+  }
+  return *std::move(snapshot);
+} catch (const TransactionError&) {
+  throw convert_current_exception(Catalog());
 }
 
 const Role& resolve_login_role(const Catalog& catalog, const StartupRequest& request) {
@@ -47,6 +62,11 @@ const Role& resolve_login_role(const Catalog& catalog, const StartupRequest& req
   if (role == nullptr || !role->can_login) {
     throw_sql_error(SqlState::invalid_authorization_specification,
                     "role \"{}\" is not permitted to log in", request.user_name);
+  }
+  if (request.credentials &&
+      (request.credentials->role_oid != role->oid || !request.credentials->are_accepted_by(role))) {
+    throw_sql_error(SqlState::invalid_password,
+                    "the password of user \"{}\" changed during authentication", request.user_name);
   }
   if (request.database_name != database_name) {
     throw SqlError(SqlState::invalid_catalog_name,
@@ -70,15 +90,18 @@ std::shared_ptr<const Settings> share_login_settings(StatementEnvironment& envir
 
 }  // namespace
 
-std::optional<std::string> find_password_verifier(Engine& engine, const StartupRequest& request) {
-  Transaction snapshot = take_login_snapshot(engine.get_state(), request);
+std::optional<std::string> find_password_verifier(Engine& engine, StartupRequest& request) {
+  LoginSnapshot snapshot =
+      take_login_snapshot(engine.get_state(), request, /*is_linearizable=*/true);
   const std::shared_ptr<const Catalog> catalog =
-      engine.get_state().schema_service.get_catalog(snapshot);
+      engine.get_state().schema_service.get_catalog(snapshot.transaction);
   const Role* role = catalog->find_role(request.user_name);
+  const WallTime current_time = SystemClock().get_wall_time();
   if (role == nullptr || role->scram_verifier.empty() ||
-      (role->password_expiry && *role->password_expiry < SystemClock().get_wall_time())) {
+      Credentials::has_password_expired(*role, current_time)) {
     return std::nullopt;
   }
+  request.credentials = {role->oid, role->scram_verifier, current_time, !snapshot.is_stale};
   return role->scram_verifier;
 }
 
@@ -96,12 +119,16 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
   SessionState& session = *state_;
   StatementEnvironment& environment = session.environment;
   {
-    Transaction snapshot = take_login_snapshot(engine.get_state(), request);
-    environment.attach_transaction(snapshot);
+    LoginSnapshot snapshot =
+        take_login_snapshot(engine.get_state(), request, /*is_linearizable=*/false);
+    environment.attach_transaction(snapshot.transaction);
     environment.detach_transaction();
   }
   const Role& role = resolve_login_role(environment.get_catalog(), request);
   session.authenticated_role_oid = role.oid;
+  if (request.credentials && !request.credentials->are_confirmed) {
+    session.transaction.defer_login_check(*request.credentials);
+  }
 
   auto settings = std::make_shared<Settings>();
   assign_session_role(*settings, role);

@@ -77,16 +77,47 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
        .confirmation_scope = is_in_block() && settings.replays_transactions
                                  ? ConfirmationScope::last_command
                                  : ConfirmationScope::transaction});
+  if (unconfirmed_login_) [[unlikely]] {
+    check_login(snapshot);
+  }
   if (rerun_barrier_) {
     rerun_barrier_ = snapshot.get_snapshot_sequence_number();
   }
   return snapshot;
 }
 
+void SessionTransaction::check_login(Transaction& snapshot) {
+  Engine::State& engine = environment_.get_engine();
+  const std::shared_ptr<const Catalog> catalog = engine.schema_service.get_catalog(snapshot);
+  if (!unconfirmed_login_->are_accepted_by(catalog->find_role(unconfirmed_login_->role_oid))) {
+    engine.sessions.terminate_session(client_.get_process_id());
+    throw SqlError(SqlState::invalid_authorization_specification,
+                   "the session logged in on a node without a quorum, with a role or password that "
+                   "has been revoked");
+  }
+}
+
+void SessionTransaction::confirm_login(bool is_for_write) {
+  if (!unconfirmed_login_) {
+    return;
+  }
+  try {
+    Transaction snapshot = environment_.get_engine().transaction_manager.begin(
+        {.is_linearizable = true, .starts_with_write = is_for_write, .client = &client_});
+    check_login(snapshot);
+    unconfirmed_login_.reset();
+  } catch (const NotSyncedError&) {
+    if (is_for_write) {
+      throw;
+    }
+  }
+}
+
 void SessionTransaction::open_attempt(SnapshotRequest request) {
   if (attempt_error_) {
     std::rethrow_exception(attempt_error_);
   }
+  confirm_login(request.is_for_write);
   request.is_linearizable =
       request.is_linearizable || rerun_barrier_ || environment_.get_settings().is_linearizable;
   if (attempt_ && request.is_linearizable && !is_snapshot_linearizable_) {
@@ -147,6 +178,9 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   }
   if (!attempt_) {
     return std::nullopt;
+  }
+  if (attempt_->requires_certification() || attempt_->has_writes()) {
+    confirm_login(/*is_for_write=*/true);
   }
   try {
     environment_.get_schema().run_deferred_checks();

@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "sql/session/credentials.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
@@ -100,6 +101,14 @@ class SessionTransaction {
   // Applies `change` to the settings until the transaction ends or, unless `is_local`, beyond.
   void change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change);
 
+  // The client has logged in on a node without a quorum. Every snapshot must accept `credentials`
+  // until a linearizable one has; otherwise the session gets 28000 and is terminated.
+  void defer_login_check(const Credentials& credentials) {
+    unconfirmed_login_ = std::make_unique<Credentials>(credentials);
+  }
+  // Completes that check if the node is synced. If not, throws NotPrimaryError for a write.
+  void confirm_login(bool is_for_write);
+
   [[nodiscard]] SessionLocks& get_locks() { return locks_; }
   // Waits until every node finds the locks free that this session has released, and removes
   // what they protected.
@@ -134,6 +143,7 @@ class SessionTransaction {
   };
 
   std::vector<Savepoint>::iterator find_savepoint(std::string_view name);
+  void check_login(Transaction& snapshot);
 
   StatementEnvironment& environment_;
   TransactionClient& client_;
@@ -146,6 +156,7 @@ class SessionTransaction {
   bool is_error_confirmed_ = false;
   // Set in a rerun. Zero until a barrier is known.
   std::optional<SequenceNumber> rerun_barrier_;
+  std::unique_ptr<Credentials> unconfirmed_login_;
   SessionLocks locks_;
   std::optional<Transaction> attempt_;
   std::exception_ptr attempt_error_;
