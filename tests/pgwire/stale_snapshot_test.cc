@@ -289,5 +289,14 @@ TEST_F(StaleTypesTest, RerunDoesNotKeepParametersOfTheOldTypes) {
             "2 D(1234.56789) C(INSERT 0 1) Z(I)");
 }
 
+TEST_F(ReadCommittedTest, ParseAfterALockSeesThePreviousHoldersSchemaChange) {
+  client.run_query("BEGIN; SELECT 1");
+  commit_change(
+      "SELECT pg_advisory_xact_lock(1); CREATE TABLE versions (); ALTER TABLE t ADD w int");
+  client.run_query("SELECT pg_advisory_xact_lock(1)");
+  EXPECT_EQ(client.exchange(make_statement("SELECT w FROM t, versions") + sync_message),
+            "1 2 C(SELECT 0) Z(T)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -198,6 +198,8 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
   StatementEnvironment& environment = session.environment;
   if (Transaction* attempt = session.transaction.find_attempt()) {
     session.transaction.record_statement(request.is_for_write);
+    // After a lock wait, the catalog must include the previous holder's changes.
+    attempt->begin_command();
     environment.attach_transaction(*attempt);
     action();
     return;
