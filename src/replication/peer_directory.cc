@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "transport/packet.h"
+
 namespace quorate {
 
 void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
@@ -35,6 +37,7 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
   }
   addressed_view_ = view;
   enforced_configuration_ = enforced_configuration;
+  forget_removed_peers(applied_view);
   std::vector<PeerAddress> addresses;
   addresses.reserve(peer_addresses_.size());
   for (const auto& [id, address] : peer_addresses_) {
@@ -44,6 +47,21 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
     }
   }
   parts_.network.set_peers(std::move(addresses));
+}
+
+void PeerDirectory::forget_removed_peers(const View& applied_view) {
+  for (const auto& [id, address] : peer_addresses_) {
+    const bool is_configured =
+        addressed_view_.find_node(id) != nullptr || applied_view.find_node(id) != nullptr ||
+        std::ranges::count(parts_.options.nodes, address.name, &NodeDescriptor::name) > 0;
+    if (is_configured) {
+      std::erase(peer_order_, id);
+      peer_order_.push_back(id);
+    }
+  }
+  for (; peer_order_.size() > max_peer_count; peer_order_.erase(peer_order_.begin())) {
+    peer_addresses_.erase(peer_order_.front());
+  }
 }
 
 }  // namespace quorate

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "group/group_member.h"
 #include "replication/options.h"
@@ -26,8 +27,13 @@ class PeerDirectory {
   void update_peers(const View& applied_view, bool is_current);
 
  private:
+  // Keeps the number of peers within the network's limit.
+  void forget_removed_peers(const View& applied_view);
+
   Dependencies parts_;
   std::map<NodeId, PeerAddress> peer_addresses_;
+  // Its keys, by the time at which they were last in a view; the least recent first.
+  std::vector<NodeId> peer_order_;
   // The view whose addresses peer_addresses_ reflects.
   View addressed_view_;
   // The applied configuration to which the network's peers are restricted, if they are.
