@@ -101,7 +101,10 @@ class Log::Implementation {
     }
     QUORATE_RETURN_IF_ERROR(active_file_->sync());
     synced_offset_ = write_offset_;
-    return log_format::write_sync_marker(*active_file_, synced_offset_);
+    // Without a durable marker, later damage to these batches would look like a torn tail. One sync
+    // for both could store the marker without them, and a torn tail would then look like damage.
+    QUORATE_RETURN_IF_ERROR(log_format::write_sync_marker(*active_file_, synced_offset_));
+    return active_file_->sync();
   }
 
   absl::Status truncate_after(SequenceNumber sequence_number) {

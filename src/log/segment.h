@@ -125,7 +125,7 @@ absl::StatusOr<SegmentHeader> read_segment_header(File& file, std::string_view p
 absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::uint64_t id);
 
 // Records that the bytes before synced_offset were durable before this call, which distinguishes
-// damage from a torn tail. Does not sync: the marker becomes durable with the next batches.
+// damage from a torn tail. Does not sync.
 absl::Status write_sync_marker(File& file, std::uint64_t synced_offset);
 
 // The active segment, open for appending.
