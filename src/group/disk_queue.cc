@@ -17,7 +17,8 @@ DiskQueue::DiskQueue(DurableState state, LogIndex log)
       log_(std::move(log)),
       synced_{.incarnation = state_.incarnation,
               .promised_epoch = state_.promised_epoch,
-              .last_sequence_number = log_.get_last_position().sequence_number} {
+              .last_sequence_number = log_.get_last_position().sequence_number,
+              .view_sequence_number = state_.stable_view.sequence_number} {
   QUORATE_ASSERT(state_.promised_epoch >= log_.get_last_position().epoch,
                  "promised_epoch={} is before last_position={}", state_.promised_epoch,
                  log_.get_last_position());
@@ -40,7 +41,7 @@ void DiskQueue::clear_restored_flag() {
 }
 
 void DiskQueue::store_peer_record(NodeId node, const PeerRecord& record) {
-  has_changed_peer_records_ |= std::exchange(state_.peer_records[node], record) != record;
+  has_deferrable_changes_ |= std::exchange(state_.peer_records[node], record) != record;
 }
 
 void DiskQueue::append_batch(const Batch& batch) {
@@ -67,6 +68,9 @@ void DiskQueue::truncate_after(SequenceNumber sequence_number) {
 }
 
 void DiskQueue::reset_log(LogPosition position, View view) {
+  state_.stable_position = position;
+  state_.stable_view = view;
+  is_state_dirty_ = true;
   log_.reset(position, std::move(view));
   for (const Batch& batch : pending_write_.batches) {
     unwritten_byte_count_ -= batch.get_bytes().size();
@@ -80,31 +84,58 @@ void DiskQueue::reset_log(LogPosition position, View view) {
   }
 }
 
+void DiskQueue::mark_stable(SequenceNumber sequence_number) {
+  stable_sequence_number_ = sequence_number;
+  log_.mark_stable(sequence_number);
+}
+
+// The position alone is worth no write, so it advances with the peer records.
+void DiskQueue::record_stable_prefix() {
+  const View& view = log_.get_stable_view();
+  const SequenceNumber sequence_number =
+      std::min(stable_sequence_number_, synced_.last_sequence_number);
+  if (sequence_number < std::max(view.sequence_number, log_.get_base_position().sequence_number)) {
+    return;
+  }
+  has_deferrable_changes_ |= view.sequence_number != state_.stable_view.sequence_number;
+  if (has_deferrable_changes_ || is_state_dirty_) {
+    state_.stable_position = {log_.get_epoch_at(sequence_number), sequence_number};
+    state_.stable_view = view;
+  }
+}
+
+SequenceNumber DiskQueue::get_last_evictable_sequence_number() const {
+  return synced_.view_sequence_number == log_.get_stable_view().sequence_number
+             ? stable_sequence_number_
+             : synced_.view_sequence_number;
+}
+
 std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime current_time) {
   if (const ClusterVersion version = log_.get_latest_view().cluster_version;
       version > state_.format_version) {
     state_.format_version = version;
     is_state_dirty_ = true;
   }
+  record_stable_prefix();
   const bool is_sync_needed = is_state_dirty_ || !pending_write_.is_empty();
-  if (outstanding_write_ || (!is_sync_needed && !has_changed_peer_records_)) {
+  if (outstanding_write_ || (!is_sync_needed && !has_deferrable_changes_)) {
     return std::nullopt;
   }
   if (is_sync_needed) {
     last_sync_time_ = current_time;
   }
-  if (std::exchange(has_changed_peer_records_, false) || is_state_dirty_) {
+  if (std::exchange(has_deferrable_changes_, false) || is_state_dirty_) {
     pending_write_.state = state_;
     pending_write_.is_state_deferrable = !std::exchange(is_state_dirty_, false);
   }
-  outstanding_write_ = {
-      .start_time = current_time,
-      .synced = {.incarnation = state_.incarnation,
-                 .promised_epoch = state_.promised_epoch,
-                 .promised_boot = promised_boot_,
-                 .last_sequence_number = log_.get_last_position().sequence_number},
-      .is_verified = is_verified,
-      .byte_count = unwritten_byte_count_};
+  outstanding_write_ = {.start_time = current_time,
+                        .synced = {.incarnation = state_.incarnation,
+                                   .promised_epoch = state_.promised_epoch,
+                                   .promised_boot = promised_boot_,
+                                   .last_sequence_number = log_.get_last_position().sequence_number,
+                                   .view_sequence_number = state_.stable_view.sequence_number},
+                        .is_verified = is_verified,
+                        .byte_count = unwritten_byte_count_};
   return std::exchange(pending_write_, {});
 }
 

@@ -15,6 +15,8 @@ struct SyncedState {
   // The candidate that promised_epoch was promised to; zero after a restart.
   BootId promised_boot;
   SequenceNumber last_sequence_number;
+  // Of DurableState::stable_view.
+  SequenceNumber view_sequence_number;
 };
 
 // A node's DurableState and log, which run ahead of the disk, and the writes that bring the disk up
@@ -41,7 +43,7 @@ class DiskQueue {
   // Discards the log. The storage durably holds the state through `position`.
   void reset_log(LogPosition position, View view);
   void advance_base(LogPosition base_position) { log_.advance_base(base_position); }
-  void mark_stable(SequenceNumber sequence_number) { log_.mark_stable(sequence_number); }
+  void mark_stable(SequenceNumber sequence_number);
 
   // Returns the accumulated changes, unless there are none or a write is outstanding.
   // `is_verified` says whether the log is a prefix of the promised epoch's log.
@@ -56,6 +58,8 @@ class DiskQueue {
     return synced_.incarnation == state_.incarnation;
   }
   [[nodiscard]] std::size_t get_unwritten_byte_count() const { return unwritten_byte_count_; }
+  // No later entry may be evicted: it may be a view that the DurableState lacks.
+  [[nodiscard]] SequenceNumber get_last_evictable_sequence_number() const;
   // True if the outstanding write has exceeded `timeout`, scaled by its size.
   [[nodiscard]] bool is_stalled(Duration timeout, MonotonicTime current_time) const;
 
@@ -68,11 +72,14 @@ class DiskQueue {
     std::size_t byte_count = 0;
   };
 
+  void record_stable_prefix();
+
   DurableState state_;
   BootId promised_boot_;
   LogIndex log_;
+  SequenceNumber stable_sequence_number_;
   bool is_state_dirty_ = false;
-  bool has_changed_peer_records_ = false;
+  bool has_deferrable_changes_ = false;
   MonotonicTime last_sync_time_;
   LogWrite pending_write_;
   std::optional<OutstandingWrite> outstanding_write_;

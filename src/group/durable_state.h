@@ -7,6 +7,7 @@
 
 #include "common/batch.h"
 #include "group/messages.h"
+#include "group/view.h"
 
 namespace quorate {
 
@@ -19,10 +20,18 @@ struct DurableState {
   bool is_restored = false;
   Epoch promised_epoch;
   std::map<NodeId, PeerRecord> peer_records;
+  // The log was stable and synced through this entry. Stored from format version 3 on.
+  LogPosition stable_position;
+  // The view at that entry, and at the log's base if that is later; without nodes if unknown. With
+  // it, a node that has lost its storage still knows the configuration, and keeps its vote.
+  View stable_view;
 
   bool operator==(const DurableState&) const = default;
   void serialize(auto& archive) {
     archive(format_version, incarnation, is_restored, promised_epoch, peer_records);
+    if (archive.has_trailing_fields(format_version >= ClusterVersion::v3)) {
+      archive(stable_position, stable_view);
+    }
   }
 };
 
@@ -32,7 +41,8 @@ struct LogWrite {
   std::optional<LogPosition> reset_position;
   std::optional<SequenceNumber> truncation_sequence_number;
   std::vector<Batch> batches;
-  // Only the peer records in `state` have changed, and nothing waits for them to be durable.
+  // Only the peer records and the stable prefix in `state` have changed. Nothing waits for them,
+  // but they must be durable before the next eviction.
   bool is_state_deferrable = false;
 
   [[nodiscard]] bool is_empty() const {

@@ -25,6 +25,8 @@ struct GroupEffects {
   std::optional<LogWrite> log_write;
   // Decisions, for the operator's log.
   std::vector<std::string> notices;
+  // What only the operator can resolve.
+  std::vector<std::string> errors;
 };
 
 // What the parts of a GroupMember share.

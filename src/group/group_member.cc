@@ -177,7 +177,13 @@ WallTime GroupMember::estimate_cluster_time() const {
 SequenceNumber GroupMember::get_quorum_applied_sequence_number() const {
   return context_.get_latest_view().find_quorum_sequence_number([&](const ViewNode& node) {
     const auto observation = context_.nodes.observe_node(node.id);
-    return observation ? observation->status->service.applied_sequence_number : SequenceNumber{};
+    if (!observation) {
+      return SequenceNumber{};
+    }
+    const MemberStatus& status = *observation->status;
+    return status.service.is_replacing_storage && node.id != context_.identity.node
+               ? status.durable_sequence_number
+               : status.service.applied_sequence_number;
   });
 }
 
@@ -245,6 +251,10 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
     return;
   }
   detect_rollback(heartbeat.destination_record, sender);
+  if (detect_divergence(sender, heartbeat)) {
+    context_.nodes.get_peers().at(sender).record_supported_version(heartbeat);
+    return;
+  }
   Peer& peer = context_.nodes.get_peers().at(sender);
   if (!peer.handle_heartbeat(sender_boot, heartbeat, context_.identity.boot,
                              context_.current_time)) {
@@ -257,7 +267,7 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
     handle_peer_role(sender, peer);
   }
   if (sequencer_ && status.is_verified && status.promised_epoch == get_promised_epoch()) {
-    log_.handle_verified_heartbeat(heartbeat, sender == sequencer_);
+    log_.handle_verified_heartbeat(sender, heartbeat, sender == sequencer_);
   }
   log_.update_stability();
   evaluate_role();
@@ -281,6 +291,34 @@ void GroupMember::detect_rollback(const PeerRecord& own_record, NodeId sender) {
   resign_role("its data directory was rolled back");
   context_.disk.replace_incarnation(generate_identifier<Incarnation>(context_.random));
   log_.discard_acknowledgement();
+}
+
+bool GroupMember::detect_divergence(NodeId sender, const Heartbeat& heartbeat) {
+  if (!heartbeat.epoch_history) {
+    return false;
+  }
+  std::optional<SequenceNumber> divergence =
+      find_divergence({get_log().get_stable_view().epoch_history, get_stable_sequence_number()},
+                      {*heartbeat.epoch_history, heartbeat.status.stable_sequence_number});
+  if (!divergence) {
+    divergence =
+        find_duplicate_epoch(context_.get_latest_view().epoch_history, *heartbeat.epoch_history);
+  }
+  if (divergence) {
+    log_.report_divergence(sender, *divergence);
+  }
+  return divergence.has_value();
+}
+
+std::optional<EpochHistory> GroupMember::select_epoch_history_for(const Peer& peer) const {
+  if (peer.get_supported_version() < ClusterVersion::v3) {
+    return std::nullopt;
+  }
+  const EpochHistory& history = get_log().get_stable_view().epoch_history;
+  const MemberStatus& status = peer.get_status();
+  const bool shares_log = peer.is_reachable() && is_verified() && status.is_verified &&
+                          status.promised_epoch == get_promised_epoch();
+  return shares_log && !history.empty() ? EpochHistory{history.back()} : history;
 }
 
 void GroupMember::handle_peer_role(NodeId sender, const Peer& peer) {
@@ -372,7 +410,8 @@ void GroupMember::send_heartbeats() {
              .epoch_end = log_.find_epoch_end_for(peer),
              .stream_start = membership_.get_stream_start(node),
              .has_extension = peer.has_sent_extension() ||
-                              get_log().get_stable_view().cluster_version > ClusterVersion::v1}});
+                              get_log().get_stable_view().cluster_version > ClusterVersion::v1,
+             .epoch_history = select_epoch_history_for(peer)}});
   }
 }
 

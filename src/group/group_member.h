@@ -77,7 +77,8 @@ class GroupMember {
   [[nodiscard]] std::optional<NodeId> find_successor() const { return handover_.find_successor(); }
   // The median of a majority's clocks, so that one wrong clock cannot advance it; else zero.
   [[nodiscard]] WallTime estimate_cluster_time() const;
-  // The highest sequence number that a quorum has applied.
+  // The highest sequence number that a quorum has applied. A peer that is replacing its storage
+  // counts with its log.
   [[nodiscard]] SequenceNumber get_quorum_applied_sequence_number() const;
 
   [[nodiscard]] const GroupIdentity& get_identity() const { return context_.identity; }
@@ -110,6 +111,9 @@ class GroupMember {
   [[nodiscard]] SequenceNumber get_durable_sequence_number() const {
     return context_.disk.get_synced_state().last_sequence_number;
   }
+  [[nodiscard]] SequenceNumber get_last_evictable_sequence_number() const {
+    return context_.disk.get_last_evictable_sequence_number();
+  }
   // This node's log is stable through this entry.
   [[nodiscard]] SequenceNumber get_stable_sequence_number() const {
     return log_.get_stable_sequence_number();
@@ -130,6 +134,10 @@ class GroupMember {
  private:
   void handle_heartbeat(NodeId sender, BootId sender_boot, const Heartbeat& heartbeat);
   void detect_rollback(const PeerRecord& own_record, NodeId sender);
+  // True if the sender has committed other entries than this node. No node may then follow the
+  // other, or its log would lose what may be the last copy of a commit.
+  [[nodiscard]] bool detect_divergence(NodeId sender, const Heartbeat& heartbeat);
+  [[nodiscard]] std::optional<EpochHistory> select_epoch_history_for(const Peer& peer) const;
   void handle_peer_role(NodeId sender, const Peer& peer);
   void update_own_status();
   void send_heartbeats();

@@ -37,11 +37,10 @@ class LogIndex {
   [[nodiscard]] std::optional<LogPosition> find_epoch_end(Epoch epoch) const;
   // True if `position` is the base or an entry after it.
   [[nodiscard]] bool contains(LogPosition position) const;
-
- private:
   // Precondition: sequence_number is between the base and the last entry.
   [[nodiscard]] Epoch get_epoch_at(SequenceNumber sequence_number) const;
 
+ private:
   LogPosition base_position_;
   std::vector<LogPosition> epoch_starts_;
   LogPosition last_position_;

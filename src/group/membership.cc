@@ -149,6 +149,10 @@ void Membership::raise_cluster_version(View& view) const {
 Batch Membership::encode_next_view(View view) const {
   ++view.view_id;
   view.sequence_number = context_.get_last_position().sequence_number + 1;
+  if (view.cluster_version >= ClusterVersion::v3) {
+    record_epoch(view.epoch_history,
+                 {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot});
+  }
   return encode_view_batch(view, context_.get_promised_epoch(),
                            context_.disk.get_log().get_timestamp());
 }

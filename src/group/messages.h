@@ -12,6 +12,7 @@
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
 #include "common/time.h"
+#include "group/epoch_history.h"
 #include "group/node_load.h"
 
 namespace quorate {
@@ -52,6 +53,10 @@ struct ServiceStatus {
   bool is_leaving = false;
   // In the heartbeat's extension.
   NodeLoad load;
+  // In the extension of cluster version 3. A checkpoint of a damaged storage would be rejected.
+  bool is_storage_damaged = false;
+  // It awaits a checkpoint, or applies the entries that it has logged meanwhile.
+  bool is_replacing_storage = false;
 
   void serialize(auto& archive) {
     archive(applied_sequence_number, is_synced, is_lagging, is_leaving);
@@ -137,6 +142,9 @@ struct Heartbeat {
   // False for a destination that may run release 0.1, which cannot decode the extension's fields.
   // They then arrive with their default values.
   bool has_extension = false;
+  // Of the sender's stable view; only the last epoch if the destination is known to share the log.
+  // Absent, with the other fields of cluster version 3, for a destination that may not support it.
+  std::optional<EpochHistory> epoch_history;
 
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
@@ -144,6 +152,10 @@ struct Heartbeat {
     has_extension = archive.has_trailing_fields(has_extension);
     if (has_extension) {
       archive(status.supported_cluster_version, status.service.load);
+      if (archive.has_trailing_fields(epoch_history.has_value())) {
+        archive(epoch_history, status.service.is_storage_damaged,
+                status.service.is_replacing_storage);
+      }
     }
   }
 };

@@ -17,7 +17,7 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
     heard_boot_ = boot;
     heard_send_time_ = heartbeat.send_time;
     heard_receive_time_ = current_time;
-    has_sent_extension_ = heartbeat.has_extension;
+    record_supported_version(heartbeat);
   }
   const HeartbeatEcho& echo = heartbeat.echo;
   // Boots have no order, but a delayed heartbeat of an earlier boot carries an older echo.
@@ -40,6 +40,11 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   handle_acknowledgement({status_.incarnation, status_.acknowledged_position});
   record_round_trip(current_time - echo.send_time - echo.hold_duration, current_time);
   return true;
+}
+
+void Peer::record_supported_version(const Heartbeat& heartbeat) {
+  has_sent_extension_ = heartbeat.has_extension;
+  heard_supported_version_ = heartbeat.status.supported_cluster_version;
 }
 
 void Peer::update_record(Incarnation named_incarnation) {

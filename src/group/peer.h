@@ -16,6 +16,8 @@ class Peer {
   // and is newer than the last one that did.
   bool handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_boot,
                         MonotonicTime current_time);
+  // For a heartbeat that is otherwise ignored, so that the peer still receives the extensions.
+  void record_supported_version(const Heartbeat& heartbeat);
   // Records the accepted status. The record of an earlier incarnation stays until a stable view
   // names the new one: until then, that disk could return from a snapshot and still vote.
   void update_record(Incarnation named_incarnation);
@@ -27,6 +29,8 @@ class Peer {
 
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool has_sent_extension() const { return has_sent_extension_; }
+  // From the latest heartbeat, accepted or not.
+  [[nodiscard]] ClusterVersion get_supported_version() const { return heard_supported_version_; }
   // Zero until a heartbeat is accepted.
   [[nodiscard]] BootId get_boot() const { return boot_; }
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
@@ -48,6 +52,7 @@ class Peer {
   MonotonicTime heard_send_time_;
   MonotonicTime heard_receive_time_;
   bool has_sent_extension_ = false;
+  ClusterVersion heard_supported_version_ = ClusterVersion::v1;
 
   BootId boot_;
   std::uint64_t counter_ = 0;

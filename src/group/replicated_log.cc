@@ -5,6 +5,11 @@
 #include "common/codec.h"
 
 namespace quorate {
+namespace {
+
+constexpr Duration divergence_report_interval = std::chrono::minutes(1);
+
+}  // namespace
 
 void ReplicatedLog::handle_promise() {
   is_verified_ = false;
@@ -18,13 +23,14 @@ void ReplicatedLog::handle_election_victory() {
   buffered_byte_count_ = 0;
 }
 
-void ReplicatedLog::handle_verified_heartbeat(const Heartbeat& heartbeat, bool is_from_sequencer) {
+void ReplicatedLog::handle_verified_heartbeat(NodeId sender, const Heartbeat& heartbeat,
+                                              bool is_from_sequencer) {
   if (is_from_sequencer) {
     stream_start_ = heartbeat.stream_start;
   }
   announced_stable_sequence_number_ =
       std::max(announced_stable_sequence_number_, heartbeat.status.stable_sequence_number);
-  verify_log(heartbeat.epoch_end);
+  verify_log(sender, heartbeat.epoch_end);
 }
 
 void ReplicatedLog::handle_confirmed_write(bool is_verified_write) {
@@ -32,6 +38,20 @@ void ReplicatedLog::handle_confirmed_write(bool is_verified_write) {
   if (is_verified_write) {
     send_acknowledgement();
   }
+}
+
+void ReplicatedLog::report_divergence(NodeId peer, SequenceNumber first_sequence_number) {
+  MonotonicTime& report_time = next_divergence_report_times_[peer];
+  if (context_.current_time < report_time) {
+    return;
+  }
+  report_time = context_.current_time + divergence_report_interval;
+  context_.effects.errors.push_back(fmt::format(
+      "the logs have diverged, because a data directory was rolled back: node {} lacks entries {} "
+      "to {}, which this node keeps. Choose the history to keep, and move the data directories of "
+      "the other one away. If the remaining nodes form no quorum, run `quorate recover` on one",
+      context_.nodes.get_node_name(peer), first_sequence_number,
+      context_.get_last_position().sequence_number));
 }
 
 void ReplicatedLog::append_batch(const Batch& batch) {
@@ -96,7 +116,7 @@ std::optional<EpochEnd> ReplicatedLog::find_epoch_end_for(const Peer& peer) cons
   return end ? std::optional(EpochEnd{epoch, *end}) : std::nullopt;
 }
 
-void ReplicatedLog::verify_log(const std::optional<EpochEnd>& epoch_end) {
+void ReplicatedLog::verify_log(NodeId sender, const std::optional<EpochEnd>& epoch_end) {
   if (is_verified_) {
     return;
   }
@@ -114,8 +134,9 @@ void ReplicatedLog::verify_log(const std::optional<EpochEnd>& epoch_end) {
             ? std::min(own_end->sequence_number, epoch_end->end.sequence_number)
             : own_end->sequence_number;
     if (common_sequence_number < stable_sequence_number_) {
-      // Only a superseded sequencer lacks stable entries, and only a node that lost its promises
-      // follows one.
+      // A voter of that epoch was rolled back. Or the epoch is superseded, and this node follows it
+      // because it has lost its promises.
+      report_divergence(sender, common_sequence_number + 1);
       return;
     }
     truncate_log(common_sequence_number);

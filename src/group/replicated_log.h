@@ -12,8 +12,9 @@ namespace quorate {
 // order, acknowledgements and stability.
 class ReplicatedLog {
  public:
-  ReplicatedLog(GroupContext& context, SequenceNumber stable_sequence_number)
-      : context_(context), stable_sequence_number_(stable_sequence_number) {}
+  ReplicatedLog(GroupContext& context, SequenceNumber stable_sequence_number) : context_(context) {
+    advance_stable_sequence_number(stable_sequence_number);
+  }
 
   // The node has promised a later epoch, whose log may differ.
   void handle_promise();
@@ -22,8 +23,10 @@ class ReplicatedLog {
   // The acknowledgement belonged to the previous incarnation.
   void discard_acknowledgement() { acknowledgement_ = {}; }
   // Precondition: the sender is verified in the promised epoch.
-  void handle_verified_heartbeat(const Heartbeat& heartbeat, bool is_from_sequencer);
+  void handle_verified_heartbeat(NodeId sender, const Heartbeat& heartbeat, bool is_from_sequencer);
   void handle_confirmed_write(bool is_verified_write);
+  // Logs, at intervals, that the log of `peer` lacks the entries from first_sequence_number on.
+  void report_divergence(NodeId peer, SequenceNumber first_sequence_number);
 
   // Precondition: `batch` continues the verified log.
   void append_batch(const Batch& batch);
@@ -57,7 +60,7 @@ class ReplicatedLog {
   [[nodiscard]] SequenceNumber get_cluster_stable_sequence_number() const;
 
  private:
-  void verify_log(const std::optional<EpochEnd>& epoch_end);
+  void verify_log(NodeId sender, const std::optional<EpochEnd>& epoch_end);
   void truncate_log(SequenceNumber sequence_number);
   void append_buffered_batches();
   void send_acknowledgement();
@@ -72,6 +75,7 @@ class ReplicatedLog {
   // The first entry that the sequencer sent live to this node; zero if it sends none.
   SequenceNumber stream_start_;
   MonotonicTime last_progress_time_;
+  std::map<NodeId, MonotonicTime> next_divergence_report_times_;
   // Live batches that do not continue the log yet, by first entry.
   std::map<LogPosition, Batch> buffered_batches_;
   std::size_t buffered_byte_count_ = 0;

@@ -11,6 +11,7 @@
 #include "common/batch.h"
 #include "common/cluster_version.h"
 #include "common/identifiers.h"
+#include "group/epoch_history.h"
 
 namespace quorate {
 
@@ -65,7 +66,10 @@ struct View {
   std::string reason;
   // Applies to the entries after this one.
   ClusterVersion cluster_version = ClusterVersion::v1;
+  // From cluster version 3 on.
+  EpochHistory epoch_history;
 
+  bool operator==(const View&) const = default;
   [[nodiscard]] const ViewNode* find_node(NodeId id) const;
   [[nodiscard]] bool has_member(NodeId id, BootId boot) const;
   [[nodiscard]] bool has_voter(NodeId id, Incarnation incarnation) const;
@@ -95,6 +99,9 @@ struct View {
     if (archive.has_trailing_fields(cluster_version > ClusterVersion::v1)) {
       archive(cluster_version);
       require_supported_cluster_version(cluster_version);
+    }
+    if (archive.has_trailing_fields(!epoch_history.empty())) {
+      archive(epoch_history);
     }
   }
 };

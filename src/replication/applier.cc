@@ -14,7 +14,28 @@ Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer&
       tracer_(tracer),
       handle_marker_(std::move(handle_marker)),
       state_(parts_.storage.get_applied_state()),
-      view_(decode_applied_view(state_)) {}
+      view_(decode_applied_view(state_)) {
+  const LogPosition base_position = parts_.group.get_log().get_base_position();
+  if (get_sequence_number() < base_position.sequence_number) {
+    spdlog::warn(
+        "the storage ends at position {}, before the log's base {}; this node keeps its vote, and "
+        "serves again after a snapshot",
+        state_.position, base_position);
+    is_storage_lost_ = is_replacing_storage_ = true;
+    checkpoint_floor_ = base_position.sequence_number;
+  }
+}
+
+void Applier::suspend_applying() {
+  is_replacing_storage_ = true;
+  checkpoint_floor_ = parts_.group.get_stable_sequence_number();
+}
+
+void Applier::resume_applying() {
+  if (!is_storage_lost_) {
+    checkpoint_floor_.reset();
+  }
+}
 
 void Applier::apply_stable_batches() {
   if (const ClusterVersion version = parts_.group.get_log().get_stable_view().cluster_version;
@@ -26,6 +47,10 @@ void Applier::apply_stable_batches() {
   if (!is_busy_ && installation_) {
     start_installation();
   }
+  if (checkpoint_floor_) {
+    return;
+  }
+  is_replacing_storage_ = is_replacing_storage_ && get_lag() > parts_.options.max_lag / 4;
   const SequenceNumber first_sequence_number = get_sequence_number() + 1;
   const SequenceNumber last_sequence_number = std::min(parts_.group.get_stable_sequence_number(),
                                                        parts_.group.get_durable_sequence_number());
@@ -102,6 +127,8 @@ void Applier::start_installation() {
         if (status.ok()) {
           state_ = storage.get_applied_state();
           view_ = decode_applied_view(state_);
+          is_storage_damaged_ = is_storage_lost_ = false;
+          resume_applying();
           parts_.group.handle_installed_snapshot(state_.position, view_);
           // The entries that the checkpoint skips may have decided them.
           origin_.abandon_submissions(OutcomeKind::not_synced);

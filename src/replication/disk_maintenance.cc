@@ -75,8 +75,8 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
   const SequenceNumber flushed_sequence_number =
       parts_.storage.get_flushed_position().sequence_number;
   const SequenceNumber first_unflushed_sequence_number =
-      std::min(flushed_sequence_number,
-               log_writer_.get_pending_truncation().value_or(flushed_sequence_number)) +
+      std::min({flushed_sequence_number, parts_.group.get_last_evictable_sequence_number(),
+                log_writer_.get_pending_truncation().value_or(flushed_sequence_number)}) +
       1;
   parts_.thread.run_async(
       parts_.maintenance_executor,

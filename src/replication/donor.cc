@@ -122,11 +122,15 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
   if (pin.fetch_sequence_numbers.size() > max_outstanding_fetch_count) {
     pin.fetch_sequence_numbers.pop_front();
   }
-  pin.first_sequence_number = std::ranges::min(pin.fetch_sequence_numbers);
+  if (!pin.is_creating_checkpoint && parts_.thread.current_time >= pin.checkpoint_deadline) {
+    pin.first_sequence_number = std::ranges::min(pin.fetch_sequence_numbers);
+    release_checkpoint(pin);
+  } else {
+    pin.first_sequence_number = std::min(pin.first_sequence_number, first_sequence_number);
+  }
   pin.priority.record_fetch(first_sequence_number, last_sequence_number,
                             parts_.thread.current_time);
   pin.last_request_time = parts_.thread.current_time;
-  release_checkpoint(pin);
 
   const std::size_t max_byte_count =
       choose_fetch_size(parts_.options, parts_.group.get_peers().at(joiner).get_round_trip_time());
@@ -171,7 +175,7 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
     return;
   }
   Pin& pin = pins_[joiner];
-  pin.last_request_time = parts_.thread.current_time;
+  record_checkpoint_request(pin);
   if (pin.is_creating_checkpoint) {
     return;
   }
@@ -195,7 +199,7 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
       [this, joiner](absl::StatusOr<std::shared_ptr<Checkpoint>> checkpoint) {
         Pin& pin = pins_.at(joiner);
         pin.is_creating_checkpoint = false;
-        pin.last_request_time = parts_.thread.current_time;
+        record_checkpoint_request(pin);
         if (!checkpoint.ok()) {
           spdlog::warn("cannot create a checkpoint: joiner={} error=\"{}\"",
                        parts_.group.get_node_name(joiner), checkpoint.status().ToString());
@@ -219,7 +223,7 @@ Donor::Pin* Donor::find_pin(NodeId joiner, std::uint64_t checkpoint_id) {
 void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
   Pin* pin = find_pin(joiner, request.checkpoint_id);
   if (pin != nullptr) {
-    pin->last_request_time = parts_.thread.current_time;
+    record_checkpoint_request(*pin);
   }
   if (request.size == 0) {
     return;
@@ -259,6 +263,12 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
         parts_.counters.donated_byte_count += request.size;
         parts_.network.send({&joiner, 1}, Channel::transfer, *std::move(bytes));
       });
+}
+
+// A joiner repeats a request within transfer_timeout.
+void Donor::record_checkpoint_request(Pin& pin) const {
+  pin.last_request_time = parts_.thread.current_time;
+  pin.checkpoint_deadline = pin.last_request_time + 2 * parts_.options.transfer_timeout;
 }
 
 void Donor::release_checkpoint(Pin& pin) {

@@ -52,6 +52,8 @@ class Donor {
     CatchUpPriority priority;
     MonotonicTime last_request_time;
     std::shared_ptr<Checkpoint> checkpoint;
+    // Until then, the joiner may need more of the checkpoint although it also fetches entries.
+    MonotonicTime checkpoint_deadline;
     bool is_creating_checkpoint = false;
     // The checkpoint is not offered again, because the joiner may need bytes that it lacks.
     bool has_failed_read = false;
@@ -62,6 +64,7 @@ class Donor {
   [[nodiscard]] bool should_compress_for(NodeId joiner) const;
   void send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches);
   [[nodiscard]] Pin* find_pin(NodeId joiner, std::uint64_t checkpoint_id);
+  void record_checkpoint_request(Pin& pin) const;
   void release_checkpoint(Pin& pin);
 
   Dependencies parts_;

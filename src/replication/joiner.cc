@@ -13,21 +13,85 @@ constexpr unsigned max_timeout_factor = 8;
 constexpr unsigned max_timeout_count = 4;
 // Round trips within one such step count as equal, so that a donor is not changed for noise.
 constexpr Duration round_trip_step = std::chrono::milliseconds(4);
+constexpr Duration max_replacement_delay = std::chrono::minutes(10);
 
 }  // namespace
 
 void Joiner::send_due_requests() {
+  if (!snapshot_) {
+    replace_storage_if_needed();
+  }
+  // While the storage is replaced, the quorum may need this node's acknowledgements.
+  if (!snapshot_ || applier_.get_checkpoint_floor()) {
+    send_due_fetches();
+  }
   if (snapshot_) {
     advance_snapshot();
+  }
+}
+
+void Joiner::replace_storage_if_needed() {
+  const MonotonicTime current_time = parts_.thread.current_time;
+  const bool is_damaged = applier_.is_storage_damaged() && !applier_.is_storage_lost();
+  if (current_time < next_replacement_time_ || !(is_damaged || applier_.is_storage_lost())) {
     return;
   }
+  const std::optional<SequenceNumber> floor = applier_.get_checkpoint_floor();
+  const std::optional<NodeId> donor = select_donor([&](NodeId, const MemberStatus& status) {
+    const ServiceStatus& service = status.service;
+    return service.applied_sequence_number > floor.value_or(SequenceNumber{}) &&
+           (!is_damaged || (service.is_synced && !service.is_storage_damaged));
+  });
+  if (donor && floor) {
+    spdlog::info("replacing the {} storage; taking a snapshot: donor={}",
+                 is_damaged ? "damaged" : "lost", parts_.group.get_node_name(*donor));
+    start_snapshot(*donor, *floor);
+  } else if (donor && can_suspend_storage()) {
+    // The next entry puts the donor ahead of the storage.
+    applier_.suspend_applying();
+    replacement_start_time_ = current_time;
+  } else if (is_damaged && floor &&
+             current_time - replacement_start_time_ >
+                 parts_.options.transfer_timeout + parts_.options.idle_entry_interval) {
+    defer_replacement(Duration::zero());
+  }
+}
+
+// While the attempts fail, a damaged storage is in service for most of the time.
+void Joiner::defer_replacement(Duration min_delay) {
+  applier_.resume_applying();
+  const Duration timeout = parts_.options.transfer_timeout;
+  replacement_delay_ =
+      applier_.is_storage_lost()
+          ? timeout
+          : std::max(min_delay, std::clamp(2 * replacement_delay_, timeout, max_replacement_delay));
+  next_replacement_time_ = parts_.thread.current_time + replacement_delay_;
+}
+
+// These conditions protect only availability: the old data stays until the new data is verified.
+bool Joiner::can_suspend_storage() const {
+  const GroupMember& group = parts_.group;
+  return group.has_quorum() && (group.get_role() != Role::sequencer || group.find_successor()) &&
+         std::ranges::none_of(group.get_peers(), [](const auto& entry) {
+           return entry.second.is_reachable() &&
+                  entry.second.get_status().service.is_replacing_storage;
+         });
+}
+
+void Joiner::start_snapshot(NodeId donor, SequenceNumber after_sequence_number) {
+  no_donor_time_.reset();
+  snapshot_ =
+      std::make_shared<SnapshotReceiver>(parts_, applier_, progress_, donor, after_sequence_number);
+}
+
+void Joiner::send_due_fetches() {
   const GroupMember& group = parts_.group;
   const ReplicaOptions& options = parts_.options;
   expire_fetches();
   if (!group.is_fetch_needed()) {
     no_donor_time_.reset();
     if (group.has_live_sequencer()) {
-      histories_.clear();
+      reset_donor_histories();
     }
     return;
   }
@@ -55,18 +119,23 @@ void Joiner::send_due_requests() {
   }
   const std::optional<NodeId> snapshot_donor =
       select_donor([&](NodeId, const MemberStatus& status) {
-        return status.service.applied_sequence_number > group.get_stable_sequence_number();
+        return !snapshot_ &&
+               status.service.applied_sequence_number > group.get_stable_sequence_number();
       });
   if (snapshot_donor) {
     spdlog::info("no reachable node has the log after position {}; taking a snapshot: donor={}",
                  group.get_log().get_last_position(), parts_.group.get_node_name(*snapshot_donor));
-    no_donor_time_.reset();
-    snapshot_ = std::make_shared<SnapshotReceiver>(parts_, applier_, progress_, *snapshot_donor);
-    snapshot_->send_due_requests();
+    start_snapshot(*snapshot_donor, group.get_stable_sequence_number());
   } else {
-    for (auto& [node, history] : histories_) {
-      history = {.failure_time = history.failure_time};
-    }
+    reset_donor_histories();
+  }
+}
+
+void Joiner::reset_donor_histories() {
+  const bool is_donor_needed = parts_.group.is_fetch_needed() || applier_.is_storage_damaged() ||
+                               applier_.get_checkpoint_floor();
+  for (auto& [node, history] : histories_) {
+    history = {.failure_time = is_donor_needed ? history.failure_time : MonotonicTime()};
   }
 }
 
@@ -86,6 +155,12 @@ void Joiner::advance_snapshot() {
         request_data_discard_) {
       request_data_discard_();
     }
+  }
+  if (applier_.get_checkpoint_floor()) {
+    // A donor with a damaged block fails only at the end, and will do so again.
+    defer_replacement(absl::IsDataLoss(*result)
+                          ? 2 * (parts_.thread.current_time - replacement_start_time_)
+                          : Duration::zero());
   }
   snapshot_.reset();
 }
@@ -162,14 +237,15 @@ bool Joiner::has_range(NodeId node, const MemberStatus& status) {
 std::optional<NodeId> Joiner::select_donor(
     absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible) {
   const GroupMember& group = parts_.group;
-  std::optional<std::tuple<MonotonicTime, bool, bool, std::int64_t, bool, NodeId>> best_rank;
+  std::optional<std::tuple<MonotonicTime, bool, bool, bool, std::int64_t, bool, NodeId>> best_rank;
   for (const auto& [node, peer] : group.get_peers()) {
     const MemberStatus& status = peer.get_status();
     if (peer.is_reachable() && status.is_verified &&
         status.promised_epoch == group.get_promised_epoch() && is_eligible(node, status)) {
       // Failures do not expire during a catch-up, so that every donor gets its turn.
-      const std::tuple rank(histories_[node].failure_time, !status.service.is_synced,
-                            status.is_disk_stalled, peer.get_round_trip_time() / round_trip_step,
+      const std::tuple rank(histories_[node].failure_time, status.service.is_storage_damaged,
+                            !status.service.is_synced, status.is_disk_stalled,
+                            peer.get_round_trip_time() / round_trip_step,
                             node == group.get_sequencer(), node);
       best_rank = std::min(best_rank.value_or(rank), rank);
     }

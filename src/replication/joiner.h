@@ -10,7 +10,8 @@
 namespace quorate {
 
 // Gets what the live stream did not bring, be it one lost batch or an hour of them: from the log of
-// the nearest peer that has the range, or by a snapshot if no reachable peer has.
+// the nearest peer that has the range, or by a snapshot if no reachable peer has. A snapshot also
+// replaces a lost or damaged storage, while the log goes on and the node votes.
 class Joiner {
  public:
   using Dependencies = SnapshotReceiver::Dependencies;
@@ -51,7 +52,15 @@ class Joiner {
     unsigned timeout_count = 0;
   };
 
+  void send_due_fetches();
+  void replace_storage_if_needed();
+  void defer_replacement(Duration min_delay);
+  // True if the damaged storage, which still serves most reads, can be taken out of service.
+  [[nodiscard]] bool can_suspend_storage() const;
+  void start_snapshot(NodeId donor, SequenceNumber after_sequence_number);
   void advance_snapshot();
+  // Keeps only the failure times, and those only while a donor is needed.
+  void reset_donor_histories();
   void expire_fetches();
   // Requests the range after the outstanding ones, once their end is known.
   void extend_fetches();
@@ -77,6 +86,9 @@ class Joiner {
   // When select_donor() first found no peer with the missing entries.
   std::optional<MonotonicTime> no_donor_time_;
   std::shared_ptr<SnapshotReceiver> snapshot_;
+  MonotonicTime replacement_start_time_;
+  Duration replacement_delay_{0};
+  MonotonicTime next_replacement_time_;
 };
 
 }  // namespace quorate

@@ -45,8 +45,8 @@ NodeState NodeStateTracker::compute_state() {
   if (state_ != NodeState::catching_up && !group.has_quorum() && is_lagging()) {
     return NodeState::non_primary;
   }
-  const bool is_synced =
-      is_member && !is_lagging() && !parts_.joiner.is_receiving_snapshot() && !is_draining_;
+  const bool is_synced = is_member && !is_lagging() && !parts_.joiner.is_receiving_snapshot() &&
+                         !parts_.applier.get_checkpoint_floor() && !is_draining_;
   return is_synced ? NodeState::synced : NodeState::catching_up;
 }
 
@@ -73,7 +73,9 @@ void NodeStateTracker::update_state() {
                                    .is_synced = state == NodeState::synced,
                                    .is_lagging = is_lagging(),
                                    .is_leaving = is_leaving_,
-                                   .load = parts_.load});
+                                   .load = parts_.load,
+                                   .is_storage_damaged = parts_.applier.is_storage_damaged(),
+                                   .is_replacing_storage = parts_.applier.is_replacing_storage()});
   if (parts_.status_publisher.is_outdated()) {
     parts_.status_publisher.publish_status(state);
   }

@@ -56,18 +56,27 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   }
   const LogState log_state = log.get_state();
   const StorageState applied = storage.get_applied_state();
+  // The log is read from a stable entry whose view is known. That is the storage's position,
+  // unless the storage is lost and another node can replace it.
+  const LogPosition recorded_position = std::max(state->stable_position, log_state.base_position);
+  const bool is_storage_lost =
+      applied.position.sequence_number < log_state.base_position.sequence_number &&
+      recovery.condition != LogCondition::damaged && state->stable_view.nodes.size() > 1 &&
+      contains_position(log_state, recorded_position);
+  const LogPosition start_position = is_storage_lost ? recorded_position : applied.position;
   LogIndex index(log_state.base_position, log_state.epoch_starts, log_state.last_position,
-                 {decode_applied_view(applied)}, applied.timestamp);
+                 {is_storage_lost ? state->stable_view : decode_applied_view(applied)},
+                 applied.timestamp);
 
   std::string damage = recovery.condition == LogCondition::damaged ? recovery.description : "";
-  bool is_log_usable = index.contains(applied.position);
+  bool is_log_usable = index.contains(start_position);
   if (is_log_usable) {
-    index.truncate_after(applied.position.sequence_number);
+    index.truncate_after(start_position.sequence_number);
     absl::Status status = scan_log(log, log_state.last_position.sequence_number, index);
     if (absl::IsDataLoss(status)) {
       damage = std::string(status.message());
       // If nothing was readable, the damage may lie before the storage's position.
-      if (index.get_last_position() == applied.position) {
+      if (index.get_last_position() == start_position) {
         is_log_usable = false;
         index.reset(applied.position, decode_applied_view(applied));
       }
@@ -103,6 +112,19 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
     }
   }
   state->promised_epoch = std::max(state->promised_epoch, index.get_last_position().epoch);
+  SequenceNumber stable_sequence_number = applied.position.sequence_number;
+  if (is_log_usable) {
+    state->stable_position = index.contains(state->stable_position)
+                                 ? std::max(state->stable_position, start_position)
+                                 : start_position;
+    stable_sequence_number = state->stable_position.sequence_number;
+    index.mark_stable(stable_sequence_number);
+    state->stable_view = index.get_stable_view();
+  } else {
+    // The metadata is written before the reset, and must not describe the discarded log.
+    state->stable_position = {};
+    state->stable_view = {};
+  }
   absl::Status status;
   if (*state != stored_state) {
     status = log.write_metadata(encode(*state));
@@ -117,7 +139,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   }
   spdlog::info("recovered: applied_position={} last_position={} promised_epoch={}",
                applied.position, index.get_last_position(), state->promised_epoch);
-  return RecoveredNode{*std::move(state), std::move(index)};
+  return RecoveredNode{*std::move(state), std::move(index), stable_sequence_number};
 }
 
 }  // namespace quorate

@@ -14,6 +14,7 @@ struct LogState;
 struct RecoveredNode {
   DurableState state;
   LogIndex log;
+  SequenceNumber stable_sequence_number;
 };
 
 // True if `position` is the log's base or one of its entries. Comparing it with the last position
@@ -22,6 +23,7 @@ struct RecoveredNode {
 [[nodiscard]] bool contains_position(const LogState& state, LogPosition position);
 
 // Makes the log continue the storage's applied position, and reads the part that the storage lacks.
+// An intact log that starts after that position is kept, and the storage then awaits a checkpoint.
 // If the disk may have forgotten a promise or an acknowledgement, first stores `new_incarnation`.
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
                                            Incarnation new_incarnation);

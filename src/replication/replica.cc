@@ -19,7 +19,7 @@ GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& 
           options.group,
           std::move(recovered.state),
           std::move(recovered.log),
-          environment.storage.get_applied_state().position.sequence_number,
+          recovered.stable_sequence_number,
           environment.clock.get_monotonic_time()};
 }
 
@@ -273,6 +273,9 @@ void Replica::Implementation::perform_group_effects() {
   }
   for (const std::string& notice : effects.notices) {
     spdlog::info("{}", notice);
+  }
+  for (const std::string& error : effects.errors) {
+    spdlog::error("{}", error);
   }
 }
 

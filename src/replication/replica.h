@@ -52,7 +52,7 @@ struct ReplicaHooks {
   MarkerHandler handle_marker;
   // The disk has room for a snapshot only without the present data, and the other nodes are a
   // synced quorum. Stop the replica, call Storage::discard_all() and open a new replica, which
-  // takes a new incarnation and resumes the transfer. Invoked on the protocol thread, repeatedly.
+  // keeps its log and resumes the transfer. Invoked on the protocol thread, repeatedly.
   absl::AnyInvocable<void()> request_data_discard;
   // Invoked on the protocol thread: every few ticks while the node is synced, and once afterwards.
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load;

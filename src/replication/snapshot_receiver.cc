@@ -10,11 +10,13 @@ constexpr std::uint64_t max_request_size = std::uint64_t{128} << 10U;
 }  // namespace
 
 SnapshotReceiver::SnapshotReceiver(const Dependencies& dependencies, Applier& applier,
-                                   TransferProgress& progress, NodeId donor)
+                                   TransferProgress& progress, NodeId donor,
+                                   SequenceNumber after_sequence_number)
     : parts_(dependencies),
       applier_(applier),
       progress_(progress),
       donor_(donor),
+      after_sequence_number_(after_sequence_number),
       request_size_(std::min<std::uint64_t>(parts_.options.transfer_chunk_size, max_request_size)),
       window_size_(ChunkRequest::window_chunk_count * parts_.options.transfer_chunk_size),
       last_reply_time_(parts_.thread.current_time) {}
@@ -43,8 +45,7 @@ void SnapshotReceiver::send_due_requests() {
     resend_time_ = parts_.thread.current_time + options.transfer_timeout;
     requested_offset_ = received_offset_;
     if (phase_ == Phase::awaiting_manifest) {
-      parts_.sender.send_message(donor_,
-                                 ManifestRequest{parts_.group.get_stable_sequence_number()});
+      parts_.sender.send_message(donor_, ManifestRequest{after_sequence_number_});
     }
   }
   if (phase_ != Phase::receiving) {
@@ -80,6 +81,10 @@ void SnapshotReceiver::handle_reply(const ManifestReply& reply) {
   }
   if (!reply.manifest) {
     finish_transfer(absl::UnavailableError("the donor has no checkpoint to offer"));
+    return;
+  }
+  // A delayed reply to an earlier transfer's request.
+  if (reply.manifest->state.position.sequence_number <= after_sequence_number_) {
     return;
   }
   phase_ = Phase::preparing;

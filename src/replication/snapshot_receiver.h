@@ -28,8 +28,9 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
     Executor& background_executor;
   };
 
+  // The checkpoint must be later than after_sequence_number.
   SnapshotReceiver(const Dependencies& dependencies, Applier& applier, TransferProgress& progress,
-                   NodeId donor);
+                   NodeId donor, SequenceNumber after_sequence_number);
 
   void send_due_requests();
   void handle_reply(const ManifestReply& reply);
@@ -54,6 +55,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   Applier& applier_;
   TransferProgress& progress_;
   NodeId donor_;
+  SequenceNumber after_sequence_number_;
   std::uint64_t request_size_;
   std::uint64_t window_size_;
   Phase phase_ = Phase::awaiting_manifest;

@@ -95,7 +95,7 @@ void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy pol
   const LogState log_state = log_->get_state();
   const RetainedEntries retained_entries{log_state.base_position.sequence_number,
                                          log_state.last_position.sequence_number};
-  const DiskStorageOptions options{
+  DiskStorageOptions options{
       .directory = path_ / "storage",
       .memory_budget = resources.get_storage_memory(),
       .page_cache_size = resources.page_cache_size,
@@ -108,6 +108,11 @@ void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy pol
                                   resources.memory_budget] { return measure_free_memory(budget); },
       .retained_entries = has_flag(DirectoryFlag::discarded) ? RetainedEntries{} : retained_entries,
       .handle_damage = std::move(handle_damage)};
+  if (policy == DamagePolicy::rebuild) {
+    options.preserve_damaged_database = [this](const std::filesystem::path& directory) {
+      quarantine_database_files(directory);
+    };
+  }
   auto storage = open_disk_storage(options);
   if (absl::IsDataLoss(storage.status())) {
     if (policy != DamagePolicy::rebuild) {
@@ -166,6 +171,21 @@ absl::Status DataDirectory::quarantine_log_files(const LogRepair& repair) {
   status.Update(sync_path(destination));
   status.Update(root_files_->sync_directory());
   return status;
+}
+
+// The database is still open, so a merge may remove a file meanwhile.
+void DataDirectory::quarantine_database_files(const std::filesystem::path& directory) const {
+  const std::filesystem::path destination = make_quarantine_path("storage") / directory.filename();
+  std::error_code error;
+  std::filesystem::create_directories(destination, error);
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    std::filesystem::create_hard_link(entry, destination / entry.path().filename(), error);
+  }
+  absl::Status status = sync_path(destination);
+  status.Update(sync_path(destination.parent_path()));
+  status.Update(sync_path(path_));
+  spdlog::warn("kept storage files in quarantine: directory={} status={:?}", destination.string(),
+               status.ToString());
 }
 
 // Nothing is deleted: if the other nodes are lost too, this may be the last copy.

@@ -15,9 +15,9 @@ namespace quorate {
 enum class DirectoryFlag : std::uint8_t {
   // A restore or forced recovery has begun and not finished.
   recovery_incomplete,
-  // The data differs from that of the majority.
+  // The storage differs from that of the majority, or is too damaged to apply the log.
   diverged,
-  // The storage was emptied to make room for a snapshot, so the log is of no use either.
+  // The storage was emptied to make room for a snapshot.
   discarded,
 };
 
@@ -27,7 +27,8 @@ enum class DamagePolicy : std::uint8_t {
   refuse,
   // Continues with the log's readable entries, and keeps the affected files in quarantine.
   repair_log,
-  // Also moves a damaged storage to quarantine, and replaces it by an empty one.
+  // Also opens a storage with a damaged block. One that cannot be opened moves to quarantine, and
+  // an empty one replaces it.
   rebuild,
 };
 
@@ -48,6 +49,8 @@ class DataDirectory {
   [[nodiscard]] bool has_stores() const;
   // Moves the log and the storage to quarantine. Precondition: they are not open.
   void quarantine_stores();
+  // The same, but the log stays.
+  void quarantine_storage() { quarantine_subdirectory("storage"); }
   // Returns an empty directory for spill files.
   std::filesystem::path reset_temporary_directory();
 
@@ -62,6 +65,7 @@ class DataDirectory {
   void write_identity();
   [[nodiscard]] std::filesystem::path make_quarantine_path(std::string_view name) const;
   absl::Status quarantine_log_files(const LogRepair& repair);
+  void quarantine_database_files(const std::filesystem::path& directory) const;
   void quarantine_subdirectory(std::string_view name);
 
   std::filesystem::path path_;

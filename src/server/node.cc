@@ -63,7 +63,7 @@ void Node::open_data_directory() {
         node_.data_directory.string());
   }
   if (data_directory_.has_flag(DirectoryFlag::diverged)) {
-    data_directory_.quarantine_stores();
+    data_directory_.quarantine_storage();
     data_directory_.clear_flag(DirectoryFlag::diverged);
   }
   data_directory_.open_stores(
@@ -71,19 +71,41 @@ void Node::open_data_directory() {
       [this] { handle_storage_damage(); });
 }
 
-// A node that is being rebuilt counts in no quorum, so it keeps its data while another node is
-// away.
+// The next start reads the file again, and a snapshot replaces the storage if that fails. The node
+// keeps its log and its vote, so the conditions only avoid a useless interruption.
 void Node::handle_storage_damage() {
   if (!is_started_) {
     return;
   }
-  const std::vector<PeerSummary> peers = replica_->get_status().peers;
-  const auto is_synced = [](const PeerSummary& peer) {
-    return peer.is_reachable && peer.state == NodeState::synced;
+  const ReplicaStatus status = replica_->get_status();
+  const auto is_synced_peer = [&](const ViewNode& node) {
+    return std::ranges::any_of(status.peers, [&](const PeerSummary& peer) {
+      return peer.name == node.descriptor.name && peer.is_reachable &&
+             peer.state == NodeState::synced;
+    });
   };
-  if (!peers.empty() && std::ranges::all_of(peers, is_synced) && !is_damaged_.exchange(true)) {
+  const std::size_t synced_count = std::ranges::count_if(status.view.nodes, is_synced_peer);
+  const bool are_all_peers_synced =
+      synced_count > 0 && synced_count + 1 == status.view.nodes.size();
+  if ((are_all_peers_synced || status.view.is_quorum(is_synced_peer)) &&
+      !is_damaged_.exchange(true)) {
     request_restart_();
   }
+}
+
+void Node::handle_fatal_error(const absl::Status& status) {
+  // Other threads may be stuck on the same disk, so nothing is joined or flushed.
+  spdlog::critical("stopping after a disk failure: error={:?}", get_message(status));
+  // Every later start would stop at the same block.
+  if (absl::IsDataLoss(status) && data_directory_.get_storage().get_statistics().is_damaged) {
+    try {
+      data_directory_.set_flag(DirectoryFlag::diverged);
+    } catch (const OperationError& error) {
+      spdlog::critical("cannot mark the storage for quarantine: error={:?}",
+                       std::string_view(error.what()));
+    }
+  }
+  std::_Exit(EXIT_FAILURE);
 }
 
 ReplicaOptions Node::make_replica_options() const {
@@ -117,11 +139,7 @@ void Node::open_replica() {
                          protocol_thread_));
 
   ReplicaHooks hooks;
-  hooks.handle_fatal_error = [](const absl::Status& status) {
-    // Other threads may be stuck on the same disk, so nothing is joined or flushed.
-    spdlog::critical("stopping after a disk failure: error={:?}", get_message(status));
-    std::_Exit(EXIT_FAILURE);
-  };
+  hooks.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); };
   hooks.handle_marker = [this](std::string_view payload, std::shared_ptr<const Snapshot> snapshot) {
     if (!transaction_manager_->handle_marker(payload)) {
       verifier_->handle_marker(payload, std::move(snapshot));
@@ -206,12 +224,12 @@ void Node::drain_and_leave() {
   if (!has_diverged_ && !is_damaged_) {
     sql_server_->drain(node_.settings.drain_timeout);
   }
-  std::promise<void> left;
-  replica_->leave_group([&left](const absl::Status&) { left.set_value(); });
-  left.get_future().wait();
   if (has_diverged_) {
     data_directory_.set_flag(DirectoryFlag::diverged);
   }
+  std::promise<void> left;
+  replica_->leave_group([&left](const absl::Status&) { left.set_value(); });
+  left.get_future().wait();
   if (must_discard_data_) {
     data_directory_.set_flag(DirectoryFlag::discarded);
   }

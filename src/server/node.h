@@ -28,6 +28,7 @@ class Node {
  private:
   void open_data_directory();
   void handle_storage_damage();
+  [[noreturn]] void handle_fatal_error(const absl::Status& status);
   void open_replica();
   void start_services();
   void stop_threads();

@@ -220,7 +220,8 @@ void Verifier::record_result(std::uint64_t comparison_id, const std::string& nod
       const auto iterator = results.find(node.descriptor.name);
       return iterator != results.end() && iterator->second.has_same_data(candidate);
     };
-    if (comparison->is_decided || !candidate.error.empty() ||
+    // A read error proves no divergence. The storage reports damage by itself.
+    if (comparison->is_decided || !candidate.error.empty() || !own_result.error.empty() ||
         candidate.sequence_number != own_result.sequence_number || !view.is_quorum(agrees)) {
       continue;
     }
@@ -228,8 +229,8 @@ void Verifier::record_result(std::uint64_t comparison_id, const std::string& nod
     if (candidate.has_same_data(own_result)) {
       ++statistics_.agreement_count;
     } else {
-      spdlog::critical("data has diverged from the majority: sequence_number={} error={:?}",
-                       own_result.sequence_number, own_result.error);
+      spdlog::critical("data has diverged from the majority: sequence_number={}",
+                       own_result.sequence_number);
       handle_divergence_();
     }
   }

@@ -2,7 +2,6 @@
 
 #include <fstream>
 #include <string>
-#include <vector>
 
 #include <spdlog/spdlog.h>
 
@@ -33,32 +32,32 @@ void DamageMarker::repeat_report() const {
   }
 }
 
+bool has_damage_marker(const fs::path& directory) {
+  std::error_code ignored;
+  return fs::exists(directory / marker_file_name, ignored);
+}
+
 absl::Status check_damage_marker(const fs::path& directory,
                                  absl::FunctionRef<absl::Status(const fs::path&)> verify_file) {
   const fs::path marker_path = directory / marker_file_name;
   std::error_code error;
-  if (!fs::exists(marker_path, error)) {
+  if (!has_damage_marker(directory)) {
     return absl::OkStatus();
   }
   std::string description;
   std::getline(std::ifstream(marker_path), description);
-  std::vector<fs::path> all_paths;
-  std::vector<fs::path> named_paths;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-    all_paths.push_back(entry.path());
-    if (description.find("/" + entry.path().filename().string()) != std::string::npos) {
-      named_paths.push_back(entry.path());
+    if (description.find("/" + entry.path().filename().string()) == std::string::npos) {
+      continue;
     }
-  }
-  for (const fs::path& path : named_paths.empty() ? all_paths : named_paths) {
-    if (const absl::Status status = verify_file(path); !status.ok()) {
+    if (const absl::Status status = verify_file(entry.path()); !status.ok()) {
       return absl::DataLossError(
           fmt::format("{}; removing {} lets the storage open, and fails only the reads of the "
                       "damaged blocks",
                       std::string(status.message()), marker_path.string()));
     }
   }
-  spdlog::warn("an earlier read error of the storage was transient: error=\"{}\"", description);
+  spdlog::warn("an earlier read error of the storage did not recur: error=\"{}\"", description);
   fs::remove(marker_path, error);
   return absl::OkStatus();
 }

@@ -31,8 +31,9 @@ class DamageMarker {
   std::atomic<bool> is_damaged_ = false;
 };
 
-// If `directory` has a record, verifies the files that it names, or else all files. Returns
-// DataLoss if one fails again. Otherwise the failure was transient, and the record is removed.
+[[nodiscard]] bool has_damage_marker(const std::filesystem::path& directory);
+// If `directory` has a record, verifies the files that it names. Returns DataLoss if one fails
+// again. Otherwise the failure was transient or the file is gone, and the record is removed.
 absl::Status check_damage_marker(
     const std::filesystem::path& directory,
     absl::FunctionRef<absl::Status(const std::filesystem::path&)> verify_file);

@@ -19,9 +19,11 @@ constexpr std::string_view temporary_prefix = "temporary-";
 
 }  // namespace
 
-DatabaseDirectory::DatabaseDirectory(fs::path path, std::shared_ptr<DatabaseEngine> engine,
+DatabaseDirectory::DatabaseDirectory(const DiskStorageOptions& options,
+                                     std::shared_ptr<DatabaseEngine> engine,
                                      std::shared_ptr<BackgroundIo> io)
-    : path_(std::move(path)),
+    : path_(options.directory),
+      preserve_damaged_database_(options.preserve_damaged_database),
       engine_(std::move(engine)),
       io_(std::move(io)),
       staging_(path_ / "staging", *engine_, io_->remover) {}
@@ -43,8 +45,14 @@ absl::Status DatabaseDirectory::validate_current(const RetainedEntries& entries,
                                            get_database_path().string(), state->position,
                                            entries.after));
   }
-  return check_damage_marker(get_database_path(),
-                             [this](const fs::path& path) { return engine_->verify_file(path); });
+  absl::Status status = check_damage_marker(
+      get_database_path(), [this](const fs::path& path) { return engine_->verify_file(path); });
+  if (status.ok() || !preserve_damaged_database_) {
+    return status;
+  }
+  spdlog::error("storage is damaged, and stays in use until a snapshot replaces it: error={:?}",
+                std::string(status.message()));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current(
@@ -115,6 +123,9 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_staged
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const fs::path& source) {
+  if (preserve_damaged_database_ && has_damage_marker(get_database_path())) {
+    preserve_damaged_database_(get_database_path());
+  }
   ++database_number_;
   std::error_code error;
   fs::rename(source, get_database_path(), error);

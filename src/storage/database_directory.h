@@ -16,7 +16,7 @@ namespace quorate {
 // N, so one rename replaces it atomically, and the old one stays readable until it is closed.
 class DatabaseDirectory {
  public:
-  DatabaseDirectory(std::filesystem::path path, std::shared_ptr<DatabaseEngine> engine,
+  DatabaseDirectory(const DiskStorageOptions& options, std::shared_ptr<DatabaseEngine> engine,
                     std::shared_ptr<BackgroundIo> io);
 
   // One thread at a time calls these three. The first also removes what a crash left behind, once
@@ -40,6 +40,7 @@ class DatabaseDirectory {
   absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
 
   std::filesystem::path path_;
+  std::function<void(const std::filesystem::path&)> preserve_damaged_database_;
   std::shared_ptr<DatabaseEngine> engine_;
   std::shared_ptr<BackgroundIo> io_;
   StagingDirectory staging_;

@@ -66,7 +66,7 @@ class DiskStorage final : public Storage {
   const DiskStorageOptions options_;
   const MemoryPlan memory_plan_{options_};
   const std::shared_ptr<BackgroundIo> io_ = std::make_shared<BackgroundIo>(options_);
-  DatabaseDirectory directory_{options_.directory, make_table_engine(options_, io_), io_};
+  DatabaseDirectory directory_{options_, make_table_engine(options_, io_), io_};
   RetiredTables retired_{options_.directory, memory_plan_.recent_table_size, io_->flush_pacer};
   LayerStack layers_{options_, retired_, io_->flush_pacer};
   Flusher flusher_{layers_, retired_, io_->flush_pacer, memory_plan_.cache_size};

@@ -86,6 +86,8 @@ struct StorageStatistics {
   std::uint64_t written_byte_count = 0;
   // Total time that apply() waited for flushes or compactions.
   Duration stall_duration{0};
+  // Opening has confirmed that a block is unreadable. Installing a checkpoint ends that.
+  bool is_damaged = false;
 };
 
 // The replicated key-value state. Every method is synchronous.

@@ -60,6 +60,9 @@ struct DiskStorageOptions {
   // Optional, and called on the thread of every read that meets a damaged or unreadable block. The
   // next opening fails with DataLoss, unless the block has become readable.
   std::function<void()> handle_damage;
+  // Optional. With it, that opening succeeds and sets StorageStatistics::is_damaged. It receives
+  // the directory of a damaged database before that is replaced, to preserve the files.
+  std::function<void(const std::filesystem::path&)> preserve_damaged_database;
 };
 
 // The shares of DiskStorageOptions::memory_budget.

@@ -92,7 +92,7 @@ class SnapshotTransferTest : public testing::Test {
         SnapshotReceiver::Dependencies{joiner_node.options, joiner_node.thread, joiner_node.group,
                                        joiner_node.sender, *joiner_node.storage,
                                        joiner_node.executor},
-        applier, progress, donor_node.id);
+        applier, progress, donor_node.id, SequenceNumber{});
   }
   // Each round is one exchange of messages, and takes 100 ms.
   void run_rounds(std::int64_t round_count) {

@@ -4,6 +4,7 @@
 
 #include "group/durable_state.h"
 #include "replication/batch_replay.h"
+#include "replication/recovery.h"
 
 namespace quorate::simulation {
 
@@ -167,6 +168,10 @@ void FaultInjector::inject_fault(SimulatedNode& node) {
       return set_wrong_clock();
     case FaultKind::configuration_change:
       return operator_.change_configuration();
+    case FaultKind::damaged_storage:
+      return damage_storage(node);
+    case FaultKind::lost_storage:
+      return lose_storage(node);
   }
 }
 
@@ -221,12 +226,8 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
       (kind == FaultKind::rolled_back_disk && !is_rollback_detectable(index))) {
     return;
   }
-  // Damage to the last synced write is undetectable after a power loss (docs/formats/log.md).
-  if (kind == FaultKind::damaged_disk && !node.is_running()) {
-    return;
-  }
   if (kind != FaultKind::damaged_disk || random.draw_percent(70)) {
-    crash_node(node, false);
+    crash_node(node, kind == FaultKind::damaged_disk && random.draw_percent(50));
   }
   operator_.record_disk_loss(index);
   if (kind == FaultKind::restored_disk || kind == FaultKind::rolled_back_disk) {
@@ -242,6 +243,32 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   } else {
     spdlog::info("simulator: wipe_disk node=n{}", index);
     node.wipe_disk();
+  }
+}
+
+// Any number of nodes may have a damaged block, and all of them still count as voters.
+void FaultInjector::damage_storage(SimulatedNode& node) {
+  spdlog::info("simulator: damage_storage node=n{}", node.get_index());
+  crash_node(node, false);
+  node.get_disk().is_storage_damaged = true;
+}
+
+// The node still counts as a voter, provided that any other node can replace its storage.
+void FaultInjector::lose_storage(SimulatedNode& node) {
+  crash_node(node, false);
+  Disk& disk = node.get_disk();
+  const auto [state, log_state, view_batch] =
+      inspect_log(disk.log_directory->copy_durable_contents());
+  const auto can_donate = [&](std::size_t index) {
+    return nodes_[index]->get_disk().storage->get_flushed_position() >= log_state.base_position;
+  };
+  if (!state.stable_view.nodes.empty() &&
+      contains_position(log_state, std::max(state.stable_position, log_state.base_position)) &&
+      contains_position(log_state, disk.storage->get_applied_state().position) &&
+      std::ranges::all_of(list_node_indexes(operator_.get_configured_nodes()), can_donate)) {
+    spdlog::info("simulator: lose_storage node=n{}", node.get_index());
+    disk.storage = make_memory_storage();
+    disk.is_storage_damaged = false;
   }
 }
 
@@ -310,7 +337,7 @@ void FaultInjector::damage_log(SimulatedNode& node) {
   SimulatedFileSystem::Contents files = directory.copy_contents();
   node.expect_disk_errors();
   operator_.record_faulty_incarnation(inspect_log(files).durable_state.incarnation);
-  // A running node's damage is in a closed segment, for the reason given in lose_disk().
+  // A running node's damage is in a closed segment, which it does not write.
   const std::uint64_t choice = node.is_running() ? 9 : random.draw_below(10);
   if (choice == 0) {
     spdlog::info("simulator: damage node=n{} file=manifests", node.get_index());
@@ -328,7 +355,11 @@ void FaultInjector::damage_log(SimulatedNode& node) {
     return;
   }
   auto& [name, contents] = choice < 6 ? *files.rbegin() : random.draw_element(files);
-  const std::size_t offset = random.draw_below(contents.size());
+  // Damage to the last write resembles a torn tail.
+  const std::size_t end_offset = contents.find_last_not_of('\0') + 1;
+  const std::size_t offset = end_offset > 0 && random.draw_percent(40)
+                                 ? end_offset - 1
+                                 : random.draw_below(contents.size());
   const bool is_truncated = random.draw_percent(50);
   spdlog::info("simulator: damage node=n{} file={} offset={} is_truncated={}", node.get_index(),
                name, offset, is_truncated);

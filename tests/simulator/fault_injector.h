@@ -43,6 +43,8 @@ class FaultInjector {
   void restart_gracefully(SimulatedNode& node);
   void set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool));
   void lose_disk(SimulatedNode& node, FaultKind kind);
+  void damage_storage(SimulatedNode& node);
+  void lose_storage(SimulatedNode& node);
   void copy_all_disks();
   [[nodiscard]] bool has_surviving_peer(std::size_t node_index) const;
   [[nodiscard]] bool is_rollback_detectable(std::size_t node_index) const;

@@ -98,9 +98,10 @@ absl::Status make_transfer_error() {
 
 class ObservedStorage final : public Storage {
  public:
-  ObservedStorage(MemoryStorage& storage, Executor& flush_executor,
+  ObservedStorage(MemoryStorage& storage, bool& is_damaged, Executor& flush_executor,
                   std::function<bool()> draw_transfer_error, Model& model, std::size_t node_index)
       : storage_(storage),
+        is_damaged_(is_damaged),
         flush_executor_(flush_executor),
         draw_transfer_error_(std::move(draw_transfer_error)),
         model_(model),
@@ -132,6 +133,7 @@ class ObservedStorage final : public Storage {
   absl::Status install_staged_checkpoint() override {
     absl::Status status = storage_.install_staged_checkpoint();
     if (status.ok()) {
+      is_damaged_ = false;
       model_.record_installed_checkpoint(node_index_, storage_);
     }
     return status;
@@ -153,7 +155,9 @@ class ObservedStorage final : public Storage {
   }
   absl::Status flush() override { return storage_.flush(); }
   [[nodiscard]] StorageStatistics get_statistics() const override {
-    return storage_.get_statistics();
+    StorageStatistics statistics = storage_.get_statistics();
+    statistics.is_damaged = is_damaged_;
+    return statistics;
   }
   absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override {
     return draw_transfer_error_() ? make_transfer_error() : storage_.create_checkpoint();
@@ -172,6 +176,7 @@ class ObservedStorage final : public Storage {
 
  private:
   MemoryStorage& storage_;
+  bool& is_damaged_;
   Executor& flush_executor_;
   std::function<bool()> draw_transfer_error_;
   Model& model_;
@@ -185,11 +190,12 @@ std::unique_ptr<FileSystem> observe_file_system(FileSystem& file_system, Model& 
   return std::make_unique<ObservedFileSystem>(file_system, model, node_index);
 }
 
-std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, Executor& flush_executor,
+std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, bool& is_damaged,
+                                         Executor& flush_executor,
                                          std::function<bool()> draw_transfer_error, Model& model,
                                          std::size_t node_index) {
-  return std::make_unique<ObservedStorage>(storage, flush_executor, std::move(draw_transfer_error),
-                                           model, node_index);
+  return std::make_unique<ObservedStorage>(storage, is_damaged, flush_executor,
+                                           std::move(draw_transfer_error), model, node_index);
 }
 
 }  // namespace quorate::simulation

@@ -17,7 +17,8 @@ std::unique_ptr<FileSystem> observe_file_system(FileSystem& file_system, Model& 
 // Reports applied entries and installed checkpoints. Completes requested flushes on
 // flush_executor. An operation on a checkpoint fails or corrupts it if draw_transfer_error returns
 // true.
-std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, Executor& flush_executor,
+std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, bool& is_damaged,
+                                         Executor& flush_executor,
                                          std::function<bool()> draw_transfer_error, Model& model,
                                          std::size_t node_index);
 

@@ -31,6 +31,9 @@ enum class FaultKind : std::uint8_t {
   degraded_network,
   wrong_clock,
   configuration_change,
+  // The `mixed` scenario draws only the kinds above.
+  damaged_storage,
+  lost_storage,
 };
 
 // A family of executions; the seed selects one. docs/testing.md describes each scenario.

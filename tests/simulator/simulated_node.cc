@@ -60,7 +60,7 @@ struct SimulatedNode::Process {
         file_system(
             observe_file_system(*node.disk_.log_directory, node.environment_.model, node.index_)),
         storage(observe_storage(
-            *node.disk_.storage, *flush_thread,
+            *node.disk_.storage, node.disk_.is_storage_damaged, *flush_thread,
             [&node] {
               return node.environment_.scheduler.get_random().draw_percent(
                   node.transfer_error_percent_);

@@ -27,6 +27,7 @@ struct Disk {
   std::unique_ptr<SimulatedFileSystem> log_directory;
   std::unique_ptr<MemoryStorage> storage;
   std::unique_ptr<TableFiles> table_files;
+  bool is_storage_damaged = false;
 };
 
 // One machine, running at most one process with the production Replica and Log. Only the

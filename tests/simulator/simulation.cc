@@ -141,6 +141,13 @@ class Simulation {
     wait_until("every lock is granted and released", [&] { return lock_workload_.is_finished(); });
     wait_until("every request is answered",
                [&] { return workload_.find_nodes_with_pending_requests().none(); });
+    wait_until("every damaged storage is replaced, unless all are damaged", [&] {
+      const auto indexes = list_node_indexes(operator_.get_configured_nodes());
+      return std::ranges::all_of(indexes, [&](std::size_t index) {
+        return nodes_[index]->get_disk().is_storage_damaged ==
+               nodes_[indexes.front()]->get_disk().is_storage_damaged;
+      });
+    });
     const SequenceNumber decided = model_.get_decided_sequence_number();
     wait_until("every node applies every entry", [&] {
       return std::ranges::all_of(

@@ -59,7 +59,9 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
       io_->remover.remove_file(directory_ / name);
     };
     options.handle_damage = [this](const absl::Status& status) {
-      damage_marker_.record_if_damaged(status).IgnoreError();
+      if (!is_damaged_ && !is_obsolete_) {
+        damage_marker_.record_if_damaged(status).IgnoreError();
+      }
     };
     QUORATE_DECLARE_OR_RETURN(store, TableStore::open(*file_system_, std::move(options)));
     store_ = std::move(store);
@@ -109,7 +111,8 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
             .pending_compaction_byte_count = statistics.pending_merge_byte_count,
             .compaction_debt = statistics.merge_debt,
             .read_count = statistics.read_count,
-            .written_byte_count = statistics.written_byte_count};
+            .written_byte_count = statistics.written_byte_count,
+            .is_damaged = is_damaged_};
   }
   std::size_t resize_caches(std::size_t cache_size) override {
     return store_->resize_caches(cache_size);
@@ -131,7 +134,9 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
         start_periodic_thread("storage-expiry", options_.reclamation_interval, [this] {
           store_->estimate_expired_shares();
           // A merge meets its damaged input only once.
-          damage_marker_.repeat_report();
+          if (!is_obsolete_) {
+            damage_marker_.repeat_report();
+          }
         }));
   }
   // A page cache that holds a small part of the data saves fewer reads than its eviction costs.
@@ -151,6 +156,8 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
   const DiskStorageOptions options_;
   const std::shared_ptr<BackgroundIo> io_;
   DamageMarker damage_marker_{directory_, options_.handle_damage};
+  // check_damage_marker() has removed a marker that it could not confirm.
+  const bool is_damaged_ = has_damage_marker(directory_);
   WritePacer merge_pacer_;
   std::atomic<bool> is_obsolete_ = false;
   std::unique_ptr<FileSystem> file_system_;
