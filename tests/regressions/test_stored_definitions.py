@@ -369,3 +369,30 @@ def test_views_of_earlier_release_regain_their_meaning(start_cluster, tmp_path):
     assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
     assert fetch_rows(connection, "TABLE depot.stop_rows") == [('{"id":1}',)]
     assert fetch_rows(connection, "UPDATE depot.renamed SET b = 6 RETURNING *") == [(1, 6, 99)]
+
+
+def test_views_over_system_tables_survive_upgrade(start_cluster):
+    """The first release had other OIDs for these tables, and fewer columns for sessions."""
+    queries = [
+        "SELECT c.*, p.privilege_type FROM information_schema.columns c"
+        " JOIN information_schema.table_privileges p USING (table_schema, table_name)"
+        " WHERE table_name = 'parcels'",
+        "SELECT t.*, i.indexname FROM pg_tables t JOIN pg_indexes i USING (schemaname, tablename)",
+        "SELECT l FROM quorate.sessions s (a, b, c, d, e, f, g, h, i, j, k, l)"
+        " WHERE c = pg_backend_pid()",
+        "SELECT * FROM pg_stat_activity WHERE false",
+    ]
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY)",
+        *(f"CREATE VIEW v{index} AS {query}" for index, query in enumerate(queries)),
+    )
+    expected_rows = [fetch_rows(connection, f"TABLE v{index}") for index in range(len(queries))]
+
+    upgrade_nodes(cluster, [0])
+
+    connection = cluster.open_connection()
+    for index, rows in enumerate(expected_rows):
+        assert fetch_rows(connection, f"TABLE v{index}") == rows
+        [(definition,)] = fetch_rows(connection, f"SELECT pg_get_viewdef('v{index}')")
+        assert fetch_rows(connection, definition) == rows

@@ -126,7 +126,9 @@ std::vector<FromItemRewriter::ItemColumn> FromItemRewriter::rewrite_relation(
   }
   if (is_portable_) {
     for (const ScopeColumn& column : entry.later_columns) {
-      columns.push_back({.name = column.name, .is_later = true});
+      const auto position = std::ranges::count_if(
+          std::span(relation.columns).first(column.column_index), &Column::is_visible);
+      columns.insert(columns.begin() + position, {.name = column.name, .is_later = true});
     }
   }
   return columns;

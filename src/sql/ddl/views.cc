@@ -5,6 +5,7 @@
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/planner/plan.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -116,6 +117,11 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
                    .type = plan->columns[index].type});
   }
   for (const RelationDependency& dependency : get_plan_dependencies(*plan)) {
+    // A node of release 0.1 lacks some of these OIDs.
+    if (dependency.relation_oid < first_user_oid &&
+        ddl.context.transaction->get_cluster_version() < ClusterVersion::v2) {
+      continue;
+    }
     view.view_dependencies.push_back(
         {dependency.relation_oid,
          static_cast<ColumnIndex>(ddl.catalog.get_relation(dependency.relation_oid).columns.size()),

@@ -10,6 +10,21 @@ bool ends_with_star(NodeList parts) {
   return parts.back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
 }
 
+// Release 0.1 numbered most system tables differently, so a dependency identifies one only together
+// with its column count. Only the tables of sessions have gained columns, and not at their end.
+bool is_newer_system_column(const Relation& view, const Relation& table, ColumnIndex column) {
+  constexpr std::array<std::string_view, 3> added_names = {"state_change", "wait_event_type",
+                                                           "wait_event"};
+  const Oid first_oid = table.name == "pg_stat_activity" ? 12003
+                        : table.name == "sessions"       ? 12004
+                                                         : 0;
+  return std::ranges::count(added_names, table.columns[column].name) > 0 &&
+         std::ranges::any_of(view.view_dependencies, [&](const ViewDependency& dependency) {
+           return dependency.relation_oid == first_oid &&
+                  dependency.column_count == table.columns.size() - added_names.size();
+         });
+}
+
 }  // namespace
 
 ScopeColumn Binder::bind_column_reference(const PgQuery__ColumnRef& reference) {
@@ -129,13 +144,13 @@ bool Binder::is_newer_than_view(const ScopeColumn& column) const {
     return false;
   }
   const Relation& view = *open_views_.back();
+  if (column.relation->kind == RelationKind::virtual_table) {
+    return is_newer_system_column(view, *column.relation, column.column_index);
+  }
   const auto dependency = std::ranges::find(view.view_dependencies, column.relation->oid,
                                             &ViewDependency::relation_oid);
-  // A release can insert a column of a system table before one that the view names.
   return dependency != view.view_dependencies.end() &&
-         column.column_index >= dependency->column_count &&
-         (column.relation->kind != RelationKind::virtual_table ||
-          view.view_query.find(column.name) == std::string::npos);
+         column.column_index >= dependency->column_count;
 }
 
 void Binder::hide_later_columns(RangeEntry& entry) const {
