@@ -274,7 +274,7 @@ std::string translate_definition(const StoredDefinition& definition, const Catal
 
 std::string make_portable_view_query(const Relation& view, StatementContext& context) {
   const ParsedStatement parsed = parse_statements(view.view_query).at(0);
-  const Node& inner_query = unwrap_view_query(*parsed.node);
+  const Node& inner_query = *unwrap_view_query(parsed.node);
   if (&inner_query != parsed.node && is_projection(*inner_query.select_stmt)) {
     if (const auto bound = try_bind_definition(view, inner_query, std::nullopt, context)) {
       DefinitionRewriter rewriter(*bound, *context.catalog, context, /*is_portable=*/true);

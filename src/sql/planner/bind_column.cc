@@ -80,7 +80,7 @@ const RangeEntry* Binder::find_row_entry(const PgQuery__ColumnRef& reference) {
   }
   for (const Scope* scope = scope_; scope != nullptr && !name.empty(); scope = scope->parent) {
     if (const RangeEntry* entry = scope->find_entry(name)) {
-      return &record_qualifier(*parts[0], *entry);
+      return &record_qualifier(*parts[0], entry);
     }
   }
   return nullptr;
@@ -109,7 +109,7 @@ const RangeEntry& Binder::resolve_entry(NodeList qualifiers) {
   for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
     if (qualifiers.size() == 1) {
       if (const RangeEntry* entry = scope->find_entry(alias)) {
-        return record_qualifier(*qualifiers[0], *entry);
+        return record_qualifier(*qualifiers[0], entry);
       }
     }
     for (const RangeEntry& entry : scope->entries) {
@@ -117,7 +117,7 @@ const RangeEntry& Binder::resolve_entry(NodeList qualifiers) {
       if (names_relation && schema != nullptr && entry.relation->schema_oid == schema->oid &&
           !scope->hides_entries) {
         if (!entry.has_explicit_alias) {
-          return record_qualifier(*qualifiers[0], entry);
+          return record_qualifier(*qualifiers[0], &entry);
         }
         aliased_entry = aliased_entry == nullptr && entry.alias == alias ? &entry : aliased_entry;
       }
@@ -126,17 +126,17 @@ const RangeEntry& Binder::resolve_entry(NodeList qualifiers) {
   }
   // Earlier releases added that alias when a column was renamed.
   if (aliased_entry != nullptr && !open_views_.empty()) {
-    return record_qualifier(*qualifiers[0], *aliased_entry);
+    return record_qualifier(*qualifiers[0], aliased_entry);
   }
   throw_sql_error(SqlState::undefined_table, "{} FROM-clause entry for table \"{}\"",
                   is_out_of_reach ? "invalid reference to" : "missing", alias);
 }
 
-const RangeEntry& Binder::record_qualifier(const Node& first_part, const RangeEntry& entry) {
+const RangeEntry& Binder::record_qualifier(const Node& first_part, const RangeEntry* entry) {
   if (bindings_ != nullptr) {
-    bindings_->qualifiers.emplace(&first_part, entry.syntax);
+    bindings_->qualifiers.emplace(&first_part, entry->syntax);
   }
-  return entry;
+  return *entry;
 }
 
 bool Binder::is_newer_than_view(const ScopeColumn& column) const {

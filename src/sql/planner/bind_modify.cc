@@ -210,7 +210,7 @@ Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_
   }
   const Oid writer_oid = view_owner_oid_;
   const OpenView open_view(*this, view);
-  const PgQuery__SelectStmt& select = *unwrap_view_query(open_view.get_query()).select_stmt;
+  const PgQuery__SelectStmt& select = *unwrap_view_query(&open_view.get_query())->select_stmt;
   const auto require_updatable = [&](bool is_updatable) {
     if (!is_updatable) {
       throw SqlError(SqlState::object_not_in_prerequisite_state,

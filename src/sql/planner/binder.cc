@@ -167,8 +167,8 @@ std::string_view get_unqualified_name(NodeList name, const Catalog& catalog) {
   return last_part;
 }
 
-const Node& unwrap_view_query(const Node& query) {
-  const PgQuery__SelectStmt& select = *query.select_stmt;
+const Node* unwrap_view_query(const Node* query) {
+  const PgQuery__SelectStmt& select = *query->select_stmt;
   if (select.n_from_clause != 1 ||
       select.from_clause[0]->node_case != PG_QUERY__NODE__NODE_RANGE_SUBSELECT ||
       select.with_clause != nullptr || select.where_clause != nullptr ||
@@ -187,7 +187,7 @@ const Node& unwrap_view_query(const Node& query) {
       source.alias != nullptr && std::string_view(source.alias->aliasname) == "source" &&
       std::ranges::equal(QUORATE_NODES(select, target_list), QUORATE_NODES(*source.alias, colnames),
                          selects_column);
-  return is_wrapper ? unwrap_view_query(*source.subquery) : query;
+  return is_wrapper ? unwrap_view_query(source.subquery) : query;
 }
 
 void apply_column_aliases(std::vector<ScopeColumn>& columns, NodeList aliases,

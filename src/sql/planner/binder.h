@@ -185,7 +185,7 @@ class Binder {
   // The item for which `(record).name` means `record.name`, or null.
   const RangeEntry* find_record_entry(const Node& record);
   const RangeEntry& resolve_entry(NodeList qualifiers);
-  const RangeEntry& record_qualifier(const Node& first_part, const RangeEntry& entry);
+  const RangeEntry& record_qualifier(const Node& first_part, const RangeEntry* entry);
   [[nodiscard]] bool is_newer_than_view(const ScopeColumn& column) const;
   void hide_later_columns(RangeEntry& entry) const;
   // `step` is the field's name or `*`. Nullopt for a field that `*` in a view does not include.
@@ -364,7 +364,7 @@ class Binder {
 // The last part of a function's or an operator's name. Throws unless the schema is a system schema.
 [[nodiscard]] std::string_view get_unqualified_name(NodeList name, const Catalog& catalog);
 // Removes the outer queries that only give a view's columns their names.
-[[nodiscard]] const Node& unwrap_view_query(const Node& query);
+[[nodiscard]] const Node* unwrap_view_query(const Node* query);
 // Renames the leading columns.
 void apply_column_aliases(std::vector<ScopeColumn>& columns, NodeList aliases,
                           std::string_view object_description);
