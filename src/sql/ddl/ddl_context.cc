@@ -247,7 +247,7 @@ Oid DdlContext::resolve_role(const PgQuery__RoleSpec& role, bool allows_public) 
     case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER:
       throw_unsupported("SESSION_USER as a role name");
     default:
-      return context.role_oid;
+      return catalog.resolve_role(context.role_oid).oid;
   }
 }
 

@@ -60,10 +60,11 @@ void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement) {
   const QualifiedName name = get_name(QUORATE_NODES(statement, type_name));
   const Schema& schema = ddl.resolve_creation_schema(name.schema);
   require_unused_type_name(ddl, schema, name.name);
-  EnumDescriptor enumeration{.oid = ddl.editor.allocate_oid(),
-                             .schema_oid = schema.oid,
-                             .name = std::string(name.name),
-                             .access = {.owner = ddl.context.role_oid}};
+  EnumDescriptor enumeration{
+      .oid = ddl.editor.allocate_oid(),
+      .schema_oid = schema.oid,
+      .name = std::string(name.name),
+      .access = {.owner = ddl.catalog.resolve_role(ddl.context.role_oid).oid}};
   for (const std::string& label : get_strings(QUORATE_NODES(statement, vals))) {
     if (std::ranges::count(enumeration.labels, label, &EnumLabel::name) != 0) {
       throw_sql_error(SqlState::unique_violation, "enum label \"{}\" used more than once", label);

@@ -10,7 +10,7 @@ Oid resolve_new_owner(const DdlContext& ddl, const PgQuery__RoleSpec& role) {
   const Oid oid = ddl.resolve_role(role);
   if (!is_member_of_role(ddl.catalog, ddl.context.role_oid, oid)) {
     throw_sql_error(SqlState::insufficient_privilege, "must be member of role \"{}\"",
-                    ddl.catalog.find_role(oid)->name);
+                    ddl.catalog.resolve_role(oid).name);
   }
   return oid;
 }
@@ -75,8 +75,8 @@ void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement) 
   }
   const Oid owner_oid = statement.authrole != nullptr ? resolve_new_owner(ddl, *statement.authrole)
                                                       : ddl.context.role_oid;
-  const std::string name =
-      *statement.schemaname != '\0' ? statement.schemaname : ddl.catalog.find_role(owner_oid)->name;
+  const std::string name = *statement.schemaname != '\0' ? statement.schemaname
+                                                         : ddl.catalog.resolve_role(owner_oid).name;
   require_schema_creation(ddl, name);
   if (ddl.catalog.find_schema(name) != nullptr) {
     ddl.report_unless_skipped(statement.if_not_exists != 0, SqlState::duplicate_schema,
