@@ -3,8 +3,9 @@
 import pytest
 from outcomes import RESOURCE_REFUSALS, SUCCESS, try_execute
 
+pytestmark = pytest.mark.sanitizer
 
-@pytest.mark.known_bug("the statement overflows the stack")
+
 @pytest.mark.parametrize("step_count", [150, 2], ids=["depth_67500", "control_depth_900"])
 def test_deeply_nested_record(start_cluster, step_count):
     """Each WITH query adds 450 levels. Any role may run the statement; PostgreSQL returns 54001."""
@@ -21,7 +22,6 @@ def test_deeply_nested_record(start_cluster, step_count):
     assert outcome.sqlstate in {SUCCESS, "54001"}, f"{outcome.message}, {cluster.get_states()}"
 
 
-@pytest.mark.known_bug("the statement overflows the stack")
 @pytest.mark.parametrize("label", ["case", "kind"], ids=["keyword_label", "control"])
 def test_nesting_limit_applies_after_keyword_label(start_cluster, label):
     """The statement chains 30,000 set operations, with a column label after every 500."""
@@ -34,7 +34,6 @@ def test_nesting_limit_applies_after_keyword_label(start_cluster, label):
     assert outcome.sqlstate == "54001", f"{outcome.message}, states={cluster.get_states()}"
 
 
-@pytest.mark.known_bug("the statement overflows the stack")
 @pytest.mark.parametrize("step_count", [150, 8], ids=["150_queries", "control_8_queries"])
 def test_chained_scalar_subqueries(start_cluster, step_count):
     """Each WITH query wraps the previous one in 450 calls, within every documented limit."""
@@ -51,7 +50,6 @@ def test_chained_scalar_subqueries(start_cluster, step_count):
     assert outcome.sqlstate in {SUCCESS, "54001"}, f"{outcome.message}, {cluster.get_states()}"
 
 
-@pytest.mark.known_bug("the statement overflows the stack")
 @pytest.mark.parametrize("iteration_count", [125, pytest.param(1, id="control")])
 def test_deeply_nested_record_does_not_crash_node(start_cluster, iteration_count):
     """Each iteration adds 320 levels. PostgreSQL fails with 54001 at 40,000 levels."""
@@ -65,3 +63,17 @@ def test_deeply_nested_record_does_not_crash_node(start_cluster, iteration_count
     )
     cluster.assert_synced()
     assert outcome.sqlstate in {SUCCESS, "54001", *RESOURCE_REFUSALS}
+
+
+def test_other_deep_statements_are_refused(start_cluster):
+    connection = start_cluster(node_count=1).open_connection()
+    for statement in (
+        "SELECT 1" + (" AS case" + " UNION SELECT 1" * 500 + " AS end, 1") * 60,
+        "SELECT 1 case FROM t" + " CROSS JOIN t" * 60_000,
+        "SELECT 1" + (" + 1" * 500 + " + join(1)") * 200,
+        "SELECT 1" + (" + 1" * 500 + "::join") * 200,
+        "WITH RECURSIVE r (i, x) AS (SELECT 1, '1'::jsonb UNION ALL SELECT i + 1, "
+        + ("jsonb_build_array(" * 300 + "x" + ")" * 300)
+        + " FROM r WHERE i < 200) SELECT length(x::text) FROM r WHERE i = 200",
+    ):
+        assert try_execute(connection, statement).sqlstate == "54001", statement[:50]

@@ -52,13 +52,23 @@ class DepthEstimator {
     if (!is_qualified_name) {
       classify_token(token);
     }
-    if (groups_.size() + groups_.back().get_depth() > max_nesting_depth) {
+    check_depth(groups_.size() + groups_.back().get_depth());
+  }
+
+  // A column label `case` leaves a group open in a valid statement.
+  void finish_statement() {
+    close_case_groups();
+    check_depth(groups_.size() + groups_.back().get_depth());
+  }
+
+ private:
+  static void check_depth(std::size_t depth) {
+    if (depth > max_nesting_depth) {
       throw SqlError(SqlState::statement_too_complex, "statement is nested too deeply")
           .with_detail(fmt::format("The limit is {} levels.", max_nesting_depth));
     }
   }
 
- private:
   void classify_token(PgQuery__Token token) {
     Group& group = groups_.back();
     switch (token) {
@@ -68,6 +78,13 @@ class DepthEstimator {
       case PG_QUERY__TOKEN__SCONST:
       case PG_QUERY__TOKEN__PARAM:
       case PG_QUERY__TOKEN__ASCII_46:  // .
+      case PG_QUERY__TOKEN__CROSS:
+      case PG_QUERY__TOKEN__NATURAL:
+      case PG_QUERY__TOKEN__INNER_P:
+      case PG_QUERY__TOKEN__LEFT:
+      case PG_QUERY__TOKEN__RIGHT:
+      case PG_QUERY__TOKEN__FULL:
+      case PG_QUERY__TOKEN__OUTER_P:
         break;
       case PG_QUERY__TOKEN__ASCII_40:  // (
       case PG_QUERY__TOKEN__ASCII_91:  // [
@@ -81,16 +98,15 @@ class DepthEstimator {
         break;
       case PG_QUERY__TOKEN__ASCII_41:  // )
       case PG_QUERY__TOKEN__ASCII_93:  // ]
-        while (groups_.back().is_case) {
-          close_group();
-        }
+        close_case_groups();
         if (groups_.size() > 1) {
           close_group();
         }
         break;
       case PG_QUERY__TOKEN__ASCII_59:  // ;
+        finish_statement();
         if (groups_.size() == 1) {
-          group = {};
+          groups_.back() = {};
         }
         break;
       case PG_QUERY__TOKEN__BETWEEN:
@@ -107,17 +123,30 @@ class DepthEstimator {
       case PG_QUERY__TOKEN__ASCII_44:  // ,
       case PG_QUERY__TOKEN__OR:
       case PG_QUERY__TOKEN__WHEN:
+      case PG_QUERY__TOKEN__ON:
+      case PG_QUERY__TOKEN__USING:
         group.end_term();
         break;
       case PG_QUERY__TOKEN__JOIN:
+        // It can also name a function or a type, so it ends neither a term nor a CASE.
+        ++std::ranges::find(groups_.rbegin(), groups_.rend(), false, &Group::is_case)->chain_length;
+        break;
       case PG_QUERY__TOKEN__UNION:
       case PG_QUERY__TOKEN__INTERSECT:
       case PG_QUERY__TOKEN__EXCEPT:
-        ++group.chain_length;
-        group.end_term();
+        close_case_groups();
+        ++groups_.back().chain_length;
+        groups_.back().end_term();
         break;
       default:
         ++group.term_operator_count;
+    }
+  }
+
+  // For a token that cannot be inside CASE ... END: each open CASE was a column label.
+  void close_case_groups() {
+    while (groups_.back().is_case) {
+      close_group();
     }
   }
 
@@ -181,11 +210,12 @@ void check_nesting_depth(std::string_view text) {
     const std::size_t scanned_size =
         scan_chunk(std::string(text.substr(0, chunk_size)), is_last, estimator);
     if (scanned_size == 0 && is_last) {
-      return;
+      break;
     }
     text.remove_prefix(scanned_size);
     chunk_size = scanned_size > 0 ? chunk_size_step : chunk_size + chunk_size_step;
   }
+  estimator.finish_statement();
 }
 
 }  // namespace quorate::sql

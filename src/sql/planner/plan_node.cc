@@ -215,6 +215,9 @@ PlanNodePtr make_node(NodeDetails details, std::vector<PlanNodePtr> children, Es
   }
   if (const auto* scan = node->find_details<CommonTableScanNode>()) {
     node->depth = scan->table->root->depth + 1;
+    for (const ExpressionPtr& output : scan->table->outputs) {
+      node->depth = std::max(node->depth, output->depth + 1);
+    }
   } else if (const auto* functions = node->find_details<SetFunctionNode>()) {
     for (const SetFunctionCall& call : functions->calls) {
       node->is_volatile |=

@@ -8,9 +8,13 @@
 
 namespace quorate::sql {
 
+// Bounds the recursion of every function that visits a value, including its destructor.
+constexpr std::uint32_t max_composite_depth = 1000;
+
 struct Value::Composite : Value::HeapHeader {
   std::vector<Value> elements;
   std::int32_t lower_bound;
+  std::uint32_t depth;
   RecordShape shape;
 };
 
@@ -56,13 +60,22 @@ void Value::release_heap_reference() noexcept {
 Value Value::from_composite(ValueKind kind, std::vector<Value> elements, std::int32_t lower_bound,
                             RecordShape shape) {
   std::size_t byte_count = sizeof(Composite);
+  std::uint32_t depth = 1;
   for (const Value& element : elements) {
     byte_count += sizeof(Value) + element.get_heap_size();
+    if (element.get_kind() == ValueKind::array || element.get_kind() == ValueKind::record) {
+      depth = std::max(depth, static_cast<const Composite*>(element.get_heap_header())->depth + 1);
+    }
+  }
+  if (depth > max_composite_depth) {
+    throw_sql_error(SqlState::statement_too_complex,
+                    "nesting depth of records and arrays exceeds the maximum of {}",
+                    max_composite_depth);
   }
   check_value_size(byte_count);
   Value result;
   result.set_heap_header(
-      new Composite{{1, byte_count}, std::move(elements), lower_bound, std::move(shape)});
+      new Composite{{1, byte_count}, std::move(elements), lower_bound, depth, std::move(shape)});
   result.state_.kind = kind;
   return result;
 }
