@@ -4,7 +4,6 @@ import pytest
 from outcomes import try_execute
 
 
-@pytest.mark.known_bug("the foreign key depends on an unrelated index")
 @pytest.mark.parametrize(
     "primary_key",
     [

@@ -153,17 +153,23 @@ ReferentialAction get_referential_action(char code) {
   }
 }
 
+// As in PostgreSQL, the oldest index that fits.
 const Index& find_referenced_index(const Relation& parent, std::span<const ColumnIndex> columns) {
+  const Index* oldest = nullptr;
   for (const Index& index : parent.indexes) {
     if (index.is_unique && index.is_ready && index.predicate.empty() &&
         std::ranges::is_permutation(index.keys, columns, {}, &IndexKey::column,
-                                    [](ColumnIndex column) { return std::optional(column); })) {
-      return index;
+                                    [](ColumnIndex column) { return std::optional(column); }) &&
+        (oldest == nullptr || index.oid < oldest->oid)) {
+      oldest = &index;
     }
   }
-  throw_sql_error(SqlState::invalid_foreign_key,
-                  "there is no unique constraint matching given keys for referenced table \"{}\"",
-                  parent.name);
+  if (oldest == nullptr) {
+    throw_sql_error(SqlState::invalid_foreign_key,
+                    "there is no unique constraint matching given keys for referenced table \"{}\"",
+                    parent.name);
+  }
+  return *oldest;
 }
 
 void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintClause& clause) {
@@ -192,13 +198,15 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
       .is_deferrable = clause.is_deferrable,
       .is_initially_deferred = clause.is_initially_deferred};
   if (constraint.referenced_columns.empty()) {
-    if (parent.find_primary_key() == nullptr) {
+    if (parent.find_primary_key() == nullptr || parent.has_pending_primary_key()) {
       throw_sql_error(SqlState::undefined_object,
                       "there is no primary key for referenced table \"{}\"", parent.name);
     }
     constraint.referenced_columns = parent.find_primary_key()->columns;
+    constraint.index_oid = parent.find_primary_key()->index_oid;
+  } else {
+    constraint.index_oid = find_referenced_index(parent, constraint.referenced_columns).oid;
   }
-  constraint.index_oid = find_referenced_index(parent, constraint.referenced_columns).oid;
   if (constraint.columns.size() != constraint.referenced_columns.size()) {
     throw_sql_error(SqlState::invalid_foreign_key,
                     "number of referencing and referenced columns for foreign key disagree");
