@@ -636,6 +636,11 @@ TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
   // This copies one of the two rows with id 1.
   run_sql(client, "UPDATE t SET n = 10 WHERE n = 1");
   EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5)"), "23505");
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5) ON CONFLICT DO NOTHING"), "INSERT 0 0");
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (2, 5) ON CONFLICT ON CONSTRAINT t_pkey DO NOTHING"),
+            "42704");
+  EXPECT_EQ(query_value("CREATE TABLE c (id int REFERENCES t)"), "42704");
+  run_sql(client, "CREATE TABLE c (LIKE t INCLUDING ALL); INSERT INTO c VALUES (1), (1)");
   run_sql(client, "DELETE FROM t WHERE n = 4");
   EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5)"), "23505");
   session.run_online_scan();

@@ -134,7 +134,8 @@ class TableCreator {
         const Constraint* original = source->find_constraint_of_index(index.oid);
         const bool is_primary =
             original != nullptr && original->kind == ConstraintKind::primary_key;
-        if ((options & like_indexes) == 0 || index.oid == 0 || is_primary != copies_primary_key) {
+        if ((options & like_indexes) == 0 || index.oid == 0 || !index.is_ready ||
+            is_primary != copies_primary_key) {
           continue;
         }
         if (is_primary && get_table().find_primary_key() != nullptr) {
@@ -164,7 +165,8 @@ class TableCreator {
   void copy_checks_and_identity() {
     for (const auto& [source, options] : like_sources_) {
       for (const Constraint& constraint : source->constraints) {
-        if ((options & like_constraints) != 0 && constraint.kind == ConstraintKind::check) {
+        if ((options & like_constraints) != 0 && constraint.kind == ConstraintKind::check &&
+            constraint.pending_validation != PendingValidation::drop_on_failure) {
           require_unused_constraint_name(get_table(), constraint.name);
           add_checked_constraint(ddl_, table_.oid, copy_constraint(*source, constraint), false);
         }

@@ -271,7 +271,9 @@ std::vector<const Index*> Binder::infer_arbiters(const PgQuery__InferClause& cla
   const Relation& table = *target.table->relation;
   if (*clause.conname != '\0') {
     const Constraint* constraint = table.find_constraint(clause.conname);
-    if (constraint == nullptr) {
+    // The index of a pending constraint does not have every row yet.
+    if (constraint == nullptr ||
+        (constraint->has_own_index() && !table.find_index(constraint->index_oid)->is_ready)) {
       throw_sql_error(SqlState::undefined_object,
                       "constraint \"{}\" for table \"{}\" does not exist", clause.conname,
                       table.name);

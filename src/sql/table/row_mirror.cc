@@ -93,13 +93,12 @@ RowMirror::RowMirror(const Relation& table, StatementContext& context)
 
 bool RowMirror::put_row(std::span<const Value> row, WallTime expiry,
                         StatementContext& context) const {
+  if (contains_duplicate(row, *context.transaction)) {
+    return false;
+  }
   std::string row_key;
   encode_row_key(row_key, table_, row);
   Row copy;
-  if (row_id_column_ &&
-      read_copy(row_key, row, *context.transaction, copy) == KeyState::other_row) {
-    return false;
-  }
   if (conversion_) {
     copy = convert_row(row, context);
     row = copy;
@@ -148,11 +147,20 @@ void RowMirror::find_unused_key_range(std::span<const Value> row, Transaction& t
   transaction.find_empty_range({prefix, get_prefix_end(prefix)}, row_key);
 }
 
+bool RowMirror::contains_duplicate(std::span<const Value> row, Transaction& transaction) const {
+  return row_id_column_ && read_key_state(row, transaction) == KeyState::other_row;
+}
+
 bool RowMirror::contains_row(std::span<const Value> row, Transaction& transaction) const {
+  return read_key_state(row, transaction) == KeyState::own_copy;
+}
+
+RowMirror::KeyState RowMirror::read_key_state(std::span<const Value> row,
+                                              Transaction& transaction) const {
   std::string row_key;
   encode_row_key(row_key, table_, row);
   Row copy;
-  return read_copy(row_key, row, transaction, copy) == KeyState::own_copy;
+  return read_copy(row_key, row, transaction, copy);
 }
 
 RowMirror::KeyState RowMirror::read_copy(std::string_view row_key, std::span<const Value> row,

@@ -37,6 +37,8 @@ class RowMirror {
   }
   // Speeds up put_row() for the rows that follow `row` in key order.
   void find_unused_key_range(std::span<const Value> row, Transaction& transaction) const;
+  // Whether another row that has been copied has the pending primary key of `row`.
+  [[nodiscard]] bool contains_duplicate(std::span<const Value> row, Transaction& transaction) const;
   // Not certified.
   [[nodiscard]] bool contains_row(std::span<const Value> row, Transaction& transaction) const;
 
@@ -50,6 +52,7 @@ class RowMirror {
     std::vector<std::pair<const Constraint*, StandaloneExpression>> checks;
   };
 
+  [[nodiscard]] KeyState read_key_state(std::span<const Value> row, Transaction& transaction) const;
   // Assigns the row at `row_key` to `copy`, if there is one.
   KeyState read_copy(std::string_view row_key, std::span<const Value> row, Transaction& transaction,
                      Row& copy) const;

@@ -161,6 +161,11 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
       return false;
     }
   }
+  // The scan for a pending primary key fills the mirror instead of the key's index.
+  if (arbiters.empty() && plan_->mirror != nullptr &&
+      plan_->mirror->contains_duplicate(row, transaction)) {
+    return false;
+  }
   if (has_primary_key && !is_arbiter(clustered_index)) {
     require_unused_row_key(row);
   }
