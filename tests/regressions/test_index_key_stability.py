@@ -4,8 +4,8 @@ import shutil
 from pathlib import Path
 
 import pytest
-from node_operations import signal_until_exit, start_node, wait_until_synced
-from outcomes import SUCCESS, try_execute
+from node_operations import run_command, signal_until_exit, start_node, wait_until_synced
+from outcomes import SUCCESS, fetch_value, try_execute
 from release_upgrades import start_old_cluster, upgrade_nodes
 from sql_workloads import read_linearizable
 
@@ -26,7 +26,6 @@ def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, d
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("index keys depend on tzdata or on the release", strict=False)
 @pytest.mark.parametrize(
     "zone_name", ["America/Regina", "America/Edmonton"], ids=["different_tzdata", "control"]
 )
@@ -44,7 +43,21 @@ def test_unique_index_holds_with_different_tzdata(start_cluster, tmp_path, zone_
     )
     signal_until_exit(cluster, 2)
     start_node(cluster, 2, environment={"TZDIR": str(zone_directory)})
-    wait_until_synced(cluster, [2], timeout_s=15)  # A refusal to join is correct too.
+    assert wait_until_synced(cluster, [2])
     insert = cluster.try_execute(2, "INSERT INTO scans VALUES (2, '2027-01-04 12:00Z')")
     rows = read_linearizable(cluster, 0, f"SELECT id, {key}::text FROM scans")
-    assert len(rows) == 1, f"{insert=}, {rows=}"
+    assert (insert.sqlstate, len(rows)) == ("23505", 1)
+
+    # A query follows its node's rules, and every node maintains the same entries.
+    connection = cluster.open_connection(2)
+    connection.execute(
+        "INSERT INTO scans SELECT id, timestamptz '2027-01-01 00:00Z' - id * interval '1 day'"
+        " FROM generate_series(3, 5000) id"
+    )
+    local_time = fetch_value(connection, f"SELECT {key}::text FROM scans WHERE id = 1")
+    query = f"SELECT id FROM scans WHERE {key} = '{local_time}'"
+    assert connection.execute(query).fetchall() == [(1,)]
+    plan = str(connection.execute(f"EXPLAIN {query}").fetchall())
+    assert ("scans_timezone_idx" in plan) == (zone_name == "America/Edmonton")
+    connection.execute("DELETE FROM scans WHERE id = 1")
+    run_command(cluster, "verify")

@@ -5,6 +5,7 @@
 #include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "storage/expiry_history.h"
 
@@ -55,12 +56,14 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
         std::ranges::count(list_storage_ids(*replacement), storage_id) == 0) {
       const std::string prefix = make_storage_prefix(storage_id);
       discard_prefix(transaction, prefix);
-      const std::string history_prefix = make_ttl_change_prefix(prefix);
-      if (transaction
-              .scan_prefix(history_prefix, ScanDirection::forward,
-                           {ReadIntent::uncertified, Visibility::latest})
-              .next()) {
-        discard_prefix(transaction, history_prefix);
+      for (const std::string& state_prefix :
+           {make_ttl_change_prefix(prefix), make_index_zone_prefix(storage_id)}) {
+        if (transaction
+                .scan_prefix(state_prefix, ScanDirection::forward,
+                             {ReadIntent::uncertified, Visibility::latest})
+                .next()) {
+          discard_prefix(transaction, state_prefix);
+        }
       }
     }
   }

@@ -13,6 +13,11 @@ const Element* find_element(const std::vector<Element>& elements, auto predicate
 
 }  // namespace
 
+bool Index::has_expressions() const {
+  return !predicate.empty() ||
+         std::ranges::any_of(keys, [](const IndexKey& key) { return !key.column; });
+}
+
 std::optional<ColumnIndex> Relation::find_column(std::string_view column_name) const {
   const Column* column = find_element(columns, [&](const Column& candidate) {
     return candidate.is_visible() && candidate.name == column_name;

@@ -139,6 +139,8 @@ struct Index {
   bool is_ready = true;
   std::string comment;
 
+  // In a key or as the predicate.
+  [[nodiscard]] bool has_expressions() const;
   // Marks a pending index that only the commit of a block may complete.
   [[nodiscard]] static std::string make_provisional_name(Oid oid) {
     return "quorate_provisional_index_" + std::to_string(oid);

@@ -99,7 +99,11 @@ TimeZone get_zone_argument(const FunctionCall& call, std::size_t index) {
     throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
                     call.get_string(index));
   }
-  return *zone;
+  TimeZone result = *zone;
+  if (call.context.pin_zone_rules) {
+    call.context.pin_zone_rules(result);
+  }
+  return result;
 }
 
 void check_interrupts(const FunctionCall& call) {

@@ -5,6 +5,7 @@
 #include "sql/planner/index_matching.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
+#include "sql/table/index_zones.h"
 
 namespace quorate::sql {
 namespace {
@@ -134,7 +135,8 @@ class AccessPathPlanner {
     std::vector<IndexMatch> matches;
     for (const BoundIndex& index : scan_.table->indexes) {
       if (!index.index->is_ready || depends_on_settings(index) ||
-          !is_implied(index.predicate_conjuncts, conditions_, is_known_true)) {
+          !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
+          has_foreign_zone_rules(*optimizer_.context_.transaction, *index.index)) {
         continue;
       }
       IndexMatch& match = matches.emplace_back(match_index(index, requirements));

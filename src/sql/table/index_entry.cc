@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "sql/catalog/schema_session.h"
+#include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/comparison.h"
 #include "sql/types/text.h"
@@ -13,7 +16,7 @@ namespace quorate::sql {
 
 IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
                                      StatementContext& context)
-    : table_(&table), index_(&index) {
+    : table_(&table), index_(&index), has_expressions_(index.has_expressions()) {
   const auto bind_expression = [&](const std::string& text, std::optional<Type> target_type) {
     StandaloneExpression expression = bind_table_expression(text, context, table, target_type);
     columns_.insert(columns_.end(), expression.column_positions.begin(),
@@ -38,6 +41,13 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
 EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value> row,
                                         std::string_view clustered_key,
                                         EvaluationContext& context) const {
+  if (has_expressions_) {
+    context.pin_zone_rules = [this, &context](TimeZone& zone) {
+      pin_index_zone(*context.get_service<SchemaSession>().get_context().transaction, *index_,
+                     zone);
+    };
+  }
+  const absl::Cleanup use_host_rules = [&] { context.pin_zone_rules = nullptr; };
   if (predicate_ && !predicate_->evaluate(row, context).is_true()) {
     return EntryKind::absent;
   }

@@ -52,6 +52,7 @@ class IndexEntryEncoder {
 
   const Relation* table_;
   const Index* index_;
+  bool has_expressions_;
   // Per key; unbound for a column.
   std::vector<StandaloneExpression> key_expressions_;
   std::optional<StandaloneExpression> predicate_;

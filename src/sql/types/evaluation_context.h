@@ -81,6 +81,8 @@ class EvaluationContext {
   // Optional, and needs check_interrupts. Throws 53200 unless that many more bytes may be
   // allocated.
   std::function<void(std::size_t)> check_memory;
+  // Set while an index entry is computed. It replaces the rules of a zone that a function is given.
+  std::function<void(TimeZone&)> pin_zone_rules;
 
   [[nodiscard]] const ValueSettings& get_settings() const {
     static const ValueSettings default_settings;

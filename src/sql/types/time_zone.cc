@@ -12,6 +12,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
+#include "sql/types/zone_rules.h"
 
 namespace quorate::sql {
 namespace {
@@ -46,8 +47,8 @@ constexpr std::string_view unsupported_abbreviations =
     "uzst uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst yakt "
     "yapt yekst yekt ";
 
-// Maps lower-case zone names to their spelling in the tz database. Abseil opens any path that it is
-// given, so a client's text reaches it only through this index.
+// Maps lower-case zone names to their spelling in the tz database. A client's text becomes a path
+// only through this index.
 const std::map<std::string, std::string>& get_zone_names() {
   static const auto zone_names = [] {
     const std::filesystem::path directory = "/usr/share/zoneinfo";
@@ -108,8 +109,8 @@ std::optional<TimeZone> TimeZone::find_in_database(std::string_view name) {
     return zone;
   }
   const auto entry = get_zone_names().find(lower_case_name);
-  if (entry == get_zone_names().end() ||
-      !absl::LoadTimeZone(entry->second, &zone.rules_.emplace())) {
+  zone.rules_ = entry != get_zone_names().end() ? find_host_zone_rules(entry->second) : nullptr;
+  if (zone.rules_ == nullptr) {
     return std::nullopt;
   }
   zone.name_ = entry->second;
@@ -185,20 +186,20 @@ TimeZone TimeZone::from_offset(std::int32_t offset_seconds) {
 
 bool TimeZone::has_fixed_offset() const {
   absl::TimeZone::CivilTransition transition;
-  return !rules_ || !rules_->NextTransition(absl::InfinitePast(), &transition);
+  return rules_ == nullptr || !rules_->zone.NextTransition(absl::InfinitePast(), &transition);
 }
 
 std::int32_t TimeZone::get_offset_at_utc(std::int64_t utc_timestamp) const {
-  return rules_ ? rules_->At(convert_to_absolute_time(utc_timestamp)).offset
-                : fixed_offset_seconds_;
+  return rules_ != nullptr ? rules_->zone.At(convert_to_absolute_time(utc_timestamp)).offset
+                           : fixed_offset_seconds_;
 }
 
 std::int32_t TimeZone::get_offset_at_local(std::int64_t local_timestamp) const {
-  if (!rules_) {
+  if (rules_ == nullptr) {
     return fixed_offset_seconds_;
   }
   const absl::Time local_as_utc = convert_to_absolute_time(local_timestamp);
-  const auto mapping = rules_->At(absl::ToCivilSecond(local_as_utc, absl::UTCTimeZone()));
+  const auto mapping = rules_->zone.At(absl::ToCivilSecond(local_as_utc, absl::UTCTimeZone()));
   const absl::Time time =
       mapping.kind == absl::TimeZone::TimeInfo::REPEATED ? mapping.post : mapping.pre;
   return static_cast<std::int32_t>(absl::ToInt64Seconds(local_as_utc - time));
@@ -215,12 +216,12 @@ std::vector<TimeZone> TimeZone::list_named_zones() {
 }
 
 bool TimeZone::is_daylight_saving_time(std::int64_t utc_timestamp) const {
-  return rules_ && rules_->At(convert_to_absolute_time(utc_timestamp)).is_dst;
+  return rules_ != nullptr && rules_->zone.At(convert_to_absolute_time(utc_timestamp)).is_dst;
 }
 
 std::string TimeZone::get_abbreviation(std::int64_t utc_timestamp) const {
-  if (rules_) {
-    return rules_->At(convert_to_absolute_time(utc_timestamp)).zone_abbr;
+  if (rules_ != nullptr) {
+    return rules_->zone.At(convert_to_absolute_time(utc_timestamp)).zone_abbr;
   }
   std::string_view name = name_;
   return std::string(consume_character(name, '<') ? name.substr(0, name.find('>'))

@@ -10,6 +10,8 @@
 
 namespace quorate::sql {
 
+struct ZoneRules;
+
 // A zone of the tz database or a fixed offset. Timestamps are microseconds since 2000-01-01.
 class TimeZone {
  public:
@@ -27,6 +29,9 @@ class TimeZone {
 
   // The canonical spelling, which SHOW TimeZone reports and find_by_setting() accepts.
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  // Null for a fixed offset.
+  [[nodiscard]] const ZoneRules* find_rules() const { return rules_; }
+  void set_rules(const ZoneRules& rules) { rules_ = &rules; }
   // Whether the offset has never changed.
   [[nodiscard]] bool has_fixed_offset() const;
   // Seconds east of Greenwich.
@@ -41,8 +46,8 @@ class TimeZone {
   [[nodiscard]] static std::optional<TimeZone> parse_posix_offset(std::string_view name);
 
   std::string name_ = "UTC";
-  // Unset for a fixed offset.
-  std::optional<absl::TimeZone> rules_;
+  // Null for a fixed offset.
+  const ZoneRules* rules_ = nullptr;
   std::int32_t fixed_offset_seconds_ = 0;
 };
 
