@@ -15,7 +15,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("a rewrite stores wrong values or orphans")
 @pytest.mark.parametrize(
     "clause_order", [pytest.param(1, id="source_first"), pytest.param(-1, id="control")]
 )
@@ -34,7 +33,6 @@ def test_alter_type_using_reads_original_row(start_cluster, clause_order):
     assert rows == [("0.500", "2.500")]
 
 
-@pytest.mark.known_bug("a rewrite stores wrong values or orphans")
 @pytest.mark.parametrize(
     "constraint",
     [pytest.param(", CHECK (opened <= closed)", id="check"), pytest.param("", id="control")],
@@ -53,7 +51,6 @@ def test_alter_type_checks_constraints_after_all_clauses(start_cluster, constrai
     assert outcome.sqlstate == SUCCESS, outcome.message
 
 
-@pytest.mark.known_bug("a rewrite stores wrong values or orphans", strict=False)
 @pytest.mark.parametrize(
     "change",
     [
@@ -79,7 +76,6 @@ def test_online_retyping_converts_equal_values_equally(start_cluster, change):
     assert len(fetch_rows(connection, "SELECT status, count(*) FROM parcels GROUP BY 1")) == 1
 
 
-@pytest.mark.known_bug("a rewrite stores wrong values or orphans", strict=False)
 @pytest.mark.parametrize(
     "is_concurrent", [pytest.param(True, id="concurrent"), pytest.param(False, id="control")]
 )

@@ -57,7 +57,6 @@ def test_other_node_completes_online_check(start_cluster, condition):
     assert connection.execute(query).fetchall() == [(True,)]
 
 
-@pytest.mark.known_bug("the schema change gets a false error", strict=False)
 @pytest.mark.parametrize(
     "reference",
     [pytest.param("REFERENCES depots", id="foreign_key"), pytest.param("", id="control")],
@@ -76,7 +75,6 @@ def test_drop_table_succeeds_during_column_rewrite(start_cluster, reference):
         assert try_execute(connection, "DROP TABLE scans").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("the schema change gets a false error", strict=False)
 @pytest.mark.parametrize(
     "action",
     [

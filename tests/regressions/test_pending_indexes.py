@@ -15,7 +15,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("an unfinished index is trusted", strict=False)
 @pytest.mark.parametrize("is_pending", [True, pytest.param(False, id="control")])
 @pytest.mark.parametrize(
     ("statement", "expected_sqlstate"),
@@ -51,7 +50,6 @@ def test_statement_ignores_primary_key_that_fails(
     assert outcome.sqlstate == expected_sqlstate, outcome
 
 
-@pytest.mark.known_bug("an unfinished index is trusted")
 @pytest.mark.parametrize("row_count", [20000, pytest.param(10, id="control_small_table")])
 def test_create_table_like_ignores_uncommitted_index(start_cluster, row_count):
     cluster = start_cluster(node_count=1)
@@ -66,7 +64,6 @@ def test_create_table_like_ignores_uncommitted_index(start_cluster, row_count):
     assert try_execute(client, "INSERT INTO archive VALUES (1, 7), (2, 7)").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("an unfinished index is trusted", strict=False)
 @pytest.mark.parametrize(
     "constraint",
     [pytest.param("PRIMARY KEY", id="primary_key"), pytest.param("UNIQUE", id="control")],

@@ -131,7 +131,6 @@ POSTGRESQL_RESULTS = {
         "activerecord_bytea_default",
         "activerecord_interval_default",
         "typeorm_enum_array_type",
-        "generated_column_using",
         "check_after_type_change",
         "for_update_cursor_after_own_delete",
         "current_setting_after_set_config",
@@ -152,7 +151,6 @@ def test_script_matches_postgresql(start_cluster, name):
     assert actual in (expected, "0A000"), outcome.message
 
 
-@pytest.mark.known_bug("the result differs from PostgreSQL's")
 @pytest.mark.parametrize("label", [pytest.param("", id="empty"), pytest.param("x", id="control")])
 def test_rename_value_renames_label(start_cluster, label):
     cluster = start_cluster(node_count=1)

@@ -628,6 +628,45 @@ TEST_F(SchemaTest, ColumnRewriteExcludesOtherChanges) {
   EXPECT_EQ(list_data_keys().size(), 1);
 }
 
+TEST_F(SchemaTest, EmptyEnumLabelCanBeANeighbor) {
+  run_sql(client,
+          "CREATE TYPE e AS ENUM ('', 'z'); ALTER TYPE e ADD VALUE 'a' BEFORE '';"
+          "ALTER TYPE e ADD VALUE 'b' AFTER ''; ALTER TYPE e ADD VALUE 'y'");
+  EXPECT_EQ(query_value("SELECT string_agg(enumlabel, '-' ORDER BY enumsortorder) FROM pg_enum"),
+            "a--b-z-y");
+}
+
+TEST_F(SchemaTest, ConversionsOfOneStatementReadTheOriginalRow) {
+  run_sql(client,
+          "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c int, parent int REFERENCES t);"
+          "INSERT INTO t VALUES (1, 2, 3, 4, 1)");
+  run_sql(client, "ALTER TABLE t ALTER id TYPE text, ALTER parent TYPE text");
+  run_sql(client,
+          "ALTER TABLE t ALTER a TYPE text USING b, ALTER b TYPE text USING a + c, DROP c,"
+          "DROP CONSTRAINT t_pkey CASCADE");
+  EXPECT_EQ(query_value("TABLE t"), "1,3,6,1");
+  EXPECT_EQ(query_value("ALTER TABLE t ALTER a TYPE int USING 1, ALTER a TYPE text"), "0A000");
+}
+
+TEST_F(SchemaTest, PendingChangesKeepTheirInputs) {
+  run_sql(client,
+          "CREATE TYPE e AS ENUM ('a'); CREATE TABLE p (id int PRIMARY KEY);"
+          "CREATE TABLE c (id int, v e); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 'a')");
+  for (const auto& [pending_change, other_change, sqlstate] :
+       {std::tuple("ALTER TABLE public.c ALTER v TYPE text", "ALTER TYPE e RENAME VALUE 'a' TO 'b'",
+                   "55P03"),
+        std::tuple("ALTER TABLE public.c ADD FOREIGN KEY (id) REFERENCES public.p",
+                   "ALTER TABLE p ALTER id TYPE int USING id + 1", "23503"),
+        std::tuple("ALTER TABLE public.c ADD PRIMARY KEY (id)", "SELECT v FROM c GROUP BY id",
+                   "42803")}) {
+    ManualSession session(node.engine.get_schema_service());
+    session.run_statement(pending_change);
+    session.commit_statement();
+    EXPECT_EQ(query_value(other_change), sqlstate);
+    session.run_online_scan();
+  }
+}
+
 TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
   run_sql(client, "CREATE TABLE t AS SELECT n % 3 AS id, n FROM generate_series(1, 4) n");
   ManualSession session(node.engine.get_schema_service());

@@ -41,11 +41,12 @@ void cancel_invalid_reclustering(const Relation& old_table, Relation& new_table)
 bool only_loses_referencing_tables(const Relation& old_table, Relation new_table) {
   const std::vector<Oid> oids =
       std::exchange(new_table.referencing_table_oids, old_table.referencing_table_oids);
-  return std::ranges::all_of(oids,
-                             [&](Oid oid) {
-                               return std::ranges::count(old_table.referencing_table_oids, oid) !=
-                                      0;
-                             }) &&
+  return oids.size() < old_table.referencing_table_oids.size() &&
+         std::ranges::all_of(
+             oids,
+             [&](Oid oid) {
+               return std::ranges::count(old_table.referencing_table_oids, oid) != 0;
+             }) &&
          encode(new_table) == encode(old_table);
 }
 

@@ -41,9 +41,10 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
         return;
       }
       const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
-      rewrite_table(ddl.editor, ddl.context, old_table, table, [&](std::span<Value> row) {
-        defaults.complete_row(row, *ddl.context.evaluation);
-      });
+      rewrite_table(ddl.editor, ddl.context, old_table, table, std::span(&index, 1),
+                    [&](std::span<const Value>, std::span<Value> row) {
+                      defaults.complete_row(row, *ddl.context.evaluation);
+                    });
       return;
     }
     value = expression.evaluate({}, *ddl.context.evaluation);
@@ -129,21 +130,54 @@ bool rebind_expressions(DdlContext& ddl, Relation& table, ColumnIndex index) {
   return is_indexed;
 }
 
-void recheck_foreign_keys(DdlContext& ddl, const Relation& table, ColumnIndex index,
-                          bool have_values_changed) {
+Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
+                      const PgQuery__ColumnDef& definition) {
+  if (table.columns[index].generation == ColumnGeneration::stored &&
+      is_present(definition.raw_default)) {
+    throw_sql_error(SqlState::invalid_column_definition,
+                    "cannot specify USING when altering type of generated column");
+  }
+  if (definition.coll_clause != nullptr) {
+    require_default_collation(QUORATE_NODES(*definition.coll_clause, collname));
+  }
+  return resolve_type_name(*definition.type_name, ddl.context);
+}
+
+void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
+                              Type type) {
+  if (!list_reading_views(ddl, table.oid, index).empty()) {
+    throw_sql_error(SqlState::feature_not_supported,
+                    "cannot alter type of a column used by a view or rule");
+  }
+  for (const ColumnIndex other : list_all_columns(table)) {
+    if (is_generated_from(table, other, index, ddl.context)) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a generated column");
+    }
+  }
+  if (table.expiry && table.expiry->column == index && !type.is(types::timestamp) &&
+      !type.is(types::timestamptz)) {
+    throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
+  }
+}
+
+void recheck_foreign_keys(DdlContext& ddl, const Relation& table,
+                          std::span<const ColumnIndex> indexes, bool have_values_changed) {
   for (const Relation* child : ddl.list_user_relations()) {
     for (const Constraint& constraint : child->constraints) {
       const bool is_affected =
-          (child->oid == table.oid && std::ranges::count(constraint.columns, index) != 0) ||
+          (child->oid == table.oid && have_common_column(constraint.columns, indexes)) ||
           (constraint.referenced_table_oid == table.oid &&
-           std::ranges::count(constraint.referenced_columns, index) != 0);
+           have_common_column(constraint.referenced_columns, indexes));
       if (constraint.kind != ConstraintKind::foreign_key || !is_affected) {
         continue;
       }
       require_compatible_key_types(*child,
                                    ddl.catalog.get_relation(constraint.referenced_table_oid),
                                    constraint, ddl.context);
-      if (have_values_changed && constraint.is_validated) {
+      // An online validation does not return to the rows that it has passed.
+      if (have_values_changed &&
+          (constraint.is_validated || constraint.pending_validation != PendingValidation::none)) {
         std::ignore = process_existing_rows(ddl.context, *child, constraint.oid, {});
       }
     }
@@ -178,56 +212,64 @@ void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTabl
   }
 }
 
-void alter_column_type(DdlContext& ddl, const Relation& original_table,
-                       const PgQuery__AlterTableCmd& command) {
-  const PgQuery__ColumnDef& definition = *command.def->column_def;
-  const ColumnIndex index = resolve_column(original_table, command.name);
-  if (definition.coll_clause != nullptr) {
-    require_default_collation(QUORATE_NODES(*definition.coll_clause, collname));
-  }
-  const Type type = resolve_type_name(*definition.type_name, ddl.context);
-  const Relation& table = pin_expression_types(ddl, original_table, index, type);
-  const Column& column = table.columns[index];
-  const StandaloneExpression conversion =
-      bind_conversion(ddl, table, index, type, definition.raw_default);
-  if (!list_reading_views(ddl, table.oid, index).empty()) {
-    throw_sql_error(SqlState::feature_not_supported,
-                    "cannot alter type of a column used by a view or rule");
-  }
-  for (const ColumnIndex other : list_all_columns(table)) {
-    if (is_generated_from(table, other, index, ddl.context)) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a generated column");
+void alter_column_types(DdlContext& ddl, const Relation& original_table,
+                        std::span<const PgQuery__AlterTableCmd* const> commands) {
+  const Relation& unpinned_table = ddl.catalog.get_relation(original_table.oid);
+  std::vector<Column> new_columns = unpinned_table.columns;
+  std::vector<ColumnIndex> indexes;
+  std::vector<StandaloneExpression> conversions;
+  bool needs_rewrite = false;
+  for (const PgQuery__AlterTableCmd* command : commands) {
+    const PgQuery__ColumnDef& definition = *command->def->column_def;
+    const ColumnIndex index = indexes.emplace_back(resolve_column(unpinned_table, command->name));
+    const Type old_type = unpinned_table.columns[index].type;
+    if (new_columns[index].type != old_type) {
+      throw_sql_error(SqlState::feature_not_supported, "cannot alter type of column \"{}\" twice",
+                      command->name);
     }
+    const Type type = new_columns[index].type =
+        resolve_new_type(ddl, unpinned_table, index, definition);
+    conversions.push_back(
+        bind_conversion(ddl, original_table, index, type, definition.raw_default));
+    require_retypable_column(ddl, unpinned_table, index, type);
+    needs_rewrite |= is_present(definition.raw_default) || !preserves_stored_values(old_type, type);
   }
-  if (table.expiry && table.expiry->column == index && !type.is(types::timestamp) &&
-      !type.is(types::timestamptz)) {
-    throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
-  }
-  if (column.is_identity()) {
-    alter_sequence_options(ddl, get_identity_sequence_oid(table, index), {}, type);
-  }
+  const Relation& table = pin_expression_types(ddl, unpinned_table, new_columns);
   Relation new_table = table;
-  new_table.columns[index].type = type;
-  const bool is_in_index_expression = rebind_expressions(ddl, new_table, index);
-  const bool needs_rewrite = is_in_index_expression || is_present(definition.raw_default) ||
-                             !preserves_stored_values(column.type, type);
-  ddl.allows_online_change &= !is_in_index_expression && !column.is_identity();
-  if (needs_rewrite && ddl.allows_online_change &&
-      try_rewrite_column_online(ddl, table, index, new_table.columns[index],
-                                is_present(definition.raw_default)
-                                    ? make_stored_text(*definition.raw_default, ddl.context)
-                                    : quote_identifier(column.name))) {
+  for (const ColumnIndex index : indexes) {
+    new_table.columns[index].type = new_columns[index].type;
+  }
+  for (const ColumnIndex index : indexes) {
+    const Column& column = new_table.columns[index];
+    if (column.is_identity()) {
+      alter_sequence_options(ddl, get_identity_sequence_oid(table, index), {}, column.type);
+    }
+    const bool is_in_index_expression = rebind_expressions(ddl, new_table, index);
+    needs_rewrite |= is_in_index_expression;
+    ddl.allows_online_change &= !is_in_index_expression && !column.is_identity();
+  }
+  // A statement that may run online has one command.
+  if (const Node* using_expression = commands[0]->def->column_def->raw_default;
+      needs_rewrite && ddl.allows_online_change &&
+      try_rewrite_column_online(ddl, table, indexes[0], new_table.columns[indexes[0]],
+                                is_present(using_expression)
+                                    ? make_stored_text(*using_expression, ddl.context)
+                                    : quote_identifier(commands[0]->name))) {
     return;
   }
   if (needs_rewrite) {
-    rewrite_table(ddl.editor, ddl.context, table, std::move(new_table), [&](std::span<Value> row) {
-      row[index] = conversion.evaluate(row, *ddl.context.evaluation);
-    });
+    const auto convert_row = [&](std::span<const Value> old_row, std::span<Value> new_row) {
+      for (std::size_t number = 0; number < indexes.size(); ++number) {
+        new_row[indexes[number]] = conversions[number].evaluate(old_row, *ddl.context.evaluation);
+      }
+    };
+    // The transaction still reads the original storage, even if a drop has replaced it.
+    rewrite_table(ddl.editor, ddl.context, original_table, std::move(new_table), indexes,
+                  convert_row);
   } else {
     ddl.editor.put_descriptor(std::move(new_table));
   }
-  recheck_foreign_keys(ddl, table, index, needs_rewrite);
+  recheck_foreign_keys(ddl, table, indexes, needs_rewrite);
 }
 
 void alter_column_default(DdlContext& ddl, const Relation& table,

@@ -7,8 +7,10 @@
 namespace quorate::sql {
 
 void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
-void alter_column_type(DdlContext& ddl, const Relation& table,
-                       const PgQuery__AlterTableCmd& command);
+// Runs all TYPE `commands` of one statement, in one rewrite. Each converts the rows of
+// `original_table`, the descriptor from before the statement.
+void alter_column_types(DdlContext& ddl, const Relation& original_table,
+                        std::span<const PgQuery__AlterTableCmd* const> commands);
 void alter_column_default(DdlContext& ddl, const Relation& table,
                           const PgQuery__AlterTableCmd& command);
 void set_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);

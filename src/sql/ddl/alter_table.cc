@@ -111,8 +111,6 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
       return add_column(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
       return drop_named_column(ddl, table, command);
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
-      return alter_column_type(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       return alter_column_default(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
@@ -179,6 +177,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   // A failed online validation undoes only its own subcommand.
   ddl.allows_online_change &= commands.size() == 1;
   std::vector<const Command*> option_commands;
+  std::vector<const Command*> type_commands;
   for (const auto& [phase, command] : commands) {
     const Relation& relation = ddl.catalog.get_relation(named->oid);
     if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
@@ -190,6 +189,11 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
       if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
           command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
         option_commands.push_back(command);
+      } else if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
+        type_commands.push_back(command);
+        if (type_commands.size() == commands.count(phase)) {
+          alter_column_types(ddl, *named, type_commands);
+        }
       } else {
         run_table_command(ddl, relation, *command);
       }

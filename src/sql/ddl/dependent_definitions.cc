@@ -188,13 +188,14 @@ void translate_dependent_definitions(DdlContext& ddl) {
   }
 }
 
-const Relation& pin_expression_types(DdlContext& ddl, const Relation& table, ColumnIndex column,
-                                     Type new_type) {
+const Relation& pin_expression_types(DdlContext& ddl, const Relation& table,
+                                     const std::vector<Column>& new_columns) {
   Relation new_table = table;
-  new_table.columns[column].type = new_type;
+  new_table.columns = new_columns;
   return rewrite_definitions(ddl, table, [&](const std::string& text, const DefinitionSite& site) {
-    const bool is_own_default = site.kind == DefinitionSite::Kind::column && site.element == column;
-    const std::optional<Type> new_target_type = is_own_default ? new_type : site.target_type;
+    const std::optional<Type> new_target_type = site.kind == DefinitionSite::Kind::column
+                                                    ? new_columns[site.element].type
+                                                    : site.target_type;
     const std::string explicit_text =
         make_casts_explicit({&table, text, site.target_type}, ddl.context);
     // An operand that is converted to two types, as BETWEEN can do, has no explicit form.

@@ -43,10 +43,10 @@ class NameFilter {
 // would mean something else. Call it after the last edit.
 void translate_dependent_definitions(DdlContext& ddl);
 
-// Call it before `column` gets `new_type`. Makes the casts explicit in those expressions of the
-// table whose meaning would otherwise change, and returns the table.
-const Relation& pin_expression_types(DdlContext& ddl, const Relation& table, ColumnIndex column,
-                                     Type new_type);
+// Call it before the columns get the types of `new_columns`. Makes the casts explicit in those
+// expressions of the table whose meaning would otherwise change, and returns the table.
+const Relation& pin_expression_types(DdlContext& ddl, const Relation& table,
+                                     const std::vector<Column>& new_columns);
 
 // The views that read the column, other than as a part of a whole row. Earlier releases stored
 // every column of a whole row as a dependency, which this corrects.

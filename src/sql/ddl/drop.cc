@@ -79,12 +79,10 @@ void erase_constraint(CatalogEditor& editor, Oid table_oid, Oid constraint_oid) 
     std::erase_if(edited.constraints,
                   [&](const Constraint& constraint) { return constraint.oid == constraint_oid; });
   });
-  if (parent_oid != 0) {
+  if (parent_oid != 0 &&
+      std::ranges::count(table.constraints, parent_oid, &Constraint::referenced_table_oid) == 0) {
     editor.edit_relation(parent_oid, [&](Relation& parent) {
-      if (std::ranges::count(table.constraints, parent_oid, &Constraint::referenced_table_oid) ==
-          0) {
-        std::erase(parent.referencing_table_oids, table_oid);
-      }
+      std::erase(parent.referencing_table_oids, table_oid);
     });
   }
 }
@@ -125,6 +123,11 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
     if (index.oid != 0) {
       record_dropped_object(index.oid, index.name, description);
     }
+  }
+  if (relation->column_rewrite) {
+    // The rewrite would refuse the edits that follow.
+    ddl_.editor.edit_relation(relation_oid,
+                              [](Relation& edited) { edited.column_rewrite.reset(); });
   }
   drop_incoming_foreign_keys(relation_oid, 0, description);
   for (const Constraint& constraint : ddl_.catalog.get_relation(relation_oid).constraints) {
@@ -246,7 +249,7 @@ void ObjectDropper::drop_index(Oid table_oid, Oid index_oid) {
   erase_index(new_table, index_oid);
   if (table.get_clustered_index().oid == index_oid) {
     add_row_id(new_table);
-    rewrite_table(ddl_.editor, ddl_.context, table, std::move(new_table), [](std::span<Value>) {});
+    rewrite_table(ddl_.editor, ddl_.context, table, std::move(new_table));
   } else {
     ddl_.editor.put_descriptor(std::move(new_table));
   }

@@ -1,6 +1,9 @@
 #include <algorithm>
 
 #include "sql/ddl/statements.h"
+#include "sql/parser/tokens.h"
+#include "sql/planner/expression.h"
+#include "sql/planner/standalone_expression.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -46,6 +49,38 @@ void insert_label(std::vector<EnumLabel>& labels, std::vector<EnumLabel>::iterat
   labels.insert(position, {std::string(name), sort_key});
 }
 
+// An online rewrite converts each row with the labels of its own time.
+void require_no_conversion(DdlContext& ddl, const EnumDescriptor& enumeration) {
+  for (const Relation* table : ddl.list_user_relations()) {
+    const std::optional<ColumnRewrite>& rewrite = table->column_rewrite;
+    if (!rewrite) {
+      continue;
+    }
+    const StandaloneExpression conversion =
+        bind_column_expression(rewrite->expression, ddl.context, *table, rewrite->column);
+    visit_expression(*conversion.root, [&](const Expression& part) {
+      // A row may have a field of any type.
+      if ((part.type.oid & ~1U) == enumeration.oid || part.type.is(types::record)) {
+        throw SqlError(SqlState::lock_not_available,
+                       fmt::format("could not obtain lock on type \"{}\"", enumeration.name))
+            .with_detail(fmt::format("A rewrite of table \"{}\" converts it.", table->name));
+      }
+    });
+  }
+}
+
+// The parse tree has an empty string for both an absent label and an empty one.
+PgQuery__Token find_last_label_keyword(std::string_view statement_text) {
+  PgQuery__Token keyword = PG_QUERY__TOKEN__VALUE_P;
+  for (const PgQuery__Token token : list_tokens(statement_text)) {
+    if (token == PG_QUERY__TOKEN__VALUE_P || token == PG_QUERY__TOKEN__TO ||
+        token == PG_QUERY__TOKEN__BEFORE || token == PG_QUERY__TOKEN__AFTER) {
+      keyword = token;
+    }
+  }
+  return keyword;
+}
+
 }  // namespace
 
 void require_unused_type_name(const DdlContext& ddl, const Schema& schema, std::string_view name) {
@@ -74,7 +109,8 @@ void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement) {
   ddl.editor.put_descriptor(std::move(enumeration));
 }
 
-void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement) {
+void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
+                std::string_view statement_text) {
   EnumDescriptor enumeration = ddl.resolve_owned_enum(QUORATE_NODES(statement, type_name));
   std::vector<EnumLabel>& labels = enumeration.labels;
   const std::string_view new_label = statement.new_val;
@@ -83,11 +119,12 @@ void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement) {
                               fmt::format("enum label \"{}\" already exists", new_label));
     return;
   }
-  const bool is_rename = *statement.old_val != '\0';
-  if (is_rename) {
+  const PgQuery__Token keyword = find_last_label_keyword(statement_text);
+  if (keyword == PG_QUERY__TOKEN__TO) {
+    require_no_conversion(ddl, enumeration);
     require_valid_label(new_label);
     resolve_label(labels, statement.old_val)->name = new_label;
-  } else if (*statement.new_val_neighbor == '\0') {
+  } else if (keyword == PG_QUERY__TOKEN__VALUE_P) {
     insert_label(labels, labels.end(), new_label);
   } else {
     insert_label(labels,

@@ -201,8 +201,13 @@ std::size_t measure_table(StatementContext& context, const Relation& table, std:
   return byte_count;
 }
 
+bool have_common_column(std::span<const ColumnIndex> left, std::span<const ColumnIndex> right) {
+  return std::ranges::find_first_of(left, right) != left.end();
+}
+
 void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relation& old_table,
-                   Relation new_table, absl::FunctionRef<void(std::span<Value> row)> transform) {
+                   Relation new_table, std::span<const ColumnIndex> changed_columns,
+                   const RowTransform& transform) {
   SchemaSession::from_context(context).run_deferred_checks(old_table.oid);
   for (Index& index : new_table.indexes) {
     index.storage_id = editor.allocate_storage_id();
@@ -217,8 +222,10 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   }
 
   new_table.referencing_table_oids.clear();
-  std::erase_if(new_table.constraints, [](const Constraint& constraint) {
-    return constraint.kind == ConstraintKind::foreign_key || !constraint.is_validated;
+  std::erase_if(new_table.constraints, [&](const Constraint& constraint) {
+    return constraint.kind == ConstraintKind::foreign_key || !constraint.is_validated ||
+           (constraint.kind == ConstraintKind::check &&
+            !have_common_column(constraint.columns, changed_columns));
   });
   const std::shared_ptr<const WritePlan> plan = create_write_plan(new_table, context);
   RowWriter writer(*plan, context);
@@ -226,9 +233,11 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   scan_rows(context, old_table, list_all_columns(old_table), {}, [&](Row& row, const Cursor&) {
     for (std::size_t column = 0; column < new_row.size(); ++column) {
       const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;
-      new_row[column] = is_kept ? std::move(row[column]) : Value();
+      new_row[column] = is_kept ? row[column] : Value();
     }
-    transform(new_row);
+    if (transform) {
+      transform(row, new_row);
+    }
     writer.insert_row(new_row);
   });
 }
@@ -237,7 +246,7 @@ void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,
                             const Relation& table) {
   Relation new_table = table;
   mark_complete(new_table, table.find_primary_key()->index_oid);
-  rewrite_table(editor, context, table, make_rewritten_table(new_table), [](std::span<Value>) {});
+  rewrite_table(editor, context, table, make_rewritten_table(new_table));
 }
 
 void add_row_id(Relation& table) {

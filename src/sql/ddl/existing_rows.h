@@ -5,11 +5,10 @@
 // in the same transaction, or online in many small ones (online_change.h).
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
-
-#include <absl/functional/function_ref.h>
 
 #include "sql/catalog/catalog_editor.h"
 #include "sql/table/row_codec.h"
@@ -41,10 +40,17 @@ void mark_complete(Relation& table, Oid pending_oid);
 [[nodiscard]] std::size_t measure_table(StatementContext& context, const Relation& table,
                                         std::size_t limit);
 
-// Stores `new_table` with new storage, and copies the rows of `old_table` to it. `transform`
-// receives each old row, extended with NULL for new columns. Checks no foreign key.
+[[nodiscard]] bool have_common_column(std::span<const ColumnIndex> left,
+                                      std::span<const ColumnIndex> right);
+
+using RowTransform = std::function<void(std::span<const Value> old_row, std::span<Value> new_row)>;
+
+// Stores `new_table` with new storage, and copies the rows of `old_table` to it. `transform`, if
+// any, assigns `changed_columns` in each copy. Checks no foreign key, and no CHECK of other
+// columns, which an old row may fail by now.
 void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relation& old_table,
-                   Relation new_table, absl::FunctionRef<void(std::span<Value> row)> transform);
+                   Relation new_table, std::span<const ColumnIndex> changed_columns = {},
+                   const RowTransform& transform = {});
 
 // Makes a primary key's index the clustered one, in place of the row identifier.
 void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,

@@ -33,7 +33,8 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement);
 // enums.cc
 void require_unused_type_name(const DdlContext& ddl, const Schema& schema, std::string_view name);
 void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement);
-void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement);
+void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
+                std::string_view statement_text);
 
 // rename.cc
 void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement);

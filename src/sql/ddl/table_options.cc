@@ -138,7 +138,7 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
   } else {
     // The start times are in the rows, and index entries lack them.
     if (table.expiry || !try_set_deadlines_online(ddl, table, {*expiry, new_table.options})) {
-      rewrite_table(ddl.editor, ddl.context, table, std::move(new_table), [](std::span<Value>) {});
+      rewrite_table(ddl.editor, ddl.context, table, std::move(new_table));
     }
     return;
   }

@@ -239,7 +239,10 @@ class StatementRunner {
       case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
         return run_ddl("CREATE TYPE", create_enum, *node.create_enum_stmt);
       case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
-        return run_ddl("ALTER TYPE", alter_enum, *node.alter_enum_stmt);
+        return run_ddl(
+            "ALTER TYPE",
+            [&](DdlContext& ddl, const auto& syntax) { alter_enum(ddl, syntax, statement_.text); },
+            *node.alter_enum_stmt);
       case PG_QUERY__NODE__NODE_COMMENT_STMT:
         return run_ddl("COMMENT", set_comment, *node.comment_stmt);
       case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:

@@ -53,7 +53,7 @@ const Constraint* find_determining_key(Slot slot, const SlotSet& common_key_slot
       continue;
     }
     const Constraint* primary_key = table->relation->find_primary_key();
-    if (primary_key != nullptr &&
+    if (primary_key != nullptr && !table->relation->has_pending_primary_key() &&
         std::ranges::all_of(primary_key->columns, [&](ColumnIndex column) {
           return common_key_slots.contains(table->first_slot + column);
         })) {

@@ -164,9 +164,11 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
     scan.emit_row(
         {constraint.oid, constraint.name, table.schema_oid,
          "pucf"[static_cast<int>(constraint.kind)], constraint.is_deferrable,
-         constraint.is_initially_deferred, constraint.is_validated, table.oid, constraint.index_oid,
-         constraint.referenced_table_oid, get_action_code(constraint.update_action),
-         get_action_code(constraint.delete_action),
+         constraint.is_initially_deferred,
+         constraint.has_own_index() ? table.find_index(constraint.index_oid)->is_ready
+                                    : constraint.is_validated,
+         table.oid, constraint.index_oid, constraint.referenced_table_oid,
+         get_action_code(constraint.update_action), get_action_code(constraint.delete_action),
          !is_foreign                ? ' '
          : constraint.is_match_full ? 'f'
                                     : 's',
