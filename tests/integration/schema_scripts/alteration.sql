@@ -109,7 +109,7 @@ ALTER TYPE state ADD VALUE IF NOT EXISTS 'new';
 ALTER TYPE state ADD VALUE 'x' AFTER 'missing';
 INSERT INTO j VALUES ('done', '{new,running}'), ('running', NULL), (DEFAULT, NULL), ('draft', NULL);
 ALTER TYPE state RENAME VALUE 'running' TO 'active';
-ALTER TYPE state RENAME VALUE 'done' TO 'finished'; -- expect 0A000
+ALTER TYPE state RENAME VALUE 'done' TO 'finished';
 ALTER TYPE state RENAME TO phase;
 UPDATE j SET history = NULL;
 SELECT * FROM j ORDER BY s;
