@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lags by over 0.5 s; at 2 s it refuses clients."
+      - alert: QuorateTimestampAhead
+        expr: quorate_timestamp_lead_seconds > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log's timestamp is ahead of the clocks; see {{ $labels.instance }}/status."
       - alert: QuorateNoSpareNode
         expr: >
           quorate_tolerated_failures < 1 and quorate_member_nodes < quorate_configured_nodes

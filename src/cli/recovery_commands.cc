@@ -11,6 +11,7 @@
 #include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
 #include "common/random.h"
+#include "replication/entry.h"
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
@@ -75,6 +76,16 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
     limit.time = parse_time(*target.time);
     WallTime reached_time = base.timestamp;
     read_archive(log, first, last, [&](const std::vector<Batch>& batches) {
+      for (const Batch& batch : batches) {
+        if (!limit.excludes_batch(batch) && read_latest_time(batch) > limit.time) {
+          throw OperationError(
+              "--time={}: the nodes' clocks disagreed, and entry {} was ordered between {} and {}; "
+              "--sequence-number={} restores all entries before it",
+              *target.time, batch.get_header().first_sequence_number,
+              format_time(batch.get_header().timestamp), format_time(read_latest_time(batch)),
+              batch.get_header().first_sequence_number.value - 1);
+        }
+      }
       reached_time = batches.back().get_header().timestamp;
       return limit.time < base.timestamp || reached_time < limit.time;
     });

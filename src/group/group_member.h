@@ -75,8 +75,7 @@ class GroupMember {
     return role_ == Role::sequencer && !handover_.get_successor();
   }
   [[nodiscard]] std::optional<NodeId> find_successor() const { return handover_.find_successor(); }
-  // The median of a majority's clocks, so that one wrong clock cannot advance it; else zero.
-  [[nodiscard]] WallTime estimate_cluster_time() const;
+  [[nodiscard]] ClusterTime estimate_cluster_time() const;
   // The highest sequence number that a quorum has applied. A peer that is replacing its storage
   // counts with its log.
   [[nodiscard]] SequenceNumber get_quorum_applied_sequence_number() const;

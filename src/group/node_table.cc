@@ -55,8 +55,8 @@ Duration NodeTable::compute_distance(const View& view) const {
   return distance;
 }
 
-WallTime NodeTable::estimate_cluster_time(const View& view, WallTime own_time,
-                                          MonotonicTime current_time) const {
+std::vector<WallTime> NodeTable::list_clock_times(const View& view, WallTime own_time,
+                                                  MonotonicTime current_time) const {
   std::vector<WallTime> times;
   std::size_t weighted_count = 0;
   for (const ViewNode& node : view.nodes) {
@@ -74,7 +74,29 @@ WallTime NodeTable::estimate_cluster_time(const View& view, WallTime own_time,
     return {};
   }
   std::ranges::sort(times);
-  return times[(times.size() - 1) / 2];
+  return times;
+}
+
+void NodeTable::record_reference_time(const View& view, WallTime own_time,
+                                      MonotonicTime current_time) {
+  if (const std::vector times = list_clock_times(view, own_time, current_time); times.size() >= 3) {
+    reference_offset_ =
+        times[(times.size() - 1) / 2].time_since_epoch() - current_time.time_since_epoch();
+  }
+}
+
+ClusterTime NodeTable::estimate_cluster_time(const View& view, WallTime own_time,
+                                             MonotonicTime current_time) const {
+  const std::vector<WallTime> times = list_clock_times(view, own_time, current_time);
+  if (times.empty()) {
+    return {};
+  }
+  if (times.size() == 2 && reference_offset_) {
+    const WallTime time = std::clamp(WallTime(current_time.time_since_epoch() + *reference_offset_),
+                                     times[0], times[1]);
+    return {time, time};
+  }
+  return {times[(times.size() - 1) / 2], times[times.size() / 2]};
 }
 
 }  // namespace quorate

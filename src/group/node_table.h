@@ -17,6 +17,13 @@ struct GroupIdentity {
   std::uint64_t random_seed = 0;
 };
 
+// The lower and upper median of a majority's clocks; zero without a majority. One wrong clock makes
+// neither `earliest` too late nor `latest` too early.
+struct ClusterTime {
+  WallTime earliest;
+  WallTime latest;
+};
+
 // The latest status of every node, this node's own included, for counting quorums.
 class NodeTable {
  public:
@@ -45,15 +52,22 @@ class NodeTable {
   [[nodiscard]] bool has_voter_quorum(const View& view, StatusPredicate predicate) const;
   // The sum of the round trips to the weighted nodes of `view`.
   [[nodiscard]] Duration compute_distance(const View& view) const;
-  // The median of a majority's clocks, so that one wrong clock cannot advance it; else zero.
-  [[nodiscard]] WallTime estimate_cluster_time(const View& view, WallTime own_time,
-                                               MonotonicTime current_time) const;
+  [[nodiscard]] ClusterTime estimate_cluster_time(const View& view, WallTime own_time,
+                                                  MonotonicTime current_time) const;
+  // Remembers the median while three clocks are reachable, to decide between two later.
+  void record_reference_time(const View& view, WallTime own_time, MonotonicTime current_time);
 
  private:
+  // Those of the reachable nodes with weight, sorted. Empty unless they are a majority.
+  [[nodiscard]] std::vector<WallTime> list_clock_times(const View& view, WallTime own_time,
+                                                       MonotonicTime current_time) const;
+
   GroupIdentity identity_;
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, std::string> node_names_;
   MemberStatus own_status_;
+  // The last median of three or more clocks, minus the monotonic time.
+  std::optional<Duration> reference_offset_;
 };
 
 }  // namespace quorate

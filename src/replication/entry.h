@@ -7,14 +7,18 @@
 #include <string>
 #include <string_view>
 
+#include "common/batch.h"
 #include "common/codec.h"
 #include "replication/submission.h"
 
 namespace quorate {
 
+// Beyond this difference, the log's timestamp and the clocks count as disagreeing.
+inline constexpr Duration max_clock_disagreement = std::chrono::seconds(1);
+
 enum class EntryKind : std::uint8_t {
   commit,     // `detail` is a forwarded request's result
-  barrier,    // also ordered by an idle sequencer, without an origin
+  barrier,    // also ordered by the sequencer, without an origin; see read_latest_time()
   marker,     // `detail` is its payload
   rejection,  // `detail` is the encoded Verdict
   declined,
@@ -43,6 +47,19 @@ inline Entry read_entry(Decoder& decoder) {
     throw DecodeError(fmt::format("unknown entry kind {}", static_cast<int>(entry.kind)));
   }
   return entry;
+}
+
+// The latest time at which `batch` may have been ordered. While the clocks disagree, a batch starts
+// with a barrier whose `detail` is that time. Throws DecodeError.
+inline WallTime read_latest_time(const Batch& batch) {
+  if (batch.get_header().kind == BatchKind::data) {
+    Decoder decoder(batch.get_payload());
+    if (const Entry entry = read_entry(decoder);
+        entry.kind == EntryKind::barrier && !entry.detail.empty()) {
+      return decode<WallTime>(entry.detail);
+    }
+  }
+  return batch.get_header().timestamp;
 }
 
 }  // namespace quorate

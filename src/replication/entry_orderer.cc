@@ -35,7 +35,12 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
                                 MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
   const auto advance_timestamp = [&] {
-    timestamp_ = std::max(timestamp_, group.estimate_cluster_time());
+    const ClusterTime time = group.estimate_cluster_time();
+    timestamp_ = std::max(timestamp_, time.earliest);
+    const bool is_uncertain =
+        time.latest - timestamp_ > max_clock_disagreement &&
+        group.get_log().get_latest_view().cluster_version >= ClusterVersion::v3;
+    encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
   };
   if (open_batches_.empty()) {
     advance_timestamp();
@@ -160,6 +165,13 @@ void EntryOrderer::append_commit(SubmissionId id, const SharedBytes& mutations,
 }
 
 void EntryOrderer::append(const Entry& entry) {
+  if (open_batches_.empty() && !encoded_latest_time_.empty()) {
+    append_to_batch({.kind = EntryKind::barrier, .detail = encoded_latest_time_});
+  }
+  append_to_batch(entry);
+}
+
+void EntryOrderer::append_to_batch(const Entry& entry) {
   // A staged commit has a batch of its own, so that the storage can be flushed right after it.
   const bool is_staged_commit = entry.kind == EntryKind::staged_commit;
   if (open_batches_.empty() || is_staged_commit || open_batches_.back().is_staged_commit ||

@@ -71,6 +71,7 @@ class EntryOrderer final : public OrderingService {
   // Without an `id`, appends nothing unless there are effects.
   void append_lock_effects(SubmissionId id = {});
   void append(const Entry& entry);
+  void append_to_batch(const Entry& entry);
   void request_flush_once();
 
   const Epoch epoch_;
@@ -86,6 +87,8 @@ class EntryOrderer final : public OrderingService {
   SequenceNumber last_sequence_number_;
   // Of the open batches. Certification and the log must agree on it, so it changes only in flush().
   WallTime timestamp_;
+  // While the clocks disagree, the latest that the time can be; else empty.
+  std::string encoded_latest_time_;
   std::vector<OpenBatch> open_batches_;
   // Every commit with mutations after discarded_sequence_number_.
   std::deque<OrderedCommit> commits_;

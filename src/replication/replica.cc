@@ -329,6 +329,11 @@ ClusterVersion Replica::get_cluster_version() const {
   return implementation_->applier_.get_cluster_version();
 }
 
+WallTime Replica::estimate_latest_time() const {
+  return implementation_->status_publisher_.estimate_latest_time(
+      implementation_->environment_.clock.get_monotonic_time());
+}
+
 ReplicaStatus Replica::get_status() const {
   return implementation_->status_publisher_.get_status();
 }

@@ -84,6 +84,8 @@ class Replica {
   // One atomic load. The stable version: at least that of every snapshot taken before the call, and
   // at most that of every entry submitted after it.
   [[nodiscard]] ClusterVersion get_cluster_version() const;
+  // The current time by the nodes' clocks, which one slow clock cannot lower.
+  [[nodiscard]] WallTime estimate_latest_time() const;
   // At most a few ticks old.
   [[nodiscard]] ReplicaStatus get_status() const;
 

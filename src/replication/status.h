@@ -78,6 +78,8 @@ struct ReplicaStatus {
   SequenceNumber applied_sequence_number;
   // How long ago the storage last had every stable entry.
   Duration lag{0};
+  // How far the log's timestamp is ahead of the nodes' clocks.
+  Duration timestamp_lead{0};
   NodeLoad load;
   std::uint64_t log_byte_count = 0;
   bool is_disk_stalled = false;

@@ -15,6 +15,12 @@ void StatusPublisher::publish_status(NodeState state) {
   }
   const GroupMember& group = parts_.group;
   const LogIndex& log = group.get_log();
+  const WallTime latest_time = group.estimate_cluster_time().latest;
+  const bool has_time = latest_time != WallTime();
+  if (has_time) {
+    latest_time_offset_ =
+        latest_time.time_since_epoch() - parts_.thread.current_time.time_since_epoch();
+  }
   ReplicaStatus status{
       .state = state,
       .boot = group.get_identity().boot,
@@ -28,6 +34,8 @@ void StatusPublisher::publish_status(NodeState state) {
       .stable_sequence_number = group.get_stable_sequence_number(),
       .applied_sequence_number = applier_.get_sequence_number(),
       .lag = applier_.get_lag(),
+      .timestamp_lead =
+          has_time ? std::max(log.get_timestamp() - latest_time, Duration(0)) : Duration(0),
       .load = parts_.load,
       .log_byte_count = parts_.log.get_size(),
       .is_disk_stalled = group.is_disk_stalled(),

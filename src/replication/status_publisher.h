@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "group/group_member.h"
@@ -41,6 +42,10 @@ class StatusPublisher {
   [[nodiscard]] bool is_outdated() const { return parts_.thread.current_time >= next_status_time_; }
   // Thread-safe.
   [[nodiscard]] ReplicaStatus get_status() const;
+  // Thread-safe. See Replica.
+  [[nodiscard]] WallTime estimate_latest_time(MonotonicTime current_time) const {
+    return WallTime(current_time.time_since_epoch() + latest_time_offset_.load());
+  }
 
  private:
   [[nodiscard]] ClusterLoad collect_cluster_load() const;
@@ -50,6 +55,8 @@ class StatusPublisher {
   const TransferProgress& transfer_progress_;
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load_;
   MonotonicTime next_status_time_;
+  // ClusterTime::latest minus the monotonic time.
+  std::atomic<Duration> latest_time_offset_{Duration::zero()};
   mutable std::mutex mutex_;
   ReplicaStatus status_;
 };

@@ -91,6 +91,9 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
                     status.applied_sequence_number.value);
   metrics.add_value("quorate_lag_seconds", "Time since this node last had every stable entry",
                     status.lag);
+  metrics.add_value("quorate_timestamp_lead_seconds",
+                    "How far the log's timestamp is ahead of the nodes' clocks",
+                    status.timestamp_lead);
   metrics.add_value("quorate_log_bytes", "Size of the retained log", status.log_byte_count);
   metrics.add_value("quorate_disk_stalled", "1 while the log's disk is stalled or full",
                     status.is_disk_stalled);

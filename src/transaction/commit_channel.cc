@@ -18,6 +18,9 @@ class ReplicaChannel final : public CommitChannel {
   [[nodiscard]] ClusterVersion get_cluster_version() const override {
     return replica_.get_cluster_version();
   }
+  [[nodiscard]] WallTime estimate_latest_time() const override {
+    return replica_.estimate_latest_time();
+  }
   void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
     replica_.submit_write_set(std::move(write_set), std::move(callback));
   }

@@ -410,6 +410,10 @@ ClusterVersion Transaction::get_cluster_version() const {
   return state_->services.channel->get_cluster_version();
 }
 
+WallTime Transaction::estimate_latest_time() const {
+  return state_->services.channel->estimate_latest_time();
+}
+
 WallTime Transaction::get_snapshot_timestamp() const {
   return state_->snapshot->get_timestamp();
 }

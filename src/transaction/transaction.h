@@ -166,6 +166,8 @@ class Transaction {
   [[nodiscard]] SequenceNumber get_snapshot_sequence_number() const;
   // At least the version at the snapshot, and at most the version at the commit.
   [[nodiscard]] ClusterVersion get_cluster_version() const;
+  // The current time by the nodes' clocks, which one slow clock cannot lower.
+  [[nodiscard]] WallTime estimate_latest_time() const;
   // The log's clock at the snapshot.
   [[nodiscard]] WallTime get_snapshot_timestamp() const;
   [[nodiscard]] bool has_writes() const;

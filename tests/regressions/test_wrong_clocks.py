@@ -1,5 +1,6 @@
 """A slow clock or a long block shortens no row's life, and misdates no commit."""
 
+import shutil
 import struct
 import subprocess
 import time
@@ -7,8 +8,8 @@ from datetime import UTC, datetime
 
 import pytest
 from node_operations import restart_node, restore_backup, run_command, stop_node, wait_for_state
-from outcomes import SUCCESS, try_execute
-from sql_workloads import read_linearizable, select_ids
+from outcomes import SUCCESS, poll_until, try_execute
+from sql_workloads import execute_all, read_linearizable, select_ids
 
 # Adds the seconds in the file OFFSET_PATH to CLOCK_REALTIME and to the receive time of datagrams.
 CLOCK_LIBRARY_SOURCE = r"""
@@ -45,6 +46,11 @@ int recvmmsg(int socket, struct mmsghdr* messages, unsigned limit, int flags, st
 """
 
 
+def set_clock_offset(offset_path, offset_s):
+    with offset_path.open("r+b") as file:
+        file.write(struct.pack("l", offset_s))
+
+
 def offset_wall_clock(cluster, node, offset_s):
     """Restarts node with offset_s added to its wall clock. Returns the path of the offset."""
     offset_path = cluster.directory / f"clock-offset-{node}"
@@ -57,7 +63,6 @@ def offset_wall_clock(cluster, node, offset_s):
     return offset_path
 
 
-@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
 @pytest.mark.parametrize(
     ("offset_s", "is_node_down"),
     [(-600, True), (0, True), (-600, False)],
@@ -85,7 +90,6 @@ def test_row_stays_for_its_ttl_with_one_slow_clock(start_cluster, offset_s, is_n
     assert ids == [0, 1], f"{ids=}, {age_s=:.1f}, {ttl_s=}"
 
 
-@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
 @pytest.mark.parametrize("offset_s", [-600, 0], ids=["slow_clock", "control"])
 def test_first_ttl_counts_from_alter_table_with_one_slow_clock(start_cluster, offset_s):
     """Node 0 has the wrong clock, and sets a ttl of 10 s after node 2 has been down for 12 s."""
@@ -104,7 +108,6 @@ def test_first_ttl_counts_from_alter_table_with_one_slow_clock(start_cluster, of
     assert age_s < 10 and ids == [1, 2], f"{ids=}, {age_s=:.1f}"
 
 
-@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
 @pytest.mark.parametrize("offset_s", [-600, 0], ids=["slow_clock", "control"])
 def test_restore_to_time_omits_later_commits_with_one_slow_clock(start_cluster, offset_s):
     """Node 0 has the wrong clock, and node 2 is down. All statements run on node 1."""
@@ -126,7 +129,6 @@ def test_restore_to_time_omits_later_commits_with_one_slow_clock(start_cluster, 
     assert select_ids(cluster, 0) == [1], f"{target_time=}, {output=}"
 
 
-@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
 @pytest.mark.parametrize("offset_s", [-600, 0], ids=["slow_clock", "control"])
 def test_ttl_counts_from_statement_in_block_with_one_slow_clock(start_cluster, offset_s):
     """All nodes are up. A block on node 0 inserts a row 6 s after its first query, and commits."""
@@ -140,7 +142,6 @@ def test_ttl_counts_from_statement_in_block_with_one_slow_clock(start_cluster, o
     assert select_ids(cluster, 1) == [1]
 
 
-@pytest.mark.known_bug("the log's timestamp or a row's deadline is too early", strict=False)
 @pytest.mark.parametrize("commit_delay_s", [4, 0], ids=["longer_than_ttl", "control"])
 def test_row_is_visible_when_its_commit_is_acknowledged(start_cluster, commit_delay_s):
     cluster = start_cluster(node_count=1)
@@ -152,3 +153,40 @@ def test_row_is_visible_when_its_commit_is_acknowledged(start_cluster, commit_de
     commit = try_execute(connection, "COMMIT")
     row_count = read_linearizable(cluster, 0, "SELECT count(*) FROM scans")[0][0]
     assert row_count == (1 if commit.sqlstate == SUCCESS else 0), f"{commit=}, {row_count=}"
+
+
+def test_two_disagreeing_clocks_shorten_no_row_and_misdate_no_restore(start_cluster):
+    """No third clock has ever decided between those of the two nodes."""
+    cluster = start_cluster(node_count=2, memory_budget_mib=256)
+    backup_directory = cluster.directory / "backup"
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY) WITH (ttl = '1 hour')")
+    run_command(cluster, "backup", "--directory", backup_directory)
+    offset_path = offset_wall_clock(cluster, 0, -7200)
+    assert wait_for_state(cluster, 1)
+    target_time = datetime.now(UTC).isoformat()
+    time.sleep(2)
+    cluster.execute_setup("INSERT INTO t VALUES (1)")
+    set_clock_offset(offset_path, 0)
+    time.sleep(1)
+    cluster.execute_setup("INSERT INTO t VALUES (2)")
+    assert select_ids(cluster, 1) == [1, 2]
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+    cluster.run_dev("down")
+    shutil.rmtree(cluster.directory / "data")
+    arguments = ["--node", cluster.nodes[0]["name"], "--directory", backup_directory]
+    result = run_command(cluster, "restore", *arguments, "--time", target_time, check=False)
+    assert result.returncode != 0 and "clocks disagreed" in result.stderr, result
+
+
+def test_row_is_refused_while_the_log_timestamp_would_expire_it_early(start_cluster):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    offset_path = offset_wall_clock(cluster, 0, 86400)
+    connection = cluster.execute_setup(
+        "CREATE TABLE t (id int, at timestamptz) WITH (ttl = '1 hour', ttl_column = 'at')"
+    )
+    set_clock_offset(offset_path, 0)
+    insert = "INSERT INTO t VALUES (1, now())"
+    assert poll_until(lambda: cluster.get_status(0).get("timestamp_lead_seconds", 0) > 80000, 20)
+    assert try_execute(connection, insert).sqlstate == "55000"
+    execute_all(connection, "ALTER TABLE t SET (ttl = '25 hours')", insert)
+    assert select_ids(cluster, 0) == [1]

@@ -2,16 +2,39 @@
 
 #include <algorithm>
 
+#include "replication/entry.h"
 #include "storage/expiry_history.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
+namespace {
+
+// After all clocks were ahead, the log's timestamp stays there, and would hide a live row at once.
+void reject_premature_expiry(WallTime deadline, const StatementContext& context) {
+  const WallTime timestamp = context.transaction->get_snapshot_timestamp();
+  if (deadline > timestamp) {
+    return;
+  }
+  const WallTime current_time =
+      std::max(context.transaction->estimate_latest_time(), context.evaluation->statement_time);
+  if (deadline > current_time + max_clock_disagreement) {
+    throw SqlError(SqlState::object_not_in_prerequisite_state,
+                   fmt::format("the row would expire early: the log's timestamp is {:.0f} s ahead "
+                               "of the nodes' clocks",
+                               to_seconds(timestamp - current_time)))
+        .with_hint("Wait that long, or lengthen the table's ttl by as much until then.");
+  }
+}
+
+}  // namespace
 
 WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
                                const StatementContext& context) {
-  // The log's clock stands still on an idle cluster, and a local clock may be slow. The later of
-  // the two never shortens a row's life.
-  return compute_deadline(std::max(context.transaction->get_snapshot_timestamp(), local_time),
+  // The local clock may be slow, and the log's may be ahead. The latest never shortens a row's
+  // life.
+  const Transaction& transaction = *context.transaction;
+  return compute_deadline(std::max({transaction.get_snapshot_timestamp(),
+                                    transaction.estimate_latest_time(), local_time}),
                           expiry.duration);
 }
 
@@ -30,7 +53,10 @@ WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<
   if (start.is_null() || start.get_integer() >= convert_to_timestamp(no_expiry)) {
     return no_expiry;
   }
-  return compute_deadline(convert_to_wall_time(start.get_integer()), expiry->duration);
+  const WallTime deadline =
+      compute_deadline(convert_to_wall_time(start.get_integer()), expiry->duration);
+  reject_premature_expiry(deadline, context);
+  return deadline;
 }
 
 }  // namespace quorate::sql
