@@ -51,7 +51,7 @@ def generate_statement(generator: random.Random) -> str:
         f"{alter} ADD CONSTRAINT {name} UNIQUE {choose(['', 'NULLS NOT DISTINCT'])} ({key})",
         f"{alter} ADD CONSTRAINT {name} CHECK ({first} <> {second}) {choose(['', 'NOT VALID'])}",
         f"{alter} ADD CONSTRAINT {name} FOREIGN KEY ({first})"
-        f" REFERENCES {other_table} ({choose(['id', second])})"
+        f" REFERENCES {other_table} {choose(['', '(id)', f'({second})'])}"
         f" ON DELETE {choose(ACTIONS)} ON UPDATE {choose(ACTIONS)}",
         f"{alter} VALIDATE CONSTRAINT {name}",
         f"{alter} DROP CONSTRAINT {name} {choose(['', 'CASCADE'])}",
@@ -60,6 +60,8 @@ def generate_statement(generator: random.Random) -> str:
         f"{alter} DROP {first} CASCADE",
         f"{alter} RENAME {first} TO {second}",
         f"{alter} ALTER {first} TYPE {choose(['smallint', 'int', 'bigint'])}",
+        f"{alter} ALTER {first} TYPE int USING {second}, ALTER {second} TYPE bigint USING {first}",
+        f"{alter} ALTER {first} TYPE int USING {second}, DROP {second} CASCADE",
         f"{alter} ALTER {first} {choose(['SET', 'DROP', 'DROP'])} NOT NULL",
         f"{alter} ALTER {first} SET DEFAULT {value}",
     ]

@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 
 CHANGES = [
     "ALTER TABLE t SET (ttl = '1 year')",
@@ -63,3 +64,50 @@ def test_no_change_revives_a_row_or_separates_replicas_or_indexes(cluster):
     assert previous_values
     cluster.start_nodes()
     cluster.verify_data()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_blocks_expire_rows_only_under_their_final_options(shared_cluster, seed):
+    """Ages are N hours and 30 minutes, and each ttl is whole hours, so timing decides nothing."""
+    generator = random.Random(seed)
+    with shared_cluster.nodes[0].open_connection() as connection:
+        for _ in range(20):
+            connection.execute(
+                "DROP TABLE IF EXISTS aged; CREATE TABLE aged (id int PRIMARY KEY, x timestamptz,"
+                " y timestamptz) WITH (ttl = '20 hours', ttl_column = x);"
+                "INSERT INTO aged SELECT n, now() - (n + 0.5) * interval '1 hour',"
+                " now() - (19.5 - n) * interval '1 hour' FROM generate_series(0, 19) n"
+            )
+            # The ttl in hours, the ttl_column, and the hours that were added to every age.
+            state = saved_state = (20, "x", 0)
+            statements = ["BEGIN", "SAVEPOINT s"]
+            for _ in range(6):
+                hours, column, shift = state
+                new_hours, new_column = generator.randint(1, 30), generator.choice("xy")
+                alter = "ALTER TABLE aged"
+                retypings = [f"ALTER {c} TYPE timestamptz USING {c} - interval '3 h'" for c in "xy"]
+                statement, state = generator.choice(
+                    [
+                        (f"{alter} SET (ttl = '{new_hours} h')", (new_hours, column, shift)),
+                        (
+                            f"{alter} SET (ttl = '{new_hours} h', ttl_column = {new_column})",
+                            (new_hours, new_column, shift),
+                        ),
+                        (f"{alter} RESET (ttl)", (None, None, shift)),
+                        (f"{alter} {', '.join(retypings)}", (hours, column, shift + 3)),
+                        ("CREATE INDEX ON aged (y)", state),
+                        ("UPDATE aged SET x = x WHERE id % 2 = 0", state),
+                        ("SAVEPOINT s", state),
+                        ("ROLLBACK TO s", saved_state),
+                    ]
+                )
+                saved_state = state if statement == "SAVEPOINT s" else saved_state
+                statements.append(statement)
+            connection.execute("; ".join([*statements, "COMMIT"]))
+            hours, column, shift = state
+            ages = {n: shift + (n if column == "x" else 19 - n) for n in range(20)}
+            expected = [(n,) for n, age in ages.items() if column is None or age < hours]
+            rows = connection.execute("SELECT id FROM aged ORDER BY id").fetchall()
+            assert rows == expected, statements
+            if generator.random() < 0.2:
+                shared_cluster.verify_data()

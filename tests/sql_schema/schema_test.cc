@@ -383,7 +383,7 @@ TEST_F(TtlTest, OnlyTheCommittedTtlExpiresRows) {
         shorten + "UPDATE t SET u = -u;" + lengthen, shift + lengthen, shorten + shift + lengthen,
         shift + "ALTER TABLE t RESET (ttl);", shorten + "ALTER TABLE t RESET (ttl_column);"}) {
     create_table(ttl_options);
-    run_sql(client, "BEGIN;" + statements + "COMMIT");
+    run_sql(client, fmt::format("BEGIN; {} COMMIT", statements));
     EXPECT_EQ(list_ids(), "012349") << statements;
     run_sql(client, "DROP TABLE t");
   }
