@@ -184,8 +184,8 @@ void Handshake::begin_authentication() {
                                    fmt::format("connections from {} require TLS", origin_.address))
                          .with_hint("Connect with sslmode=require or sslmode=verify-full."));
   }
-  scram_.emplace(request_.user_name, sql::find_password_verifier(engine_, request_),
-                 stream_.get_channel_binding());
+  const std::optional<std::string> verifier = sql::find_password_verifier(engine_, request_);
+  scram_.emplace(request_.user_name, verifier, request_.salt_key, stream_.get_channel_binding());
   channel_.send_authentication_request(authentication_sasl, scram_->list_mechanisms());
   phase_ = Phase::first_scram_message;
 }

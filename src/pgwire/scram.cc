@@ -43,10 +43,9 @@ std::string get_attribute(const std::vector<std::string>& attributes, std::size_
 }  // namespace
 
 ScramExchange::ScramExchange(std::string_view user_name, const std::optional<std::string>& verifier,
-                             std::optional<std::string> channel_binding)
+                             std::string_view salt_key, std::optional<std::string> channel_binding)
     : channel_binding_(std::move(channel_binding)) {
   if (!verifier || !parse_verifier(*verifier)) {
-    static const std::string salt_key = sql::generate_random_bytes(32);
     iteration_count_ = "4096";
     encoded_salt_ = absl::Base64Escape(sql::compute_hmac_sha256(salt_key, user_name).substr(0, 16));
     stored_key_.clear();

@@ -11,10 +11,11 @@ namespace quorate::pgwire {
 class ScramExchange {
  public:
   // `verifier` is in PostgreSQL's format. Without a valid one the exchange looks the same to the
-  // client, so that it cannot probe for role names, and then fails. `channel_binding` is the
-  // tls-server-end-point value, if SCRAM-SHA-256-PLUS is offered.
+  // client, so that it cannot probe for role names, and then fails; its salt then derives from
+  // `salt_key`. `channel_binding` is the tls-server-end-point value, if SCRAM-SHA-256-PLUS is
+  // offered.
   ScramExchange(std::string_view user_name, const std::optional<std::string>& verifier,
-                std::optional<std::string> channel_binding);
+                std::string_view salt_key, std::optional<std::string> channel_binding);
 
   // The body of AuthenticationSASL.
   [[nodiscard]] std::string list_mechanisms() const;

@@ -69,7 +69,6 @@ def test_idle_http_connections_do_not_block_health_check(start_cluster, socket_c
     assert cluster.get_states() == ["synced"]
 
 
-@pytest.mark.known_bug("unauthenticated connections are not isolated", strict=False)
 @pytest.mark.parametrize("role", ["missing", "admin"], ids=["missing_role", "control"])
 def test_scram_salt_is_equal_on_all_nodes(start_cluster, role):
     """Otherwise a comparison of two nodes' salts shows whether the role exists."""

@@ -22,6 +22,10 @@ using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
 // Starts with the counter's key, so that both are discarded together.
 [[nodiscard]] std::string make_sequence_reset_key(const SequenceOptions& sequence);
 [[nodiscard]] std::string make_progress_key(Oid pending_oid);
+// Its value derives the SCRAM salts of roles that have no password or do not exist.
+inline constexpr std::string_view salt_secret_key =
+    "\x01"
+    "k";
 
 // Nullopt before the bootstrap. Throws if the format version is unknown.
 [[nodiscard]] std::optional<CatalogHeader> read_catalog_header(Transaction& transaction);

@@ -26,6 +26,7 @@ struct StartupRequest {
   std::uint16_t client_port = 0;
   // Set by find_password_verifier().
   std::optional<Credentials> credentials;
+  std::string salt_key;
 };
 
 struct BindRequest {

@@ -2,6 +2,10 @@
 
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/catalog/scram_primitives.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
@@ -76,6 +80,29 @@ const Role& resolve_login_role(const Catalog& catalog, const StartupRequest& req
   return *role;
 }
 
+// The first login creates the cluster's key. A node that cannot commit it uses one of its own.
+std::string get_salt_key(Engine::State& engine, Transaction& snapshot) {
+  static const std::string own_key = generate_random_bytes(32);
+  try {
+    std::string key;
+    if (snapshot.get(salt_secret_key, key)) {
+      return key;
+    }
+    if (snapshot.get_cluster_version() >= ClusterVersion::v3) {
+      Transaction transaction = engine.transaction_manager.begin();
+      if (transaction.get(salt_secret_key, key, {ReadIntent::certified})) {
+        return key;
+      }
+      transaction.put(salt_secret_key, own_key);
+      transaction.commit();
+    }
+  } catch (const TransactionError& error) {
+    spdlog::debug("cannot store the key for SCRAM salts: error={:?}",
+                  std::string_view(error.what()));
+  }
+  return own_key;
+}
+
 std::shared_ptr<const Settings> share_login_settings(StatementEnvironment& environment) {
   std::shared_ptr<const Settings>& shared = environment.get_shard().login_settings;
   const Settings& settings = environment.get_settings();
@@ -95,6 +122,7 @@ std::optional<std::string> find_password_verifier(Engine& engine, StartupRequest
       take_login_snapshot(engine.get_state(), request, /*is_linearizable=*/true);
   const std::shared_ptr<const Catalog> catalog =
       engine.get_state().schema_service.get_catalog(snapshot.transaction);
+  request.salt_key = get_salt_key(engine.get_state(), snapshot.transaction);
   const Role* role = catalog->find_role(request.user_name);
   const WallTime current_time = SystemClock().get_wall_time();
   if (role == nullptr || role->scram_verifier.empty() ||
