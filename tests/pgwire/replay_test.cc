@@ -182,5 +182,16 @@ TEST_P(BlockReplayTest, StatementsAroundARolledBackSavepointAreReplayed) {
   EXPECT_EQ(read_row("SELECT count(*), sum(n) FROM trailers"), "2,3");
 }
 
+TEST_P(BlockReplayTest, ReplayChecksConstraintsThatWereMadeImmediate) {
+  run_successfully(
+      winner,
+      "CREATE TABLE lanes (id int PRIMARY KEY); INSERT INTO lanes VALUES (0), (1), (2);"
+      "ALTER TABLE trailers ADD FOREIGN KEY (n) REFERENCES lanes INITIALLY DEFERRED");
+  const std::string statements =
+      "SET CONSTRAINTS ALL IMMEDIATE;" + increment + "; UPDATE trailers SET n = n - 1 WHERE id = 1";
+  EXPECT_EQ(commit_block(statements), committed);
+  EXPECT_EQ(commit_block(statements), aborted);
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

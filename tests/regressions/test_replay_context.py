@@ -5,7 +5,6 @@ from outcomes import fetch_value, try_execute
 from sql_workloads import execute_concurrently
 
 
-@pytest.mark.known_bug("the replay lacks the session's state", strict=False)
 @pytest.mark.parametrize(
     "other_id", [pytest.param(1, id="conflict"), pytest.param(2, id="control")]
 )
@@ -28,7 +27,6 @@ def test_replayed_statement_reads_the_connected_node_as_local(start_cluster, oth
     assert stored_site == cluster.nodes[follower]["site"]
 
 
-@pytest.mark.known_bug("the replay lacks the session's state")
 @pytest.mark.parametrize("timing", ["DEFERRED", pytest.param("IMMEDIATE", id="control")])
 def test_replay_obeys_set_constraints_immediate(start_cluster, timing):
     cluster = start_cluster(node_count=1)

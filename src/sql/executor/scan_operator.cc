@@ -345,6 +345,10 @@ class VirtualScanOperator final : public Operator {
     if (std::exchange(is_loaded_, true)) {
       return;
     }
+    if (scan_.table->relation->schema_oid == quorate_schema_oid &&
+        instance.get_context().transaction->is_replay()) {
+      throw_unsupported("replaying a statement that reads a view of the client's node");
+    }
     std::vector<Value> values(slots_.size());
     scan_.table->relation->row_producer(instance.get_context(), [&](std::span<const Value> row) {
       std::ranges::transform(scan_.needed_columns, values.begin(),

@@ -83,7 +83,7 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
 void ReplayLog::clear_entries() {
   entries_ = std::vector<Entry>();
   std::string().swap(values_);
-  is_disabled_ = false;
+  is_disabled_ = has_immediate_constraints_ = false;
   has_all_queries_ = true;
 }
 
@@ -123,6 +123,12 @@ std::optional<std::string> ReplayLog::encode_statements(const CommandList& comma
   Encoder encoder(encoded);
   encoder(ReplayHeader{environment_.get_catalog().get_version(),
                        environment_.get_evaluation().transaction_time});
+  if (has_immediate_constraints_) {
+    if (environment_.get_context().transaction->get_cluster_version() < ClusterVersion::v3) {
+      return std::nullopt;
+    }
+    encoder(ReplayedStatement{.text = immediate_constraints_text});
+  }
   const std::string_view values = values_;
   const Settings* settings = nullptr;
   for (Entry& entry : entries_) {

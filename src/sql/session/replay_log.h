@@ -35,6 +35,9 @@ class ReplayLog final : public CommandEncoder {
   void disable_replay() { is_disabled_ = true; }
   // A statement runs outside the log, so a replay must retain its reads and writes.
   void record_retained_statement() { has_all_queries_ = false; }
+  // The transaction has made a constraint immediate. A replay then defers none, which is as strict
+  // as any timing.
+  void require_immediate_constraints() { has_immediate_constraints_ = true; }
   // For the next transaction.
   void clear_entries();
   // See add_fiber_working_set().
@@ -77,6 +80,7 @@ class ReplayLog final : public CommandEncoder {
   std::string values_;
   bool is_disabled_ = false;
   bool has_all_queries_ = true;
+  bool has_immediate_constraints_ = false;
   bool is_request_legacy_ = false;
 };
 

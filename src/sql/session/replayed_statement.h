@@ -31,6 +31,9 @@ struct ResultSummary {
   void serialize(auto& archive) { archive(row_count, row_digest); }
 };
 
+// The text of a first statement that makes every constraint immediate, and has no result.
+inline constexpr std::string_view immediate_constraints_text = "SET CONSTRAINTS ALL IMMEDIATE";
+
 struct ReplayedStatement {
   // The session role, the role and Settings::values. Empty if they equal the previous statement's.
   std::string_view settings;

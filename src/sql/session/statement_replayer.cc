@@ -116,6 +116,10 @@ std::optional<std::string> StatementReplayer::run_statements(Transaction& transa
   std::string results;
   for (ReplayedStatement statement; !decoder.is_at_end();) {
     decoder(statement);
+    if (statement.text == immediate_constraints_text) {
+      environment->get_schema().constraint_timing = {.defers_all = false};
+      continue;
+    }
     if (!statement.settings.empty()) {
       if (const auto& settings = decode_settings(statement.settings);
           settings != environment->share_settings()) {

@@ -61,12 +61,22 @@ bool is_schema_error(const SqlError& error) {
          error.sqlstate == SqlState::dependent_objects_still_exist;
 }
 
-// Whether a replay of other statements can retain all that the utility statement has done.
-bool can_retain_utility(const Node& node) {
-  return node.node_case == PG_QUERY__NODE__NODE_COPY_STMT ||
-         node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT ||
-         node.node_case == PG_QUERY__NODE__NODE_VACUUM_STMT ||
-         node.node_case == PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT;
+// A replay of other statements retains all that a utility statement has done.
+void restrict_replay(ReplayLog& replay_log, const Node& utility) {
+  switch (utility.node_case) {
+    case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
+      if (utility.constraints_set_stmt->deferred == 0) {
+        replay_log.require_immediate_constraints();
+      }
+      [[fallthrough]];
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+    case PG_QUERY__NODE__NODE_LOCK_STMT:
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      replay_log.record_retained_statement();
+      break;
+    default:
+      replay_log.disable_replay();
+  }
 }
 
 // Lists the kinds of statement that a rerun and a replay are known to repeat correctly. One of them
@@ -81,11 +91,7 @@ void restrict_repetition(SessionState& session, const CompiledStatement& stateme
     case StatementKind::unlisten:
       break;
     case StatementKind::utility:
-      if (can_retain_utility(*statement.parsed.node)) {
-        session.replay_log.record_retained_statement();
-      } else {
-        session.replay_log.disable_replay();
-      }
+      restrict_replay(session.replay_log, *statement.parsed.node);
       break;
     default:
       session.forbid_rerun();
