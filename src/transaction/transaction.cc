@@ -278,6 +278,10 @@ void Transaction::roll_back_to(WritePosition savepoint) {
   }
 }
 
+void Transaction::set_isolation_level(IsolationLevel level) {
+  state_->isolation_level = level;
+}
+
 void Transaction::begin_command() {
   state_->is_command_writing = state_->has_command_queried = false;
   state_->locks.begin_command();

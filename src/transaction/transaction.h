@@ -124,6 +124,8 @@ class Transaction {
   // Undoes the later writes; WritePosition{} undoes all. Reads stay certified.
   void roll_back_to(WritePosition savepoint);
 
+  // Precondition: no row has been read.
+  void set_isolation_level(IsolationLevel level);
   // Call before each command of the client, which may consist of several statements. It counts as
   // one that only reads until require_certification(). After a lock, the snapshot may advance here.
   void begin_command();

@@ -70,5 +70,14 @@ TEST_F(PipelineTest, ChangeBeforeFlushAndSyncTakesNoTableLock) {
   EXPECT_EQ(read_weights(), "T D(20) D(20) C(SELECT 2) Z(I)");
 }
 
+TEST_F(PipelineTest, DiscardAllMustBeFirstAndIsNotRolledBack) {
+  const std::string discard = make_statement("DISCARD ALL");
+  EXPECT_THAT(client.exchange(make_statement("SELECT 1") + discard + sync_message),
+              EndsWith("E(25001) Z(I)"));
+  client.run_query("SET statement_timeout = '1h'");
+  client.exchange(discard + make_statement("SELECT 1 / 0") + sync_message);
+  EXPECT_EQ(client.run_query("SHOW statement_timeout"), "T D(0) C(SHOW) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

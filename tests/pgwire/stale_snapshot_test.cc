@@ -298,5 +298,16 @@ TEST_F(ReadCommittedTest, ParseAfterALockSeesThePreviousHoldersSchemaChange) {
             "1 2 C(SELECT 0) Z(T)");
 }
 
+TEST_F(ReadCommittedTest, IsolationLevelCanBeRaisedAfterLockTable) {
+  EXPECT_THAT(client.run_query("BEGIN; LOCK other; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;"
+                               "SELECT 1"),
+              Not(HasSubstr("E(")));
+  EXPECT_THAT(writer.run_query("BEGIN; LOCK other NOWAIT"), HasSubstr("E(55P03)"));
+  writer.run_query("ROLLBACK");
+  client.run_query("TABLE t");
+  commit_change(change_row);
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -135,12 +135,10 @@ POSTGRESQL_RESULTS = {
         "for_update_cursor_after_own_delete",
         "current_setting_after_set_config",
         "record_field_names",
-        "isolation_level_after_lock_table",
         "condition_over_except",
         "nullif_result_type",
         "json_interval_field",
         "ntile_after_null",
-        "read_only_after_release",
     ],
 )
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)

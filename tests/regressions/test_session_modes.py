@@ -4,7 +4,6 @@ import pytest
 from outcomes import fetch_value, try_execute
 
 
-@pytest.mark.known_bug("the setting gets a wrong value")
 @pytest.mark.parametrize(
     "interval", ["'2' HOUR", "'02:00' HOUR TO MINUTE"], ids=["hour", "control_hour_to_minute"]
 )
@@ -15,7 +14,6 @@ def test_time_zone_interval_uses_its_field(start_cluster, interval):
     assert fetch_value(connection, query) == "2026-07-01 10:00:00"
 
 
-@pytest.mark.known_bug("the setting gets a wrong value")
 @pytest.mark.parametrize(
     "statement", [pytest.param("SELECT 1 / 0", id="error"), pytest.param("SELECT 1", id="control")]
 )

@@ -25,7 +25,6 @@ def test_login_without_quorum_obeys_allow_stale_reads(start_cluster, monkeypatch
     assert fetch_value(connection, "SELECT 1") == 1
 
 
-@pytest.mark.known_bug("the rule is not applied")
 @pytest.mark.parametrize("statement", ["DISCARD ALL", "VACUUM"], ids=["discard_all", "control"])
 def test_pipeline_rejects_non_transactional_statement(start_cluster, statement):
     connection = start_cluster(node_count=1).execute_setup(*JOBS_SCHEMA)

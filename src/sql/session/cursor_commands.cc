@@ -33,7 +33,7 @@ Portal& resolve_cursor(SessionState& session, std::string_view name) {
 void open_execution(SessionState& session, Portal& cursor) {
   cursor.has_failed = true;
   session.transaction.open_attempt({.is_for_write = cursor.statement->is_writing});
-  session.transaction.has_used_snapshot = true;
+  session.transaction.mark_snapshot_used();
   session.environment.revalidate_statement(cursor.statement);
   cursor.execution.emplace(cursor.statement->plan, cursor.parameters,
                            session.environment.get_context());

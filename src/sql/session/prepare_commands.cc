@@ -87,7 +87,7 @@ void bind_execute_command(SessionState& session, Portal& portal) {
   run_with_snapshot(session, target->is_writing, [&] {
     environment.revalidate_statement(target);
     // An argument may call set_config(), which must not replace the snapshot.
-    session.transaction.has_used_snapshot = true;
+    session.transaction.mark_snapshot_used();
     portal.parameters.clear();
     for (std::size_t index = 0; index < command.n_params; ++index) {
       const StandaloneExpression argument =

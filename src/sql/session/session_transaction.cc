@@ -11,6 +11,10 @@ namespace {
 // The retry of any further search certifies the rows that it rejects.
 constexpr std::size_t max_search_count = 1024;
 
+IsolationLevel get_isolation_level(const Settings& settings) {
+  return settings.is_serializable_now() ? IsolationLevel::serializable : IsolationLevel::snapshot;
+}
+
 }  // namespace
 
 void SessionTransaction::begin_rerun(SequenceNumber barrier_sequence_number) {
@@ -35,6 +39,7 @@ void SessionTransaction::restore_checkpoint(const SessionCheckpoint& checkpoint)
 void SessionTransaction::fail_block() {
   status_ = TransactionStatus::failed;
   if (savepoints_.empty()) {
+    failed_settings_ = share_mode_settings();
     discard_attempt();
   }
   if (initial_settings_) {
@@ -52,6 +57,7 @@ void SessionTransaction::finish_transaction(bool is_committed) {
   if (savepoints_.capacity() > 0) {
     savepoints_ = std::vector<Savepoint>();
   }
+  failed_settings_ = nullptr;
   attempt_error_ = nullptr;
   rerun_barrier_.reset();
   status_ = TransactionStatus::idle;
@@ -61,10 +67,9 @@ void SessionTransaction::finish_transaction(bool is_committed) {
 Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
                                               std::optional<AttemptKind> attempt_kind) {
   const Settings& settings = environment_.get_settings();
-  const bool is_serializable = settings.is_serializable_now();
   request.is_linearizable = request.is_linearizable || rerun_barrier_;
   Transaction snapshot = environment_.get_engine().transaction_manager.begin(
-      {.isolation_level = is_serializable ? IsolationLevel::serializable : IsolationLevel::snapshot,
+      {.isolation_level = get_isolation_level(settings),
        .is_linearizable = request.is_linearizable,
        .barrier_sequence_number = rerun_barrier_.value_or(SequenceNumber()),
        .allows_stale_reads = settings.allows_stale_reads && !request.is_linearizable,
@@ -138,6 +143,8 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
     is_snapshot_linearizable_ = request.is_linearizable;
     forget_searches();
     has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
+  } else if (!has_run_query) {
+    attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
   }
   record_statement(request.is_for_write);
   attempt_->begin_command();
@@ -194,7 +201,7 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   }
   environment_.detach_transaction();
   attempt_.reset();
-  has_used_snapshot = false;
+  has_used_snapshot = has_run_query = false;
   return std::move(result.replay_result);
 }
 
@@ -204,7 +211,7 @@ void SessionTransaction::discard_attempt() {
     environment_.detach_transaction();
     attempt_.reset();
   }
-  has_used_snapshot = false;
+  has_used_snapshot = has_run_query = false;
 }
 
 void SessionTransaction::confirm_releases() {
@@ -247,8 +254,11 @@ std::vector<SessionTransaction::Savepoint>::iterator SessionTransaction::find_sa
                   name);
 }
 
-void SessionTransaction::release_savepoint(std::string_view name) {
-  savepoints_.erase(find_savepoint(name), savepoints_.end());
+std::shared_ptr<const Settings> SessionTransaction::release_savepoint(std::string_view name) {
+  const auto savepoint = find_savepoint(name);
+  std::shared_ptr<const Settings> settings = std::move(savepoint->settings);
+  savepoints_.erase(savepoint, savepoints_.end());
+  return settings;
 }
 
 std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) {

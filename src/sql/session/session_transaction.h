@@ -94,7 +94,8 @@ class SessionTransaction {
 
   // `portal_count` is the number of portals that the session has ever created.
   void create_savepoint(std::string_view name, std::uint64_t portal_count);
-  void release_savepoint(std::string_view name);
+  // Returns the settings at the savepoint.
+  std::shared_ptr<const Settings> release_savepoint(std::string_view name);
   // Returns the savepoint's portal_count.
   std::uint64_t roll_back_to_savepoint(std::string_view name);
 
@@ -114,6 +115,10 @@ class SessionTransaction {
   // what they protected.
   void confirm_releases();
 
+  // Settings with the transaction's modes, which a failed block has already reverted.
+  [[nodiscard]] const std::shared_ptr<const Settings>& share_mode_settings() const {
+    return failed_settings_ ? failed_settings_ : environment_.share_settings();
+  }
   [[nodiscard]] TransactionStatus get_status() const { return status_; }
   [[nodiscard]] bool is_active() const { return is_active_; }
   [[nodiscard]] bool is_in_block() const { return status_ != TransactionStatus::idle; }
@@ -128,8 +133,15 @@ class SessionTransaction {
     return attempt_ && is_snapshot_linearizable_;
   }
 
-  // Whether a statement has read or written through the snapshot.
+  // A statement uses the attempt, which can then no longer be replaced. All but LOCK TABLE and SET
+  // CONSTRAINTS are queries, which also fix the transaction's modes.
+  void mark_snapshot_used(bool is_query = true) {
+    has_used_snapshot = true;
+    has_run_query |= is_query;
+  }
+
   bool has_used_snapshot = false;
+  bool has_run_query = false;
 
  private:
   struct Savepoint {
@@ -163,6 +175,8 @@ class SessionTransaction {
   // Both are null until the transaction changes a setting. The second applies after a commit.
   std::shared_ptr<const Settings> initial_settings_;
   std::shared_ptr<const Settings> lasting_settings_;
+  // Those before the error, in a failed block without savepoints.
+  std::shared_ptr<const Settings> failed_settings_;
   std::vector<Savepoint> savepoints_;
   // The fingerprints of record_search() in the latest attempt, and in the last one that lost.
   absl::flat_hash_set<std::uint64_t> searches_;

@@ -1,11 +1,13 @@
 #include "sql/session/setting_commands.h"
 
 #include <array>
+#include <vector>
 
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/settings_memory.h"
 #include "sql/session/statement_runner.h"
+#include "sql/session/transaction_commands.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
@@ -57,7 +59,7 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
   if (name == "transaction_read_only" && value == "on") {
     return;
   }
-  if (transaction.has_used_snapshot || transaction.has_savepoints()) {
+  if (transaction.has_run_query || transaction.has_savepoints()) {
     throw SqlError(SqlState::active_sql_transaction,
                    name == "transaction_isolation"
                        ? "SET TRANSACTION ISOLATION LEVEL must be called before any query"
@@ -65,7 +67,9 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
                        ? "transaction read-write mode must be set before any query"
                        : "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
   }
-  transaction.discard_attempt();
+  if (!transaction.has_used_snapshot) {
+    transaction.discard_attempt();
+  }
 }
 
 std::string format_constant(const Node& node) {
@@ -88,7 +92,12 @@ std::string format_constant(const Node& node) {
 // SET TIME ZONE INTERVAL '+02:00'.
 std::string format_zone_interval(const PgQuery__TypeCast& cast) {
   const std::string text = format_constant(*cast.arg);
-  const Interval interval = parse_text_value(text, types::interval, {}).get_interval();
+  std::vector<std::int32_t> modifiers;
+  for (const Node* modifier : QUORATE_NODES(*cast.type_name, typmods)) {
+    modifiers.push_back(modifier->a_const->ival->ival);
+  }
+  const Interval interval =
+      parse_text_value(text, apply_type_modifiers(types::interval, modifiers), {}).get_interval();
   const std::int64_t seconds = interval.microseconds / 1'000'000;
   if (interval.months != 0 || interval.days != 0 || std::abs(seconds) >= 168 * 3600) {
     throw_sql_error(SqlState::invalid_parameter_value,
@@ -307,7 +316,7 @@ std::string run_set_command(SessionState& session, const PgQuery__VariableSetStm
 std::string run_discard_command(SessionState& session, const PgQuery__DiscardStmt& command) {
   switch (command.target) {
     case PG_QUERY__DISCARD_MODE__DISCARD_ALL:
-      if (session.is_in_statement_group()) {
+      if (session.is_in_statement_group() || session.statement_count > 1) {
         throw SqlError(SqlState::active_sql_transaction,
                        "DISCARD ALL cannot run inside a transaction block");
       }
@@ -319,6 +328,8 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       session.transaction.change_settings(false, [&session](Settings& settings) {
         settings = Settings(*session.startup_settings);
       });
+      // As in PostgreSQL, so that a later error in a pipeline does not restore the settings.
+      commit_transaction(session);
       return "DISCARD ALL";
     case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
       session.environment.get_evaluation().variables.sequences = {};

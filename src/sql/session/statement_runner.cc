@@ -130,9 +130,16 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
   return result;
 }
 
+bool reads_rows(const CompiledStatement& statement) {
+  return statement.kind != StatementKind::utility ||
+         (statement.parsed.node->node_case != PG_QUERY__NODE__NODE_LOCK_STMT &&
+          statement.parsed.node->node_case != PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT);
+}
+
 void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   StatementEnvironment& environment = session.environment;
-  const bool is_first = !std::exchange(session.transaction.has_used_snapshot, true);
+  const bool is_first = !session.transaction.has_used_snapshot;
+  session.transaction.mark_snapshot_used(reads_rows(*portal.statement));
   if (portal.statement->kind == StatementKind::utility) {
     SessionUtilityClient client(session);
     session.send_command_complete(execute_utility_statement(
@@ -327,7 +334,7 @@ void complete_online_change(SessionState& session) {
   session.transaction.discard_attempt();
   try {
     run_with_snapshot(session, true, [&] {
-      session.transaction.has_used_snapshot = true;
+      session.transaction.mark_snapshot_used();
       SessionUtilityClient client(session, /*sends_notices=*/false);
       std::ignore =
           execute_utility_statement(parsed, session.environment.get_context(), client, {});
@@ -352,6 +359,7 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
     continue_portal(session, portal, max_row_count);
     return;
   }
+  ++session.statement_count;
   restrict_repetition(session, *portal.statement);
   switch (portal.statement->kind) {
     case StatementKind::execute:

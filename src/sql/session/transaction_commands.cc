@@ -11,6 +11,7 @@ void finish_transaction(SessionState& session, bool is_committed) {
   session.transaction.finish_transaction(is_committed);
   session.replay_log.clear_entries();
   session.online_change = nullptr;
+  session.statement_count = 0;
 }
 
 // After a conflict, an implicit transaction first restarts here, because the rejection serves as a
@@ -49,7 +50,7 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
     session.send_notice(
         {SqlState::no_active_sql_transaction, "there is no transaction in progress"});
   }
-  const std::shared_ptr<const Settings> settings = session.environment.share_settings();
+  const std::shared_ptr<const Settings> settings = transaction.share_mode_settings();
   const bool commits = is_commit && transaction.get_status() != TransactionStatus::failed;
   if (commits) {
     commit_transaction(session);
@@ -118,7 +119,11 @@ std::string run_transaction_command(SessionState& session,
       return "SAVEPOINT";
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
       require_block(session, "RELEASE SAVEPOINT");
-      session.transaction.release_savepoint(command.savepoint_name);
+      // SET TRANSACTION READ ONLY ends with its savepoint.
+      if (const auto settings = session.transaction.release_savepoint(command.savepoint_name);
+          settings->is_read_only != session.environment.get_settings().is_read_only) {
+        copy_transaction_modes(session, *settings);
+      }
       return "RELEASE";
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO: {
       require_block(session, "ROLLBACK TO SAVEPOINT");
