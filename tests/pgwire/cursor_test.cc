@@ -63,5 +63,35 @@ TEST_F(CursorTest, DataModifyingWithIsRefused) {
   }
 }
 
+TEST_F(CursorTest, BoundQuerySeesTheWritesBeforeItsBind) {
+  const std::string bind = make_message('B', std::string("p\0s\0", 4) + encode_integer(0, 6));
+  client.exchange(make_parse("s", "SELECT id FROM jobs") + sync_message);
+  for (const std::string& fetch :
+       {make_message('E', std::string("p\0", 2) + encode_integer(0, 4)) + sync_message,
+        make_query("FETCH ALL p")}) {
+    client.run_query("BEGIN; INSERT INTO jobs VALUES (3, 0)");
+    client.exchange(bind + sync_message);
+    client.run_query("DELETE FROM jobs WHERE id = 1; INSERT INTO jobs VALUES (4, 0)");
+    EXPECT_THAT(client.exchange(fetch), testing::HasSubstr("D(1) D(2) D(3) C("));
+    client.run_query("ROLLBACK");
+  }
+}
+
+// The rows that the statement has updated must not make room for others.
+TEST_F(CursorTest, LimitOfALockingSubqueryBoundsItsUpdate) {
+  other.run_query("INSERT INTO jobs SELECT g, 0 FROM generate_series(3, 9) g; ANALYZE jobs");
+  for (const char* text :
+       {"UPDATE jobs SET state = 1 WHERE id IN {}", "UPDATE jobs SET state = 1 WHERE id + 0 IN {}",
+        "UPDATE jobs SET state = 1 WHERE state < 0 OR id IN {}",
+        "UPDATE jobs j SET state = 1 FROM {} s WHERE j.id <= s.id",
+        "UPDATE jobs j SET state = 1 WHERE EXISTS (SELECT FROM {} s WHERE s.id >= j.id)"}) {
+    EXPECT_EQ(client.run_query(
+                  fmt::format(fmt::runtime(text),
+                              "(SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)")),
+              "C(UPDATE 2) Z(I)")
+        << text;
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -8,7 +8,6 @@ from outcomes import try_execute
 from sql_workloads import create_parcels_and_migrations
 
 
-@pytest.mark.known_bug("the statement sees the wrong writes of its transaction")
 @pytest.mark.parametrize("is_fetched", [False, True], ids=["bound", "control_fetched"])
 def test_bound_portal_ignores_later_writes(start_cluster, is_fetched):
     cluster = start_cluster(node_count=1)
@@ -28,7 +27,6 @@ def test_bound_portal_ignores_later_writes(start_cluster, is_fetched):
     assert asyncio.run(fetch_after_delete()) == [1, 2]
 
 
-@pytest.mark.known_bug("the statement sees the wrong writes of its transaction")
 @pytest.mark.parametrize(
     "statement",
     [

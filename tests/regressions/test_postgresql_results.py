@@ -132,7 +132,6 @@ POSTGRESQL_RESULTS = {
         "activerecord_interval_default",
         "typeorm_enum_array_type",
         "check_after_type_change",
-        "for_update_cursor_after_own_delete",
         "current_setting_after_set_config",
         "record_field_names",
         "condition_over_except",

@@ -48,17 +48,20 @@ class LockOperator final : public Operator {
   }
 
   bool next() override {
-    while (next_index_ == locked_indexes_.size()) {
-      if (is_exhausted()) {
-        report_end();
-        return false;
+    std::size_t row_index = 0;
+    do {
+      while (next_index_ == locked_indexes_.size()) {
+        if (is_exhausted()) {
+          report_end();
+          return false;
+        }
+        if (!lock_next_batch()) {
+          lock_remaining_rows();
+          throw StatementRestart();
+        }
       }
-      if (!lock_next_batch()) {
-        lock_remaining_rows();
-        throw StatementRestart();
-      }
-    }
-    const std::size_t row_index = locked_indexes_[next_index_++];
+      row_index = locked_indexes_[next_index_++];
+    } while (is_outdated_by_own_write(row_index));
     for (const std::vector<std::string>& keys : keys_) {
       // A read, unlike certify_key(), also records the row's expiry.
       std::ignore =
@@ -79,6 +82,13 @@ class LockOperator final : public Operator {
 
   [[nodiscard]] bool is_exhausted() const {
     return is_input_exhausted_ && undecided_index_ == rows_.get_row_count();
+  }
+
+  // As in PostgreSQL, the row is then skipped. For a cursor, that includes writes since DECLARE.
+  [[nodiscard]] bool is_outdated_by_own_write(std::size_t row_index) const {
+    return std::ranges::any_of(keys_, [&](const std::vector<std::string>& keys) {
+      return get_transaction().is_written_by_current_statement(keys[row_index]);
+    });
   }
 
   // The rows that the parent takes at most, if that is known.

@@ -106,6 +106,10 @@ void visit_fetched_rows(StatementContext& context, Portal& cursor,
 
 }  // namespace
 
+bool has_data_modifying_with(const Plan& plan) {
+  return std::ranges::any_of(plan.body->common_tables, &CommonTable::is_writing);
+}
+
 std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal) {
   const CompiledStatement& statement = *portal.statement;
   const bool is_query = statement.kind == StatementKind::query && statement.plan->returns_rows &&
@@ -124,7 +128,7 @@ void run_declare_command(SessionState& session, Portal& portal) {
   if (is_scrollable && (command.options & no_scroll_option) != 0) {
     throw SqlError(SqlState::invalid_cursor_definition, "cannot specify both SCROLL and NO SCROLL");
   }
-  if (std::ranges::any_of(statement->plan->body->common_tables, &CommonTable::is_writing)) {
+  if (has_data_modifying_with(*statement->plan)) {
     throw SqlError(SqlState::feature_not_supported,
                    "DECLARE CURSOR must not contain data-modifying statements in WITH");
   }
@@ -158,10 +162,11 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
   if (!find_cursor_plan(cursor)) {
     throw_unsupported("FETCH from a portal that is not a read-only query");
   }
-  if (!cursor.is_started) {
-    open_execution(session, cursor);
-  } else if (cursor.execution) {
+  if (cursor.execution) {
+    cursor.is_started = true;
     session.transaction.open_attempt({});
+  } else if (!cursor.is_started) {
+    open_execution(session, cursor);
   }
   StatementContext& context = session.environment.get_context();
   const std::shared_ptr<const Plan> plan = find_cursor_plan(cursor);

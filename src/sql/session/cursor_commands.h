@@ -9,6 +9,8 @@ struct PgQuery__ClosePortalStmt;
 
 namespace quorate::sql {
 
+[[nodiscard]] bool has_data_modifying_with(const Plan& plan);
+
 // Null unless FETCH can read from `portal`.
 [[nodiscard]] std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal);
 

@@ -113,6 +113,13 @@ void PortalSet::close_portals_if(absl::FunctionRef<bool(Portal&)> should_close) 
   }
 }
 
+void PortalSet::visit_portals(absl::FunctionRef<void(Portal&)> visit) {
+  close_portals_if([visit](Portal& portal) {
+    visit(portal);
+    return false;
+  });
+}
+
 void PortalSet::finish_transaction(bool is_committed) {
   close_portals_if([is_committed](Portal& portal) {
     portal.is_held = portal.is_held || (portal.is_holdable && is_committed);

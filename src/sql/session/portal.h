@@ -90,6 +90,7 @@ class PortalSet {
   // Null if absent.
   [[nodiscard]] Portal* find_portal(std::string_view name);
   void close_portal(std::string_view name);
+  void visit_portals(absl::FunctionRef<void(Portal&)> visit);
   void close_portals_if(absl::FunctionRef<bool(Portal&)> should_close);
   // Closes all but the holdable cursors that have committed.
   void finish_transaction(bool is_committed);

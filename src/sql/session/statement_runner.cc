@@ -136,10 +136,41 @@ bool reads_rows(const CompiledStatement& statement) {
           statement.parsed.node->node_case != PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT);
 }
 
+// A query sees the transaction's writes as of its Bind, so it starts before the next write.
+void start_bound_queries(SessionState& session) {
+  session.portals.visit_portals([&session](Portal& portal) {
+    if (portal.is_started || portal.has_failed || portal.execution ||
+        portal.statement->kind != StatementKind::query ||
+        portal.statement->plan->command != CommandKind::select ||
+        has_data_modifying_with(*portal.statement->plan)) {
+      return;
+    }
+    try {
+      revalidate_portal(session, portal);
+      portal.execution.emplace(portal.statement->plan, portal.parameters,
+                               session.environment.get_context());
+    } catch (const SqlError& error) {
+      // Any other error recurs at the portal's own Execute.
+      if (error.sqlstate == SqlState::query_canceled) {
+        throw;
+      }
+    }
+  });
+}
+
 void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   StatementEnvironment& environment = session.environment;
   const bool is_first = !session.transaction.has_used_snapshot;
   session.transaction.mark_snapshot_used(reads_rows(*portal.statement));
+  if (portal.execution && !is_first) {
+    // A replay would run it after the writes that it must not see.
+    session.replay_log.disable_replay();
+    send_rows(session, portal, max_row_count);
+    return;
+  }
+  if (portal.statement->is_writing || portal.statement->kind == StatementKind::utility) {
+    start_bound_queries(session);
+  }
   if (portal.statement->kind == StatementKind::utility) {
     SessionUtilityClient client(session);
     session.send_command_complete(execute_utility_statement(
