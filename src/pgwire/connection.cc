@@ -126,8 +126,7 @@ bool Connection::process_commands() {
     if (!dispatcher_->handle_message(*message) || fatal_error_) {
       return false;
     }
-    if (loop_.is_draining() && dispatcher_->is_between_requests() &&
-        !session_->is_in_transaction()) {
+    if (is_drained()) {
       break;
     }
     yield_if_time_slice_expired();
@@ -143,8 +142,8 @@ bool Connection::prepare_for_idle() {
   if (!session_) {
     return true;
   }
-  if (loop_.is_draining() && !session_->is_in_transaction()) {
-    fatal_error_ = std::make_unique<SqlError>(make_shutdown_error());
+  if (is_drained()) {
+    finish_drain();
     return false;
   }
   channel_.release_idle_memory();
@@ -153,6 +152,21 @@ bool Connection::prepare_for_idle() {
     set_deadline(timeout);
   }
   return true;
+}
+
+bool Connection::is_drained() const {
+  return loop_.is_draining() && dispatcher_->is_between_requests() &&
+         !session_->is_in_transaction();
+}
+
+// The client may have sent further requests, and not yet have read the answers of committed ones.
+void Connection::finish_drain() {
+  dispatcher_.reset();
+  session_.reset();
+  const bool has_unacknowledged_answers = stream_.has_unacknowledged_output();
+  channel_.send_fatal_error(make_shutdown_error());
+  channel_.flush_output();
+  stream_.finish_output(has_unacknowledged_answers);
 }
 
 void Connection::close_connection() {

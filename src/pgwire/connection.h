@@ -33,6 +33,8 @@ class Connection final : public DescriptorHandler {
   bool process_handshake();
   bool process_commands();
   bool prepare_for_idle();
+  [[nodiscard]] bool is_drained() const;
+  void finish_drain();
   void close_connection();
   void set_deadline(Duration timeout);
   void start_timer();

@@ -2,11 +2,14 @@
 
 #include <array>
 #include <cerrno>
+#include <tuple>
 #include <utility>
 
+#include <linux/sockios.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -17,6 +20,12 @@
 
 namespace quorate::pgwire {
 namespace {
+
+// For finish_output().
+constexpr Duration input_poll_interval = std::chrono::milliseconds(10);
+constexpr Duration input_idle_timeout = std::chrono::milliseconds(100);
+// Per call of discard_input(), so that a client that keeps sending does not block the thread.
+constexpr std::size_t max_discarded_size = std::size_t{1} << 20U;
 
 [[noreturn]] void throw_tls_failure() {
   // The error queue belongs to the thread, and would confuse the next connection's SSL_get_error().
@@ -34,7 +43,7 @@ SocketStream::~SocketStream() {
   close_socket();
 }
 
-void SocketStream::close_socket() {
+void SocketStream::close_tls() {
   if (tls_ != nullptr) {
     if (SSL_is_init_finished(tls_) != 0 && !is_output_broken_) {
       SSL_shutdown(tls_);
@@ -42,8 +51,46 @@ void SocketStream::close_socket() {
     }
     SSL_free(std::exchange(tls_, nullptr));
   }
+}
+
+void SocketStream::close_socket() {
+  close_tls();
   if (descriptor_ >= 0) {
+    std::ignore = discard_input();
     close(std::exchange(descriptor_, -1));
+  }
+}
+
+std::optional<std::size_t> SocketStream::discard_input() const {
+  std::array<char, 4096> buffer{};
+  std::size_t discarded_size = 0;
+  while (discarded_size < max_discarded_size) {
+    const ssize_t byte_count = recv(descriptor_, buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (byte_count <= 0) {
+      return byte_count < 0 && errno == EAGAIN ? std::optional(discarded_size) : std::nullopt;
+    }
+    discarded_size += static_cast<std::size_t>(byte_count);
+  }
+  return discarded_size;
+}
+
+bool SocketStream::has_unacknowledged_output() const {
+  int byte_count = 0;
+  return ioctl(descriptor_, SIOCOUTQ, &byte_count) == 0 && byte_count > 0;
+}
+
+void SocketStream::finish_output(bool awaits_acknowledgement) {
+  close_tls();
+  is_output_broken_ = true;
+  shutdown(descriptor_, SHUT_WR);
+  for (Duration idle_duration{}; !are_waits_aborted_; sleep_for(input_poll_interval)) {
+    const std::optional<std::size_t> discarded_size = discard_input();
+    const bool is_busy =
+        discarded_size > 0 || (awaits_acknowledgement && has_unacknowledged_output());
+    idle_duration = is_busy ? Duration::zero() : idle_duration + input_poll_interval;
+    if (!discarded_size || idle_duration > input_idle_timeout) {
+      return;
+    }
   }
 }
 

@@ -45,12 +45,21 @@ class SocketStream final : public ByteStream {
   // Makes the current wait and all later ones throw.
   void abort_waits();
   [[nodiscard]] bool is_readable() const { return is_readable_; }
+  // Whether the peer has yet to acknowledge some of the output.
+  [[nodiscard]] bool has_unacknowledged_output() const;
+  // Input that is unread at close_socket(), or arrives later, resets the connection and discards
+  // the output. So this ends the output and discards input, until the peer closes or stops sending,
+  // or until abort_waits(). With `awaits_acknowledgement`, the peer must also have all output.
+  void finish_output(bool awaits_acknowledgement);
   void close_socket();
 
  private:
   static const bio_method_st* get_bio_method();
   // Returns whether the handshake is complete.
   bool continue_tls_handshake();
+  void close_tls();
+  // Returns the bytes discarded, or nullopt at the end of the input.
+  [[nodiscard]] std::optional<std::size_t> discard_input() const;
   ssize_t receive_bytes(std::span<char> buffer);
   [[nodiscard]] ssize_t send_bytes(std::string_view bytes) const;
   std::size_t write_available(std::string_view bytes);

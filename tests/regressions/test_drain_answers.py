@@ -8,7 +8,6 @@ import pytest
 from outcomes import fetch_value, poll_until
 
 
-@pytest.mark.known_bug("the drain drops answers", strict=False)
 @pytest.mark.parametrize("is_drained", [True, False], ids=["sigterm", "control_no_signal"])
 def test_drain_answers_every_committed_request(start_cluster, is_drained):
     cluster = start_cluster()
