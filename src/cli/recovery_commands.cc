@@ -106,6 +106,7 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
                           storage, mutations));
   require_ok(storage.flush());
   data_directory.clear_flag(DirectoryFlag::diverged);
+  data_directory.clear_flag(DirectoryFlag::restore_incomplete);
   data_directory.clear_flag(DirectoryFlag::recovery_incomplete);
   fmt::print(
       "Node {} holds the data through sequence number {} ({}) as cluster {}, with the new "
@@ -120,13 +121,26 @@ NodeResources compute_offline_resources(const Configuration& configuration,
   return compute_resources(node.settings, configuration.count_nodes_on_host(node));
 }
 
-void require_no_primary_component(const Configuration& configuration) {
+// With a cluster_id, nodes of other clusters do not count.
+void require_no_primary_component(const Configuration& configuration, ClusterId cluster_id = {}) {
   for (const NodeStatus& status : ClusterClient(configuration).fetch_all_statuses()) {
-    if (status["state"] == "synced") {
-      throw OperationError("node {} is synced, so the cluster has a quorum and needs no recovery",
-                           status.value("name", ""));
+    if ((status["state"] == "synced" || status["state"] == "catching_up") &&
+        (!cluster_id || status["cluster_id"] == fmt::to_string(cluster_id.value))) {
+      throw OperationError("node {} is {}, so the cluster has a quorum and needs no recovery",
+                           status.value("name", ""), status.value("state", ""));
     }
   }
+}
+
+// The file already lists the nodes of the new cluster.
+void require_no_primary_component(Configuration configuration, const View& old_view) {
+  configuration.nodes.clear();
+  for (const ViewNode& node : old_view.nodes) {
+    configuration.nodes.push_back(
+        {.name = node.descriptor.name,
+         .peer_address = require_value(parse_host_and_port(node.descriptor.peer_address))});
+  }
+  require_no_primary_component(configuration, old_view.cluster_id);
 }
 
 }  // namespace
@@ -143,9 +157,15 @@ void restore_backup(const Configuration& configuration, const std::string& node_
                          node.data_directory.string());
   }
   data_directory.set_flag(DirectoryFlag::recovery_incomplete);
+  // An unfinished forced recovery may hold the last copy, unlike an unfinished restore.
+  if (data_directory.has_flag(DirectoryFlag::restore_incomplete)) {
+    data_directory.remove_stores();
+  }
   data_directory.quarantine_stores();
+  data_directory.set_flag(DirectoryFlag::restore_incomplete);
   data_directory.open_stores(compute_offline_resources(configuration, node), DamagePolicy::refuse);
   Storage& storage = data_directory.get_storage();
+  storage.stop_waiting_for_disk_space();
 
   const CheckpointManifest& manifest = backup.get_description().manifest;
   require_ok(storage.begin_staging(manifest).status());
@@ -179,7 +199,7 @@ std::string describe_paused_expiry(const Configuration& configuration) {
   }
   return fmt::format(
       "Row expiry is paused at the restored time. Change the ttl of tables whose rows must stay, "
-      "then run:\n  quorate expiry resume --config {}\n",
+      "then run, with the administrator's certificate:\n  quorate expiry resume --config {}\n",
       path);
 }
 
@@ -199,12 +219,19 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   if (!data_directory.has_stores()) {
     throw OperationError("data_directory={} holds no data", node.data_directory.string());
   }
-  data_directory.open_stores(compute_offline_resources(configuration, node),
-                             DamagePolicy::repair_log);
-  const LogPosition position =
-      find_recoverable_position(data_directory.get_log(), data_directory.get_storage());
+  if (data_directory.has_flag(DirectoryFlag::restore_incomplete)) {
+    throw OperationError("data_directory={} holds an unfinished restore; run that command again",
+                         node.data_directory.string());
+  }
+  const NodeResources resources = compute_offline_resources(configuration, node);
+  const RecoverableState state = data_directory.inspect_stores(resources);
+  const LogPosition position = state.position;
   if (!position.sequence_number) {
     throw OperationError("data_directory={} holds no data", node.data_directory.string());
+  }
+  require_no_primary_component(configuration, state.view);
+  if (!state.damage.empty()) {
+    fmt::print("The log is damaged, and will move to quarantine: {}\n", state.damage);
   }
   fmt::print(
       "Node {} holds the log through epoch {}, sequence number {}.\n"
@@ -226,8 +253,11 @@ void force_recovery(const Configuration& configuration, const std::string& node_
     throw OperationError("expected the confirmation {:?}, found {:?}; nothing was changed",
                          configuration.cluster_name, answer);
   }
-  data_directory.set_flag(DirectoryFlag::recovery_incomplete);
-  require_ok(replay_log(data_directory.get_log(), data_directory.get_storage()));
+  // The lost nodes may have returned while the prompt waited.
+  if (!confirmation) {
+    require_no_primary_component(configuration, state.view);
+  }
+  data_directory.replay_stores(resources, state);
   start_new_cluster(configuration, node, data_directory);
 }
 

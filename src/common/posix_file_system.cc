@@ -216,15 +216,16 @@ class PosixFileSystem final : public FileSystem {
 };
 
 // Creates `path` and its missing ancestors, syncing the parent of each one that it creates.
-absl::Status create_directories_durably(const std::filesystem::path& path) {
+// Only `path` gets `mode`: another user may need to pass through the ancestors.
+absl::Status create_directories_durably(const std::filesystem::path& path, mode_t mode) {
   if (::access(path.c_str(), F_OK) == 0) {
     return absl::OkStatus();
   }
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   if (parent != path) {
-    QUORATE_RETURN_IF_ERROR(create_directories_durably(parent));
+    QUORATE_RETURN_IF_ERROR(create_directories_durably(parent, path.has_filename() ? 0755 : mode));
   }
-  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+  if (::mkdir(path.c_str(), mode) != 0 && errno != EEXIST) {
     return make_system_error(errno, "create directory", path.native());
   }
   QUORATE_DECLARE_OR_RETURN(descriptor, open_descriptor(parent, O_RDONLY | O_DIRECTORY));
@@ -237,7 +238,7 @@ absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::st
                                                                    AccessMode access_mode) {
   const bool is_read_only = access_mode == AccessMode::read_only;
   if (!is_read_only) {
-    QUORATE_RETURN_IF_ERROR(create_directories_durably(directory));
+    QUORATE_RETURN_IF_ERROR(create_directories_durably(directory, 0700));
   }
   QUORATE_DECLARE_OR_RETURN(descriptor, open_descriptor(directory, O_RDONLY | O_DIRECTORY));
   if (::flock(descriptor.get(), (is_read_only ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0) {

@@ -4,9 +4,10 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include "common/batch.h"
 #include "group/view.h"
@@ -15,6 +16,7 @@ namespace quorate {
 
 class Log;
 class Storage;
+struct StorageState;
 
 // Applies stable `batches`, which continue the storage's applied position.
 absl::Status replay_batches(std::span<const Batch> batches, Storage& storage);
@@ -23,10 +25,21 @@ absl::Status replay_batches(std::span<const Batch> batches, Storage& storage);
 // Throws DecodeError.
 Batch remove_later_entries(const Batch& batch, SequenceNumber last_sequence_number);
 
-// Where replay_log() leaves the storage.
-[[nodiscard]] LogPosition find_recoverable_position(const Log& log, const Storage& storage);
+struct RecoverableState {
+  // Where replay_log() leaves the storage.
+  LogPosition position;
+  // The last view through `position`.
+  View view;
+  // Empty unless the log has lost entries or its metadata.
+  std::string damage;
+};
 
-// Applies every entry of `log` that the storage lacks, whether or not it was stable.
+// Reads the entries that continue `applied`, the storage's state. NotFound if they are evicted.
+absl::StatusOr<RecoverableState> find_recoverable_state(const Log& log,
+                                                        const StorageState& applied);
+
+// Applies the entries of `log` that the storage lacks, whether or not they were stable, up to the
+// first unreadable one.
 absl::Status replay_log(const Log& log, Storage& storage);
 
 // Makes the storage's applied state the first state of a new cluster with the given nodes, and

@@ -18,7 +18,8 @@ constexpr const char* temporary_directory_name = "temporary";
 constexpr int directory_format = 2;
 
 const char* get_flag_file_name(DirectoryFlag flag) {
-  constexpr const char* names[] = {"recovery-incomplete", "diverged", "discarded"};
+  constexpr const char* names[] = {"recovery-incomplete", "diverged", "discarded",
+                                   "restore-incomplete"};
   return names[static_cast<std::size_t>(flag)];
 }
 
@@ -90,24 +91,92 @@ void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy pol
                ? make_refusal(repair.damage, ", or run `quorate recover` to keep what is readable")
                : quarantine_log_files(repair);
   };
+  open_log({.prepare_repair = prepare_repair});
+  DiskStorageOptions options = make_storage_options(resources);
+  options.handle_damage = std::move(handle_damage);
+  open_storage(std::move(options), policy);
+}
+
+RecoverableState DataDirectory::inspect_stores(const NodeResources& resources) {
+  open_log({.access_mode = AccessMode::read_only});
+  const bool is_log_damaged = log_->get_recovery().condition == LogCondition::damaged;
+  DiskStorageOptions options = make_storage_options(resources);
+  absl::StatusOr<StorageState> applied = read_disk_storage_state(options);
+  // Releases before 0.3.0 could interrupt the flush of the seed entry, which no log holds.
+  if (absl::IsDataLoss(applied.status()) &&
+      (is_log_damaged || has_flag(DirectoryFlag::recovery_incomplete))) {
+    options.retained_entries = {};
+    applied = read_disk_storage_state(options);
+    has_unrecoverable_flush_ = true;
+  }
+  require_ok(absl::IsDataLoss(applied.status()) ? make_refusal(get_message(applied.status()))
+                                                : applied.status());
+  // The storage may need the entries before a missing segment, rather than those after it.
+  if (is_log_damaged &&
+      applied->position.sequence_number < log_->get_base_position().sequence_number) {
+    open_log({.keeps_entries_before_gap = true, .access_mode = AccessMode::read_only});
+  }
+  const absl::StatusOr<RecoverableState> state = find_recoverable_state(*log_, *applied);
+  if (absl::IsNotFound(state.status())) {
+    require_ok(make_refusal(fmt::format("the storage ends at position {}, before the log's base {}",
+                                        applied->position, log_->get_base_position())));
+  }
+  return require_value(state);
+}
+
+void DataDirectory::replay_stores(const NodeResources& resources, const RecoverableState& state) {
+  DiskStorageOptions options = make_storage_options(resources);
+  if (has_unrecoverable_flush_) {
+    for (const auto& entry : std::filesystem::directory_iterator(options.directory)) {
+      if (entry.is_directory()) {
+        quarantine_database_files(entry);
+      }
+    }
+    options.retained_entries = {};
+  }
+  open_storage(std::move(options), DamagePolicy::refuse);
+  storage_->stop_waiting_for_disk_space();
+  set_flag(DirectoryFlag::recovery_incomplete);
+  require_ok(replay_log(*log_, *storage_));
+  if (const LogPosition position = storage_->get_applied_state().position;
+      position != state.position) {
+    throw OperationError("the log was readable through position {}, but now through {}",
+                         state.position, position);
+  }
+  require_ok(storage_->flush());
+  if (!state.damage.empty()) {
+    quarantine_subdirectory("log");
+  }
+  open_log(
+      {.prepare_repair = [this](const LogRepair& repair) { return quarantine_log_files(repair); }});
+}
+
+void DataDirectory::open_log(const LogOptions& options) {
+  log_.reset();
+  log_files_.reset();
   log_files_ = require_value(open_posix_file_system(path_ / "log"));
-  log_ = require_value(Log::open(*log_files_, {.prepare_repair = prepare_repair}));
+  log_ = require_value(Log::open(*log_files_, options));
+}
+
+DiskStorageOptions DataDirectory::make_storage_options(const NodeResources& resources) const {
   const LogState log_state = log_->get_state();
   const RetainedEntries retained_entries{log_state.base_position.sequence_number,
                                          log_state.last_position.sequence_number};
-  DiskStorageOptions options{
-      .directory = path_ / "storage",
-      .memory_budget = resources.get_storage_memory(),
-      .page_cache_size = resources.page_cache_size,
-      .background_thread_count = static_cast<int>(resources.storage_thread_count),
-      .reserved_disk_size =
-          DiskReserve(require_value(root_files_->get_disk_space()).total_bytes).transfer_limit,
-      .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size,
-                          get_table_prefix_size},
-      .measure_free_memory = [budget =
-                                  resources.memory_budget] { return measure_free_memory(budget); },
-      .retained_entries = has_flag(DirectoryFlag::discarded) ? RetainedEntries{} : retained_entries,
-      .handle_damage = std::move(handle_damage)};
+  return {.directory = path_ / "storage",
+          .memory_budget = resources.get_storage_memory(),
+          .page_cache_size = resources.page_cache_size,
+          .background_thread_count = static_cast<int>(resources.storage_thread_count),
+          .reserved_disk_size =
+              DiskReserve(require_value(root_files_->get_disk_space()).total_bytes).transfer_limit,
+          .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size,
+                              get_table_prefix_size},
+          .measure_free_memory =
+              [budget = resources.memory_budget] { return measure_free_memory(budget); },
+          .retained_entries =
+              has_flag(DirectoryFlag::discarded) ? RetainedEntries{} : retained_entries};
+}
+
+void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy) {
   if (policy == DamagePolicy::rebuild) {
     options.preserve_damaged_database = [this](const std::filesystem::path& directory) {
       quarantine_database_files(directory);
@@ -138,6 +207,11 @@ bool DataDirectory::has_stores() const {
 void DataDirectory::quarantine_stores() {
   quarantine_subdirectory("log");
   quarantine_subdirectory("storage");
+}
+
+void DataDirectory::remove_stores() {
+  std::filesystem::remove_all(path_ / "log");
+  std::filesystem::remove_all(path_ / "storage");
 }
 
 std::filesystem::path DataDirectory::make_quarantine_path(std::string_view name) const {

@@ -6,8 +6,10 @@
 #include <string_view>
 
 #include "log/log.h"
+#include "replication/offline_recovery.h"
 #include "server/resources.h"
 #include "storage/storage.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 
@@ -19,16 +21,17 @@ enum class DirectoryFlag : std::uint8_t {
   diverged,
   // The storage was emptied to make room for a snapshot.
   discarded,
+  // The stores hold only part of a backup. Set only while recovery_incomplete is.
+  restore_incomplete,
 };
 
 // What opening the stores does about damage. No choice deletes anything.
 enum class DamagePolicy : std::uint8_t {
   // Fails, and leaves the files as they are.
   refuse,
-  // Continues with the log's readable entries, and keeps the affected files in quarantine.
-  repair_log,
-  // Also opens a storage with a damaged block. One that cannot be opened moves to quarantine, and
-  // an empty one replaces it.
+  // Continues with the log's readable entries, and keeps the affected files in quarantine. Opens a
+  // storage with a damaged block. One that cannot be opened moves to quarantine, and an empty one
+  // replaces it.
   rebuild,
 };
 
@@ -43,13 +46,20 @@ class DataDirectory {
   // Opens the log and the storage. See DiskStorageOptions for `handle_damage`.
   void open_stores(const NodeResources& resources, DamagePolicy policy,
                    std::function<void()> handle_damage = nullptr);
+  // Instead of open_stores(), for a forced recovery. The first changes no file.
+  RecoverableState inspect_stores(const NodeResources& resources);
+  // Applies the log through state.position, and opens both stores for writing. A damaged log moves
+  // to quarantine. Sets recovery_incomplete.
+  void replay_stores(const NodeResources& resources, const RecoverableState& state);
   [[nodiscard]] Log& get_log() const { return *log_; }
   [[nodiscard]] Storage& get_storage() const { return *storage_; }
 
   [[nodiscard]] bool has_stores() const;
   // Moves the log and the storage to quarantine. Precondition: they are not open.
   void quarantine_stores();
-  // The same, but the log stays.
+  // Deletes them instead.
+  void remove_stores();
+  // As quarantine_stores(), but the log stays.
   void quarantine_storage() { quarantine_subdirectory("storage"); }
   // Returns an empty directory for spill files.
   std::filesystem::path reset_temporary_directory();
@@ -63,6 +73,9 @@ class DataDirectory {
   [[nodiscard]] std::string format_identity(int format) const;
   [[nodiscard]] std::string read_identity() const;
   void write_identity();
+  void open_log(const LogOptions& options);
+  [[nodiscard]] DiskStorageOptions make_storage_options(const NodeResources& resources) const;
+  void open_storage(DiskStorageOptions options, DamagePolicy policy);
   [[nodiscard]] std::filesystem::path make_quarantine_path(std::string_view name) const;
   absl::Status quarantine_log_files(const LogRepair& repair);
   void quarantine_database_files(const std::filesystem::path& directory) const;
@@ -74,6 +87,8 @@ class DataDirectory {
   std::unique_ptr<FileSystem> log_files_;
   std::unique_ptr<Log> log_;
   std::unique_ptr<Storage> storage_;
+  // Found by inspect_stores(): an interrupted flush wrote rows that the damaged log has lost.
+  bool has_unrecoverable_flush_ = false;
 };
 
 // Atomically and durably creates or replaces a small file.

@@ -46,6 +46,7 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
 }
 
 Node::~Node() {
+  data_directory_.get_storage().stop_waiting_for_disk_space();
   stop_threads();
   if (must_discard_data_) {
     if (const absl::Status status = data_directory_.get_storage().discard_all(); !status.ok()) {
@@ -191,7 +192,8 @@ void Node::start_services() {
       .temporary_directory = temporary_directory,
       .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
-  verifier_ = std::make_unique<Verifier>(*replica_, engine_->get_schema_service(), node_.name,
+  verifier_ = std::make_unique<Verifier>(*replica_, data_directory_.get_storage(),
+                                         engine_->get_schema_service(), node_.name,
                                          settings.verify_interval, [this] {
                                            has_diverged_ = true;
                                            request_restart_();

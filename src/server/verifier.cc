@@ -81,9 +81,11 @@ struct Verifier::Marker {
   }
 };
 
-Verifier::Verifier(Replica& replica, sql::SchemaService& schema_service, std::string node_name,
-                   Duration interval, std::function<void()> handle_divergence)
+Verifier::Verifier(Replica& replica, Storage& storage, sql::SchemaService& schema_service,
+                   std::string node_name, Duration interval,
+                   std::function<void()> handle_divergence)
     : replica_(replica),
+      storage_(storage),
       schema_service_(schema_service),
       node_name_(std::move(node_name)),
       interval_(interval),
@@ -171,8 +173,14 @@ ChecksumResult Verifier::compute_result(const Marker& request, const Snapshot& s
     }
     return !is_stopping_;
   };
-  const absl::StatusOr<DataChecksum> checksum =
+  absl::StatusOr<DataChecksum> checksum =
       compute_checksum(PacedSnapshot(snapshot, should_continue));
+  // The scan skips footers, filters and replaced rows, and takes blocks from the caches.
+  if (const absl::Status status =
+          checksum.ok() ? storage_.verify_files(should_continue) : absl::OkStatus();
+      !status.ok()) {
+    checksum = status;
+  }
   ChecksumResult result{.sequence_number = snapshot.get_sequence_number(),
                         .checksum = checksum.value_or(DataChecksum{}),
                         .error = get_message(checksum.status())};

@@ -29,8 +29,8 @@ class Verifier {
  public:
   // The sequencer starts a comparison every `interval`, unless that is zero. `handle_divergence`
   // is invoked if a quorum agrees on a checksum other than this node's.
-  Verifier(Replica& replica, sql::SchemaService& schema_service, std::string node_name,
-           Duration interval, std::function<void()> handle_divergence);
+  Verifier(Replica& replica, Storage& storage, sql::SchemaService& schema_service,
+           std::string node_name, Duration interval, std::function<void()> handle_divergence);
   ~Verifier() { stop(); }
 
   void start_comparison(std::uint64_t comparison_id, OutcomeCallback callback);
@@ -60,6 +60,7 @@ class Verifier {
                      const ChecksumResult& result);
 
   Replica& replica_;
+  Storage& storage_;
   sql::SchemaService& schema_service_;
   const std::string node_name_;
   const Duration interval_;

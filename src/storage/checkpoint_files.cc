@@ -1,7 +1,6 @@
 #include "storage/checkpoint_files.h"
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <fstream>
 #include <map>
@@ -13,6 +12,7 @@
 #include <unistd.h>
 
 #include "common/random.h"
+#include "common/status_macros.h"
 
 namespace quorate {
 namespace {
@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* manifest_file_name = "staged-manifest";
+constexpr Duration idle_timeout = std::chrono::seconds(10);
 
 absl::Status make_file_error(int error_number, std::string_view action, const fs::path& path) {
   return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", action, path.string()));
@@ -51,20 +52,11 @@ absl::Status write_file(const fs::path& path, std::uint64_t offset, std::string_
   });
 }
 
-// Returns false unless it has filled `bytes`.
-bool read_past_page_cache(const fs::path& path, std::uint64_t offset, std::span<char> bytes) {
-  constexpr std::size_t page_size = 4096;
-  struct alignas(page_size) Page {
-    std::array<char, page_size> bytes;
-  };
-  const std::size_t margin = offset % page_size;
-  std::vector<Page> pages((margin + bytes.size()) / page_size + 1);
-  const std::span buffer(reinterpret_cast<char*>(pages.data()), pages.size() * page_size);
-  if (read_direct(path, offset - margin, buffer) < margin + bytes.size()) {
-    return false;
-  }
-  std::ranges::copy(buffer.subspan(margin, bytes.size()), bytes.begin());
-  return true;
+absl::Status drop_from_page_cache(const fs::path& path) {
+  return use_file(path, O_RDONLY, "read", [](int descriptor) {
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    return true;
+  });
 }
 
 struct StreamPosition {
@@ -109,9 +101,10 @@ absl::Status remove_tree(const fs::path& path) {
 
 absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> DirectoryCheckpoint::open(
     fs::path directory, StorageState state, std::span<const std::string> live_file_names,
-    std::shared_ptr<BackgroundIo> io) {
+    std::shared_ptr<BackgroundIo> io, FileVerifier verify_file) {
   std::shared_ptr<DirectoryCheckpoint> checkpoint(
       new DirectoryCheckpoint(std::move(directory), std::move(io)));
+  checkpoint->verify_file_ = std::move(verify_file);
   CheckpointManifest& manifest = checkpoint->manifest_;
   manifest = {.checkpoint_id = generate_random_id(), .state = std::move(state)};
   try {
@@ -147,10 +140,6 @@ absl::StatusOr<std::string> DirectoryCheckpoint::read_chunk(std::uint64_t offset
   const fs::path path = directory_ / position.file.name;
   std::string chunk(std::min<std::uint64_t>(max_size, position.file.size - position.file_offset),
                     '\0');
-  if (background_io_->bypasses_page_cache &&
-      read_past_page_cache(path, position.file_offset, chunk)) {
-    return chunk;
-  }
   absl::Status status = use_file(path, O_RDONLY, "read", [&](int descriptor) {
     const ssize_t read_size =
         pread(descriptor, chunk.data(), chunk.size(), static_cast<off_t>(position.file_offset));
@@ -162,6 +151,13 @@ absl::StatusOr<std::string> DirectoryCheckpoint::read_chunk(std::uint64_t offset
   }
   if (chunk.empty()) {
     return absl::DataLossError(fmt::format("{} is truncated", path.string()));
+  }
+  // The page cache still has the bytes that were sent, so this reads nothing from the disk.
+  if (position.file_offset + chunk.size() == position.file.size) {
+    QUORATE_RETURN_IF_ERROR(verify_file_(path));
+    if (background_io_->bypasses_page_cache) {
+      QUORATE_RETURN_IF_ERROR(drop_from_page_cache(path));
+    }
   }
   return chunk;
 }
@@ -210,9 +206,40 @@ absl::Status StagingDirectory::reset_files(const CheckpointManifest& manifest) {
   return status;
 }
 
+std::string StagingDirectory::read_staged_manifest() const {
+  std::ostringstream contents;
+  contents << std::ifstream(path_ / manifest_file_name, std::ios::binary).rdbuf();
+  return std::move(contents).str();
+}
+
+std::optional<SequenceNumber> StagingDirectory::read_staged_sequence_number() const {
+  if (std::error_code ignored; !fs::exists(path_, ignored)) {
+    return std::nullopt;
+  }
+  try {
+    return decode<CheckpointManifest>(read_staged_manifest()).state.position.sequence_number;
+  } catch (const DecodeError&) {
+    return SequenceNumber{};
+  }
+}
+
+void StagingDirectory::remove_if_superseded(SequenceNumber applied_sequence_number) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (lock && staged_sequence_number_ && *staged_sequence_number_ <= applied_sequence_number &&
+      (!last_use_time_ || SystemClock().get_monotonic_time() - *last_use_time_ > idle_timeout)) {
+    wait_for_verification();
+    remover_.remove_directory(path_);
+    staged_sequence_number_.reset();
+  }
+}
+
 absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& manifest) {
+  const std::scoped_lock lock(mutex_);
+  last_use_time_ = SystemClock().get_monotonic_time();
   wait_for_verification();
-  if (std::exchange(manifest_, std::nullopt) != manifest) {
+  const bool was_removed =
+      !std::exchange(staged_sequence_number_, manifest.state.position.sequence_number);
+  if (std::exchange(manifest_, std::nullopt) != manifest || was_removed) {
     verified_file_count_ = verified_size_ = 0;
     verification_status_ = absl::OkStatus();
   }
@@ -221,9 +248,7 @@ absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& 
       return absl::InvalidArgumentError("checkpoint manifest has an invalid file name");
     }
   }
-  std::ostringstream staged_manifest;
-  staged_manifest << std::ifstream(path_ / manifest_file_name, std::ios::binary).rdbuf();
-  if (staged_manifest.view() != encode(manifest)) {
+  if (read_staged_manifest() != encode(manifest)) {
     if (absl::Status status = reset_files(manifest); !status.ok()) {
       return status;
     }
@@ -243,6 +268,8 @@ absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& 
 }
 
 absl::Status StagingDirectory::append_chunk(std::uint64_t offset, std::string_view chunk) {
+  const std::scoped_lock lock(mutex_);
+  last_use_time_ = SystemClock().get_monotonic_time();
   const std::uint64_t total_size = manifest_ ? manifest_->get_total_size() : 0;
   if (offset != staged_size_ || offset + chunk.size() > total_size) {
     return absl::InvalidArgumentError(
@@ -299,6 +326,9 @@ void StagingDirectory::wait_for_verification() {
 }
 
 absl::StatusOr<StorageState> StagingDirectory::finish() {
+  const std::scoped_lock lock(mutex_);
+  // The caller now renames or removes the directory.
+  staged_sequence_number_.reset();
   const std::optional<CheckpointManifest> manifest = std::exchange(manifest_, std::nullopt);
   if (!manifest || staged_size_ != manifest->get_total_size()) {
     return absl::DataLossError(

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <future>
 #include <memory>
 #include <mutex>
@@ -19,11 +20,15 @@ namespace quorate {
 // A checkpoint whose files are hard links in one directory.
 class DirectoryCheckpoint final : public Checkpoint {
  public:
+  using FileVerifier = std::function<absl::Status(const std::filesystem::path&)>;
+
   // Takes over `directory`, and removes it when the result is destroyed or on failure. The stream
-  // ends with the files of `live_file_names`, in that order.
+  // ends with the files of `live_file_names`, in that order. A file's last bytes are returned only
+  // if it passes `verify_file`.
   static absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> open(
       std::filesystem::path directory, StorageState state,
-      std::span<const std::string> live_file_names, std::shared_ptr<BackgroundIo> io);
+      std::span<const std::string> live_file_names, std::shared_ptr<BackgroundIo> io,
+      FileVerifier verify_file);
   ~DirectoryCheckpoint() override { background_io_->remover.remove_directory(directory_); }
 
   [[nodiscard]] const CheckpointManifest& get_manifest() const override { return manifest_; }
@@ -40,6 +45,7 @@ class DirectoryCheckpoint final : public Checkpoint {
 
   std::filesystem::path directory_;
   std::shared_ptr<BackgroundIo> background_io_;
+  FileVerifier verify_file_;
   CheckpointManifest manifest_;
   // The index of the first file of `live_file_names`.
   std::size_t first_table_file_index_ = 0;
@@ -49,7 +55,8 @@ class DirectoryCheckpoint final : public Checkpoint {
   std::uint64_t released_size_ = 0;
 };
 
-// Receives a checkpoint into one directory, and resumes after a restart. Not thread-safe.
+// Receives a checkpoint into one directory, and resumes after a restart. Only
+// remove_if_superseded() is thread-safe.
 class StagingDirectory {
  public:
   // Complete table files are verified in the background, verification_batch_size bytes at a time,
@@ -67,6 +74,9 @@ class StagingDirectory {
   // Verifies and syncs the complete files, ends the staging and returns the state that they should
   // hold.
   absl::StatusOr<StorageState> finish();
+  // Removes a checkpoint, also that of an earlier process, that the applied entries have reached,
+  // unless its transfer continues.
+  void remove_if_superseded(SequenceNumber applied_sequence_number);
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_missing_size() const {
     return manifest_ ? manifest_->get_total_size() - staged_size_ : 0;
@@ -74,6 +84,8 @@ class StagingDirectory {
 
  private:
   absl::Status reset_files(const CheckpointManifest& manifest);
+  [[nodiscard]] std::string read_staged_manifest() const;
+  [[nodiscard]] std::optional<SequenceNumber> read_staged_sequence_number() const;
   void start_verification_if_due();
   void wait_for_verification();
 
@@ -81,6 +93,11 @@ class StagingDirectory {
   DatabaseEngine& engine_;
   FileRemover& remover_;
   std::uint64_t verification_batch_size_;
+  // Guards the directory and the next two members.
+  std::mutex mutex_;
+  // The position of the checkpoint in the directory. Zero if it is unreadable.
+  std::optional<SequenceNumber> staged_sequence_number_ = read_staged_sequence_number();
+  std::optional<MonotonicTime> last_use_time_;
   std::optional<CheckpointManifest> manifest_;
   std::uint64_t staged_size_ = 0;
   // The first files of the manifest, which `verification_` or an earlier batch covers.

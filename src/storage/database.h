@@ -16,7 +16,7 @@ namespace quorate {
 
 // One directory of flushed rows. It changes only by ingest(), and compacts on threads of its own.
 // Thread-safe.
-class Database {
+class Database : public std::enable_shared_from_this<Database> {
  public:
   virtual ~Database() = default;
 
@@ -36,6 +36,11 @@ class Database {
   // starting with those that compaction should replace soonest.
   virtual absl::StatusOr<std::vector<std::string>> write_checkpoint(
       const std::filesystem::path& directory) = 0;
+
+  // See Storage::verify_files().
+  virtual absl::Status verify_files(absl::FunctionRef<bool()> should_continue) = 0;
+  // Records damage that was found in a file of a checkpoint, as a failed read does.
+  virtual void report_damage(const absl::Status& status) = 0;
 
   [[nodiscard]] virtual const std::filesystem::path& get_directory() const = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;

@@ -7,6 +7,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "common/status_macros.h"
 #include "storage/damage_marker.h"
 
 namespace quorate {
@@ -32,35 +33,11 @@ fs::path DatabaseDirectory::get_database_path() const {
   return path_ / fmt::format("{}{}", database_prefix, database_number_);
 }
 
-absl::Status DatabaseDirectory::validate_current(const RetainedEntries& entries,
-                                                 bool has_other_databases) {
-  const absl::StatusOr<StorageState> state =
-      engine_->validate_database(get_database_path(), entries);
-  if (!state.ok()) {
-    return state.status();
-  }
-  // If the log does not continue the current database, it may continue one of the others.
-  if (has_other_databases && state->position.sequence_number < entries.after) {
-    return absl::DataLossError(fmt::format("{} ends at position {}, but the log starts after {}",
-                                           get_database_path().string(), state->position,
-                                           entries.after));
-  }
-  absl::Status status = check_damage_marker(
-      get_database_path(), [this](const fs::path& path) { return engine_->verify_file(path); });
-  if (status.ok() || !preserve_damaged_database_) {
-    return status;
-  }
-  spdlog::error("storage is damaged, and stays in use until a snapshot replaces it: error={:?}",
-                std::string(status.message()));
-  return absl::OkStatus();
-}
-
-absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current(
-    const RetainedEntries& entries) {
+absl::StatusOr<std::vector<fs::path>> DatabaseDirectory::list_databases() {
   std::vector<fs::path> paths;
   try {
-    fs::create_directories(path_);
-    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    for (const fs::directory_entry& entry :
+         fs::exists(path_) ? fs::directory_iterator(path_) : fs::directory_iterator()) {
       const std::string name = entry.path().filename();
       std::uint64_t number = 0;
       if (name.starts_with(temporary_prefix) ||
@@ -73,12 +50,46 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current(
   } catch (const fs::filesystem_error& error) {
     return absl::ErrnoToStatus(error.code().value(), "cannot open " + path_.string());
   }
-  // The previous process may have ended between a rename and its sync.
-  absl::Status status = sync_path(path_);
-  status.Update(sync_path(path_ / ".."));
-  if (status.ok() && database_number_ > 0) {
-    status = validate_current(entries, paths.size() > 1);
+  return paths;
+}
+
+absl::StatusOr<StorageState> DatabaseDirectory::read_current_state(const RetainedEntries& entries) {
+  QUORATE_DECLARE_OR_RETURN(paths, list_databases());
+  if (database_number_ == 0) {
+    return StorageState{};
   }
+  QUORATE_DECLARE_OR_RETURN(state, engine_->validate_database(get_database_path(), entries));
+  // If the log does not continue the current database, it may continue one of the others.
+  if (paths.size() > 1 && state.position.sequence_number < entries.after) {
+    return absl::DataLossError(fmt::format("{} ends at position {}, but the log starts after {}",
+                                           get_database_path().string(), state.position,
+                                           entries.after));
+  }
+  return state;
+}
+
+absl::Status DatabaseDirectory::check_recorded_damage() {
+  absl::Status status = check_damage_marker(
+      get_database_path(), [this](const fs::path& path) { return engine_->verify_file(path); });
+  if (status.ok() || !preserve_damaged_database_) {
+    return status;
+  }
+  spdlog::error("storage is damaged, and stays in use until a snapshot replaces it: error={:?}",
+                std::string(status.message()));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::open_current(
+    const RetainedEntries& entries) {
+  if (std::error_code error; !fs::create_directories(path_, error) && error) {
+    return absl::ErrnoToStatus(error.value(), "cannot open " + path_.string());
+  }
+  // The previous process may have ended between a rename and its sync.
+  QUORATE_RETURN_IF_ERROR(sync_path(path_));
+  QUORATE_RETURN_IF_ERROR(sync_path(path_ / ".."));
+  QUORATE_RETURN_IF_ERROR(read_current_state(entries).status());
+  QUORATE_DECLARE_OR_RETURN(paths, list_databases());
+  absl::Status status = check_recorded_damage();
   for (const fs::path& path : paths) {
     if (status.ok() && path != get_database_path()) {
       status = remove_tree(path);
@@ -147,7 +158,16 @@ absl::StatusOr<std::shared_ptr<Checkpoint>> DatabaseDirectory::create_checkpoint
   if (!names.ok()) {
     return names.status();
   }
-  auto checkpoint = DirectoryCheckpoint::open(std::move(path), database.get_state(), *names, io_);
+  const auto verify_file = [engine = engine_,
+                            source = database.weak_from_this()](const fs::path& file_path) {
+    absl::Status status = engine->verify_file(file_path);
+    if (const std::shared_ptr<Database> owner = status.ok() ? nullptr : source.lock()) {
+      owner->report_damage(status);
+    }
+    return status;
+  };
+  auto checkpoint =
+      DirectoryCheckpoint::open(std::move(path), database.get_state(), *names, io_, verify_file);
   if (checkpoint.ok()) {
     const std::scoped_lock lock(checkpoints_mutex_);
     std::erase_if(checkpoints_, [](const auto& entry) { return entry.expired(); });

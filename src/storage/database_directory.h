@@ -19,6 +19,8 @@ class DatabaseDirectory {
   DatabaseDirectory(const DiskStorageOptions& options, std::shared_ptr<DatabaseEngine> engine,
                     std::shared_ptr<BackgroundIo> io);
 
+  // Changes no file. All zero if there is no database.
+  absl::StatusOr<StorageState> read_current_state(const RetainedEntries& entries);
   // One thread at a time calls these three. The first also removes what a crash left behind, once
   // it has validated the current database.
   absl::StatusOr<std::shared_ptr<Database>> open_current(const RetainedEntries& entries);
@@ -35,7 +37,9 @@ class DatabaseDirectory {
 
  private:
   [[nodiscard]] std::filesystem::path get_database_path() const;
-  absl::Status validate_current(const RetainedEntries& entries, bool has_other_databases);
+  // Returns the databases and the temporary directories, and sets database_number_.
+  absl::StatusOr<std::vector<std::filesystem::path>> list_databases();
+  absl::Status check_recorded_damage();
   absl::Status verify_staged();
   absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
 

@@ -40,6 +40,10 @@ class DiskStorage final : public Storage {
   }
   void request_flush() override { layers_.request_flush(); }
   absl::Status flush() override { return layers_.wait_for_flush(); }
+  void stop_waiting_for_disk_space() override { flusher_.stop_waiting_for_disk_space(); }
+  absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
+    return flusher_.get_database()->verify_files(should_continue);
+  }
   [[nodiscard]] StorageStatistics get_statistics() const override {
     StorageStatistics statistics = flusher_.get_database()->get_statistics();
     layers_.add_statistics(statistics);
@@ -92,6 +96,7 @@ void DiskStorage::run_maintenance() {
   if (get_free_disk_size(options_.directory) < options_.reserved_disk_size) {
     directory_.release_outdated_checkpoints(*database);
   }
+  directory_.get_staging().remove_if_superseded(get_applied_state().position.sequence_number);
   // A sweep costs the same for any number of ranges, so a minute's worth is collected.
   if (std::chrono::steady_clock::now() - last_sweep_time_ >= 6 * options_.reclamation_interval) {
     layers_.sweep_cache();
@@ -153,6 +158,12 @@ absl::Status DiskStorage::stage_chunk(std::uint64_t offset, std::string_view chu
 }
 
 }  // namespace
+
+absl::StatusOr<StorageState> read_disk_storage_state(const DiskStorageOptions& options) {
+  const auto io = std::make_shared<BackgroundIo>(options);
+  return DatabaseDirectory(options, make_table_engine(options, io), io)
+      .read_current_state(options.retained_entries);
+}
 
 absl::StatusOr<std::unique_ptr<Storage>> open_disk_storage(const DiskStorageOptions& options) {
   // MemoryPlan needs the directory's file system. open() reports a failure.

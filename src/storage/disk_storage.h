@@ -11,4 +11,7 @@ namespace quorate {
 // changed.
 absl::StatusOr<std::unique_ptr<Storage>> open_disk_storage(const DiskStorageOptions& options);
 
+// The state at which it would open. Changes no file, and ignores a record of damaged blocks.
+absl::StatusOr<StorageState> read_disk_storage_state(const DiskStorageOptions& options);
+
 }  // namespace quorate

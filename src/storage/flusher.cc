@@ -79,7 +79,7 @@ void Flusher::run_thread(const std::stop_token& stop_token) {
     is_loading_cache = status.ok() && continue_loading_cache();
     if (absl::IsUnavailable(status)) {
       sleep_unless_stopped(stop_token, poll_interval);
-    } else if (absl::IsResourceExhausted(status)) {
+    } else if (absl::IsResourceExhausted(status) && waits_for_disk_space_) {
       sleep_unless_stopped(stop_token, full_disk_retry_interval);
     } else if (!status.ok()) {
       layers_.report_flush_failure(status);

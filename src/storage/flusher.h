@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -27,6 +28,8 @@ class Flusher {
   [[nodiscard]] std::shared_ptr<Database> get_database() const;
   // No flush overlaps the call of `action`.
   void run_between_flushes(absl::FunctionRef<void(Database&)> action);
+  // See Storage.
+  void stop_waiting_for_disk_space() { waits_for_disk_space_ = false; }
 
  private:
   void run_thread(const std::stop_token& stop_token);
@@ -37,6 +40,7 @@ class Flusher {
   RetiredTables& retired_;
   WritePacer& pacer_;
   const std::size_t cache_size_;
+  std::atomic<bool> waits_for_disk_space_ = true;
 
   // Held while the database's contents change or must not. Guards the members below.
   std::mutex ingestion_mutex_;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
@@ -120,13 +121,22 @@ class Storage {
   virtual void request_flush() = 0;
   // Blocks until what has been applied is flushed.
   virtual absl::Status flush() = 0;
+  // From now on, a flush that finds the disk full fails for good, and so do the calls that wait for
+  // it. By default it is repeated until there is space.
+  virtual void stop_waiting_for_disk_space() {}
+  // Reads every byte of the files from the disk, and reports damage as any read does. Calls
+  // `should_continue` between files, and false gives Cancelled.
+  virtual absl::Status verify_files(absl::FunctionRef<bool()> /*should_continue*/) {
+    return absl::OkStatus();
+  }
   // Does not wait for the disk.
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
 
   // The checkpoint is at or after the position applied before the call. Blocks for a flush.
   virtual absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() = 0;
   // Prepares to receive the stream of `manifest` and returns the offset to continue from: what was
-  // already staged for an equal manifest, or else 0. Does not affect the current data.
+  // already staged for an equal manifest, or else 0. Does not affect the current data. The staged
+  // bytes may be removed once the applied position has reached the manifest's.
   virtual absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) = 0;
   // Appends to the staged stream, and syncs each file that this completes. Fails unless `offset`
   // equals the staged size. ResourceExhausted: the rest fits the disk only after discard_all().

@@ -46,7 +46,6 @@ def replace_authority(cluster, administrator_directory):
     (directory / "ca.crt").write_text(new_authority)
 
 
-@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
 @pytest.mark.parametrize("is_corrupted", [True, False], ids=["corrupted_block", "control"])
 def test_successful_backup_can_be_restored(start_cluster, tmp_path, is_corrupted):
     cluster = start_cluster()
@@ -71,7 +70,6 @@ def test_successful_backup_can_be_restored(start_cluster, tmp_path, is_corrupted
     assert restore.returncode == 0, f"{backup.stdout=}, {restore.stderr=}"
 
 
-@pytest.mark.known_bug("a backup or archive is unusable without an error", strict=False)
 @pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_footer", "control"])
 def test_recover_forms_cluster_from_survivor_that_passes_verify(start_cluster, is_damaged):
     """The last byte of one table file of the survivor is inverted. No query reads that byte."""
@@ -81,8 +79,10 @@ def test_recover_forms_cluster_from_survivor_that_passes_verify(start_cluster, i
     if is_damaged:
         invert_table_file_byte(cluster, 0, fraction=1)
     cluster.run_dev("up")
-    if run_command(cluster, "verify", check=False).returncode != 0:
-        return  # The damage was reported while the other nodes could repair it.
+    assert run_command(cluster, "verify", check=False).returncode == is_damaged
+    if is_damaged:
+        assert poll_until(lambda: any(get_data_directory(cluster, 0).glob("quarantine-*")), 120)
+        run_command(cluster, "status", "--wait", 120)
     cluster.run_dev("down")
     for node in (1, 2):
         shutil.rmtree(get_data_directory(cluster, node))
@@ -146,3 +146,25 @@ def test_archiver_reads_from_nodes_of_the_first_release(start_cluster, tmp_path)
     run_command(cluster, "archive", "--once", "--directory", tmp_path / "backup")
     restore_backup(cluster, tmp_path / "backup")
     assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM probe") == 1
+
+
+def test_verify_finds_damage_in_a_cached_block(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE t (id int PRIMARY KEY, label text)",
+        "INSERT INTO t SELECT id, md5(id::text) FROM generate_series(1, 2000) id",
+    )
+    restart_node(cluster, 0)  # The shutdown flushes the rows to a table file.
+    run_command(cluster, "verify")
+    invert_table_file_byte(cluster, 0)
+    result = run_command(cluster, "verify", check=False)
+    assert result.returncode == 1 and "wrong checksum" in result.stdout
+
+
+def test_only_the_backup_itself_is_private(start_cluster, tmp_path):
+    """The archiver's user must be able to pass through a parent that the command creates."""
+    cluster = start_cluster(node_count=1)
+    (tmp_path / "expected").mkdir(0o755)
+    run_command(cluster, "backup", "--directory", tmp_path / "backups/monday")
+    assert (tmp_path / "backups").stat().st_mode == (tmp_path / "expected").stat().st_mode
+    assert (tmp_path / "backups/monday").stat().st_mode & 0o777 == 0o700

@@ -61,7 +61,6 @@ def test_init_is_refused_while_other_nodes_have_data(start_cluster, is_restarted
     )
 
 
-@pytest.mark.known_bug("a node's peers are forgotten or not consulted", strict=False)
 @pytest.mark.parametrize("is_file_edited", [True, False], ids=["edited_file", "control"])
 def test_recover_is_refused_while_majority_is_reachable(start_cluster, is_file_edited):
     """Step 3 of the procedure edits the file. Nodes 1 and 2 stay synced at their addresses."""

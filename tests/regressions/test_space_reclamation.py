@@ -50,7 +50,6 @@ def test_removed_data_is_reclaimed(start_cluster, narrow_row_count, statement):
     assert remaining_mib < 150, f"{remaining_mib=}"
 
 
-@pytest.mark.known_bug("the space is never freed", strict=False)
 @pytest.mark.parametrize("is_interrupted", [True, pytest.param(False, id="control")])
 def test_abandoned_snapshot_is_removed(start_cluster, is_interrupted):
     """Node 2 starts a snapshot from node 0, and then catches up from the longer log of node 1."""
@@ -93,7 +92,6 @@ def test_abandoned_snapshot_is_removed(start_cluster, is_interrupted):
     assert staging_mib == 0, f"{staging_mib=}, states={cluster.get_states()}"
 
 
-@pytest.mark.known_bug("the space is never freed", strict=False)
 @pytest.mark.parametrize("is_donor_killed", [True, False], ids=["donor_killed", "control"])
 def test_abandoned_snapshot_is_deleted(start_cluster, is_donor_killed):
     """Node 2 starts a snapshot from node 0, and can finish from the longer log of node 1."""

@@ -30,7 +30,7 @@ int choose_thread_count(const DiskStorageOptions& options) {
   return std::min(options.background_thread_count, std::max(static_cast<int>(affordable_count), 2));
 }
 
-class TableDatabase final : public Database, public std::enable_shared_from_this<TableDatabase> {
+class TableDatabase final : public Database {
  public:
   TableDatabase(fs::path directory, DiskStorageOptions options, std::shared_ptr<BackgroundIo> io)
       : directory_(std::move(directory)), options_(std::move(options)), io_(std::move(io)) {}
@@ -58,11 +58,7 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
     options.delete_file = [this](const std::string& name) {
       io_->remover.remove_file(directory_ / name);
     };
-    options.handle_damage = [this](const absl::Status& status) {
-      if (!is_damaged_ && !is_obsolete_) {
-        damage_marker_.record_if_damaged(status).IgnoreError();
-      }
-    };
+    options.handle_damage = [this](const absl::Status& status) { report_damage(status); };
     QUORATE_DECLARE_OR_RETURN(store, TableStore::open(*file_system_, std::move(options)));
     store_ = std::move(store);
     if (store_->get_state().position.sequence_number) {
@@ -76,6 +72,11 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
                       const StorageState& state) override {
     absl::Status status = store_->ingest(rows, discarded_ranges, state);
     poll_backlog();
+    // Merges are then behind for lack of space.
+    if (absl::IsUnavailable(status) &&
+        get_free_disk_size(directory_) < options_.reserved_disk_size) {
+      return absl::ResourceExhaustedError("the disk has no space for merges");
+    }
     return status;
   }
   [[nodiscard]] StorageState get_state() const override { return store_->get_state(); }
@@ -101,6 +102,15 @@ class TableDatabase final : public Database, public std::enable_shared_from_this
       return status;
     }
     return names;
+  }
+
+  absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
+    return store_->verify_files(should_continue);
+  }
+  void report_damage(const absl::Status& status) override {
+    if (!is_damaged_ && !is_obsolete_) {
+      damage_marker_.record_if_damaged(status).IgnoreError();
+    }
   }
 
   [[nodiscard]] const fs::path& get_directory() const override { return directory_; }
@@ -200,9 +210,7 @@ class TableEngine final : public DatabaseEngine {
     }
     QUORATE_DECLARE_OR_RETURN(file_system,
                               open_posix_file_system(path.parent_path(), AccessMode::read_only));
-    tables::TableContext context(*file_system);
-    return tables::catch_error(
-        [&] { tables::TableFile::open_unlisted(context, *number)->verify_sections(); });
+    return tables::verify_table_file(*file_system, *number, /*uses_direct_io=*/false);
   }
 
  private:

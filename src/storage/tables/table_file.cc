@@ -58,6 +58,15 @@ void read_chunks(std::span<const ChunkRead> reads) {
   }
 }
 
+absl::Status verify_table_file(FileSystem& file_system, FileNumber number, bool uses_direct_io) {
+  TableContext context(file_system);
+  return catch_error([&] {
+    const std::unique_ptr<TableFile> file = TableFile::open_unlisted(context, number);
+    file->set_direct_io(uses_direct_io);
+    file->verify_sections();
+  });
+}
+
 void set_direct_io(const File& file, bool is_enabled) {
   if (file.get_descriptor() >= 0) {
     fcntl(file.get_descriptor(), F_SETFL, O_NOATIME | (is_enabled ? O_DIRECT : 0));

@@ -112,6 +112,9 @@ class TableFile {
   std::atomic<bool> uses_direct_io_ = false;
 };
 
+// Checks the footer and every section, without any cache of the process.
+absl::Status verify_table_file(FileSystem& file_system, FileNumber number, bool uses_direct_io);
+
 // Makes `file` bypass the page cache or use it, if its file system has the choice.
 void set_direct_io(const File& file, bool is_enabled);
 

@@ -239,6 +239,27 @@ absl::Status TableStore::complete_merge_step(MergeStep& step) {
   return report_error(std::move(status));
 }
 
+absl::Status TableStore::verify_files(absl::FunctionRef<bool()> should_continue) {
+  std::vector<FileNumber> numbers;
+  for (const std::shared_ptr<TableFile>& file : files_.list_files()) {
+    numbers.push_back(file->get_descriptor().number);
+  }
+  for (const FileNumber number : numbers) {
+    if (!should_continue()) {
+      return absl::CancelledError("the verification was cancelled");
+    }
+    // The layout keeps the file from being deleted. A merge has checked the ones that it replaced.
+    const std::shared_ptr<const Layout> layout = get_layout();
+    if (std::ranges::any_of(layout->get_extents(), [&](const Extent& extent) {
+          return extent.file->get_descriptor().number == number;
+        })) {
+      QUORATE_RETURN_IF_ERROR(
+          report_error(verify_table_file(context_.file_system, number, /*uses_direct_io=*/true)));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status TableStore::report_error(absl::Status status) {
   if (absl::IsDataLoss(status) && options_.handle_damage) {
     options_.handle_damage(status);

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "storage/discarded_ranges.h"
 #include "storage/tables/filter_allocator.h"
 #include "storage/tables/manifest.h"
@@ -72,6 +74,10 @@ class TableStore final : public SnapshotSource {
   std::shared_ptr<const Snapshot> take_snapshot(ExpiryState expiry,
                                                 const std::shared_ptr<void>& owner = nullptr);
   [[nodiscard]] TableStoreStatistics get_statistics() const;
+
+  // Reads every byte of the present files from the disk, and reports damage as any read does.
+  // `should_continue` is called between files, and false gives Cancelled.
+  absl::Status verify_files(absl::FunctionRef<bool()> should_continue);
 
   // Null if there is nothing to merge. Otherwise pass the step to complete_merge_step(). Any number
   // of steps may be in progress.
