@@ -2,7 +2,6 @@
 
 import signal
 import struct
-import subprocess
 import time
 
 import pytest
@@ -10,6 +9,7 @@ from node_operations import (
     wait_for_state,
 )
 from outcomes import SUCCESS, try_execute
+from preload_libraries import compile_library
 
 # Subtracts the seconds in the file OFFSET_PATH from CLOCK_MONOTONIC, as a system suspend does.
 # CLOCK_BOOTTIME and CLOCK_REALTIME keep advancing.
@@ -49,8 +49,7 @@ def test_default_read_after_host_suspend_is_current_or_refused(
     writer = cluster.execute_setup("CREATE TABLE t (v int)", "INSERT INTO t VALUES (0)")
     offset_path, library_path = tmp_path / "offset", tmp_path / "suspend.so"
     offset_path.write_bytes(struct.pack("l", 0))
-    command = ["cc", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-o", library_path]
-    subprocess.run([*command, "-xc", "-"], input=SUSPEND_LIBRARY_SOURCE, text=True, check=True)
+    compile_library(SUSPEND_LIBRARY_SOURCE, library_path, OFFSET_PATH=offset_path)
     environment = {"LD_PRELOAD": str(library_path)}
     cluster.run_dev("restart", "--node", cluster.nodes[2]["name"], environment=environment)
     assert wait_for_state(cluster, 2)

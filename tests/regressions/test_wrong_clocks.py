@@ -2,13 +2,13 @@
 
 import shutil
 import struct
-import subprocess
 import time
 from datetime import UTC, datetime
 
 import pytest
 from node_operations import restart_node, restore_backup, run_command, stop_node, wait_for_state
 from outcomes import SUCCESS, poll_until, try_execute
+from preload_libraries import compile_library
 from sql_workloads import execute_all, read_linearizable, select_ids
 
 # Adds the seconds in the file OFFSET_PATH to CLOCK_REALTIME and to the receive time of datagrams.
@@ -56,8 +56,7 @@ def offset_wall_clock(cluster, node, offset_s):
     offset_path = cluster.directory / f"clock-offset-{node}"
     library_path = offset_path.with_suffix(".so")
     offset_path.write_bytes(struct.pack("l", offset_s))
-    command = ["cc", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-o", library_path]
-    subprocess.run([*command, "-xc", "-"], input=CLOCK_LIBRARY_SOURCE, text=True, check=True)
+    compile_library(CLOCK_LIBRARY_SOURCE, library_path, OFFSET_PATH=offset_path)
     restart_node(cluster, node, {"LD_PRELOAD": str(library_path)})
     assert wait_for_state(cluster, node)
     return offset_path
