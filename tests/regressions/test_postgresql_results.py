@@ -131,7 +131,6 @@ POSTGRESQL_RESULTS = {
         "activerecord_bytea_default",
         "activerecord_interval_default",
         "typeorm_enum_array_type",
-        "check_after_type_change",
         "current_setting_after_set_config",
         "record_field_names",
         "condition_over_except",

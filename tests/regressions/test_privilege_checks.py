@@ -5,7 +5,6 @@ from outcomes import SUCCESS, try_execute
 from sql_workloads import INSUFFICIENT_PRIVILEGE, PARCEL_TABLES, create_user, fetch_rows
 
 
-@pytest.mark.known_bug("a privilege is not enforced")
 @pytest.mark.parametrize(
     "last_statement",
     [pytest.param("SET LOCAL ROLE NONE", id="local_role"), pytest.param("SELECT 1", id="control")],
@@ -23,7 +22,6 @@ def test_former_member_cannot_commit_write_as_role(start_cluster, last_statement
     assert administrator.execute("TABLE t").fetchall() == []
 
 
-@pytest.mark.known_bug("a privilege is not enforced")
 @pytest.mark.parametrize(
     ("parcel_id", "expected_sqlstate", "expected_rows"),
     [
@@ -51,7 +49,6 @@ def test_upsert_through_view_rejects_hidden_row(
     assert (outcome.sqlstate, stored_rows) == (expected_sqlstate, expected_rows)
 
 
-@pytest.mark.known_bug("a privilege is not enforced")
 @pytest.mark.parametrize(
     "statement",
     [
@@ -75,7 +72,6 @@ def test_revoked_schema_usage_denies_access(start_cluster, statement):
     assert try_execute(clerk, statement).sqlstate == INSUFFICIENT_PRIVILEGE
 
 
-@pytest.mark.known_bug("a privilege is not enforced")
 @pytest.mark.parametrize(
     ("statement", "expected_sqlstate"),
     [
@@ -99,7 +95,6 @@ def test_statement_requires_privilege(start_cluster, statement, expected_sqlstat
     assert try_execute(clerk, statement).sqlstate == expected_sqlstate
 
 
-@pytest.mark.known_bug("a privilege is not enforced")
 @pytest.mark.parametrize("search_path", ["east, public", "public"], ids=["listed", "control"])
 def test_search_path_skips_schema_without_usage(start_cluster, search_path):
     connection = start_cluster(node_count=1).execute_setup(
@@ -111,3 +106,44 @@ def test_search_path_skips_schema_without_usage(start_cluster, search_path):
         f"SET ROLE clerk; SET search_path = {search_path}",
     )
     assert try_execute(connection, "SELECT price FROM rates").rows == [(2,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO t SELECT length(set_config('role', 'none', true))",
+        "CREATE TABLE u (); SET LOCAL ROLE NONE",
+        "SELECT setval('numbers', 5)",
+    ],
+    ids=["within_statement", "schema_change", "setval"],
+)
+def test_former_member_cannot_write_in_other_ways(start_cluster, statement):
+    cluster = start_cluster(node_count=1)
+    administrator = cluster.execute_setup(
+        "CREATE TABLE t (id int); CREATE SEQUENCE numbers; CREATE ROLE staff",
+        "GRANT ALL ON t, numbers TO staff; GRANT CREATE ON SCHEMA public TO staff",
+        "CREATE USER app IN ROLE staff PASSWORD 'secret'",
+    )
+    connection = cluster.open_connection(user="app", password="secret")
+    connection.execute("SET ROLE staff")
+    administrator.execute("REVOKE staff FROM app")
+    assert try_execute(connection, statement).sqlstate == INSUFFICIENT_PRIVILEGE
+
+
+def test_schema_usage_applies_to_names_but_not_to_definitions(start_cluster):
+    """The administrator runs each statement first, so that its plan is cached."""
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE ROLE clerk; CREATE SCHEMA billing; CREATE SEQUENCE billing.numbers",
+        "CREATE TABLE t (id int DEFAULT nextval('billing.numbers'),"
+        " sources regclass[] DEFAULT '{billing.numbers}')",
+        "GRANT ALL ON t, billing.numbers TO clerk; SET search_path = public",
+    )
+    for statement, expected_sqlstate in (
+        ("SELECT nextval('billing.numbers')", INSUFFICIENT_PRIVILEGE),
+        ("SELECT nextval('billing.numbers'::text::regclass)", INSUFFICIENT_PRIVILEGE),
+        ("INSERT INTO t DEFAULT VALUES", SUCCESS),
+    ):
+        connection.execute("RESET ROLE")
+        connection.execute(statement)
+        connection.execute("SET ROLE clerk")
+        assert try_execute(connection, statement).sqlstate == expected_sqlstate, statement

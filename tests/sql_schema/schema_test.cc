@@ -28,6 +28,7 @@ class ManualSession final : private UtilityClient {
   explicit ManualSession(SchemaService& service)
       : transaction_(service.get_transaction_manager().begin()), standalone_(service, {}) {
     standalone_.context.transaction = &transaction_;
+    standalone_.context.role_oid = administrator_role_oid;
     standalone_.evaluation.settings.time_zone = *TimeZone::find_by_setting("Asia/Tokyo");
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "sql/executor/statement_context.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -111,6 +112,15 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schem
   if (!has_privilege(catalog, role_oid, schema.access, privilege)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for schema {}",
                     schema.name);
+  }
+}
+
+void require_assumed_role(const StatementContext& context) {
+  // A referential action is part of a write that was checked.
+  if (context.assuming_role_oid != 0 && context.calling_role_oid == 0 &&
+      !is_member_of_role(*context.catalog, context.assuming_role_oid, context.role_oid)) {
+    throw SqlError(SqlState::insufficient_privilege,
+                   "permission denied: the session user is no longer a member of the current role");
   }
 }
 

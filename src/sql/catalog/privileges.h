@@ -63,6 +63,10 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& rel
                        Privilege privilege);
 void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
                        Privilege privilege);
+// Throws 42501 if the session user has left the role that SET ROLE selected, which may have
+// happened on a snapshot that was never certified. Whatever writes calls it, so that its commit
+// certifies it.
+void require_assumed_role(const StatementContext& context);
 // Throws 42501, "must be owner of <object_kind> <object_name>".
 void require_ownership(const Catalog& catalog, Oid role_oid, const AccessControl& access,
                        std::string_view object_kind, std::string_view object_name);

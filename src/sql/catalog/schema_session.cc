@@ -48,12 +48,6 @@ void SchemaSession::add_post_commit_task(std::function<void(StatementContext&)> 
 }
 
 void SchemaSession::run_deferred_checks() {
-  // SET ROLE may have run in an earlier transaction, on a snapshot that was never certified.
-  if (context_.assuming_role_oid != 0 && context_.transaction->has_writes() &&
-      !is_member_of_role(*context_.catalog, context_.assuming_role_oid, context_.role_oid)) {
-    throw SqlError(SqlState::insufficient_privilege,
-                   "permission denied: the session user is no longer a member of the current role");
-  }
   run_selected_checks([](const DeferredCheck&) { return true; });
 }
 
@@ -183,6 +177,9 @@ std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::stri
   };
   switch (reference_type.oid) {
     case types::regclass.oid: {
+      if (const Schema* schema = schema_name.empty() ? nullptr : catalog.find_schema(schema_name)) {
+        require_privilege(catalog, context_.role_oid, *schema, Privilege::usage);
+      }
       const Oid oid = catalog.find_class_oid({schema_name, name}, context_.search_path);
       return oid != 0 ? std::optional(oid) : std::nullopt;
     }

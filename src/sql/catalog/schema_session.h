@@ -62,7 +62,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_uncertified_catalog() const {
     return catalog_;
   }
-  // Checks deferred foreign keys, and the membership that SET ROLE needed. Throws SqlError.
+  // Checks deferred foreign keys. Throws SqlError.
   void run_deferred_checks();
   // Checks the foreign keys that involve one table for the last time, before it is altered.
   void run_deferred_checks(Oid table_oid);

@@ -10,14 +10,14 @@
 
 namespace quorate::sql {
 
-// A statement context for work that has no client, with the administrator's privileges. It is
+// A statement context for work that has no client, with only the privileges of PUBLIC. It is
 // used where it was created: on one fiber, or on one thread.
 struct StandaloneContext {
   // `check_interrupts` is called periodically and may throw.
   StandaloneContext(SchemaService& service, std::function<void()> check_interrupts)
       : context{.functions = &get_functions(),
                 .evaluation = &evaluation,
-                .role_oid = administrator_role_oid},
+                .role_oid = public_role_oid},
         session(service, context) {
     evaluation.transaction_time = SystemClock().get_wall_time();
     evaluation.statement_time = evaluation.transaction_time;

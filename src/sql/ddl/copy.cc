@@ -349,6 +349,7 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
     return copy_query_out(*parse_statements(query).at(0).node, {}, options, context, client);
   }
   require_privilege(catalog, context.role_oid, table, Privilege::insert);
+  require_assumed_role(context);
   if (context.is_read_only) {
     throw_sql_error(SqlState::read_only_sql_transaction,
                     "cannot execute COPY FROM in a read-only transaction");

@@ -126,6 +126,7 @@ DdlContext::DdlContext(StatementContext& statement_context, UtilityClient& clien
       source_text(statement_source_text),
       allows_online_change(is_only_statement && !context.transaction->has_writes()),
       client_(client) {
+  require_assumed_role(context);
   context.resolved_literals = &resolved_literals_;
 }
 
@@ -215,6 +216,8 @@ const EnumDescriptor& DdlContext::resolve_owned_enum(NodeList name_parts) const 
   if (enumeration == nullptr) {
     throw_sql_error(SqlState::undefined_object, "type \"{}\" does not exist", name.to_string());
   }
+  require_privilege(catalog, context.role_oid, catalog.get_schema(enumeration->schema_oid),
+                    Privilege::usage);
   require_ownership(catalog, context.role_oid, enumeration->access, "type", enumeration->name);
   return *enumeration;
 }
@@ -234,6 +237,8 @@ void DdlContext::require_owner(const Relation& relation) const {
     throw_sql_error(SqlState::insufficient_privilege,
                     "permission denied: \"{}\" is a system catalog", relation.name);
   }
+  require_privilege(catalog, context.role_oid, catalog.get_schema(relation.schema_oid),
+                    Privilege::usage);
   require_ownership(catalog, context.role_oid, relation.access, relation.get_kind_name(),
                     relation.name);
 }

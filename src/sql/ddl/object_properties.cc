@@ -15,6 +15,14 @@ Oid resolve_new_owner(const DdlContext& ddl, const PgQuery__RoleSpec& role) {
   return oid;
 }
 
+// Otherwise the new owner would get an object that it could not have created.
+void require_owner_creation(const DdlContext& ddl, Oid owner_oid, Oid schema_oid) {
+  if (!is_superuser(ddl.catalog, ddl.context.role_oid)) {
+    require_privilege(ddl.catalog, owner_oid, ddl.catalog.get_schema(schema_oid),
+                      Privilege::create);
+  }
+}
+
 void set_owner(AccessControl& access, Oid owner_oid) {
   access.owner = owner_oid;
   std::erase_if(access.grants, [&](const Grant& grant) { return grant.grantee == owner_oid; });
@@ -99,6 +107,7 @@ void change_relation_owner(DdlContext& ddl, const Relation& relation,
     throw_sql_error(SqlState::feature_not_supported, "cannot change owner of sequence \"{}\"",
                     relation.name);
   }
+  require_owner_creation(ddl, owner_oid, relation.schema_oid);
   std::vector<const Relation*> relations = ddl.list_owned_sequences(relation.oid);
   relations.push_back(&relation);
   for (const Relation* owned : relations) {
@@ -115,7 +124,12 @@ void change_object_owner(DdlContext& ddl, const PgQuery__AlterOwnerStmt& stateme
   if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {
     store_with_new_owner(ddl.resolve_owned_schema(get_string(*statement.object)));
   } else if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
-    store_with_new_owner(ddl.resolve_owned_enum(get_list_items(*statement.object)));
+    const EnumDescriptor& enumeration = ddl.resolve_owned_enum(get_list_items(*statement.object));
+    if (const Oid owner_oid = resolve_new_owner(ddl, *statement.newowner);
+        owner_oid != enumeration.access.owner) {
+      require_owner_creation(ddl, owner_oid, enumeration.schema_oid);
+    }
+    store_with_new_owner(enumeration);
   } else {
     throw_unsupported(fmt::format("ALTER {} OWNER", get_object_type_name(statement.object_type)));
   }

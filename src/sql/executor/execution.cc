@@ -3,6 +3,7 @@
 #include <array>
 
 #include "common/assert.h"
+#include "sql/catalog/privileges.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/types/evaluation_scope.h"
 
@@ -36,6 +37,9 @@ Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> pa
     instance_ = std::make_unique<PlanInstance>(*plan_);
   }
   instance_->authorization.check_role(body, context);
+  if (plan_->is_writing) {
+    require_assumed_role(context);
+  }
   instance_->start(parameters, context);
 }
 

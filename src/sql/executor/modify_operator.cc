@@ -134,6 +134,11 @@ class ModifyOperator final : public Operator {
               "Ensure that no rows proposed for insertion within the same command have duplicate "
               "constrained values.");
     }
+    if (!test_conditions(modify_.conflict_view_conditions, frame)) {
+      certify_row(*instance.get_context().transaction, *modify_.table, old_row_);
+      throw SqlError(SqlState::object_not_in_prerequisite_state,
+                     "conflicting row is not visible through view");
+    }
     if (!is_applicable(action)) {
       certify_row(*instance.get_context().transaction, *modify_.table, old_row_);
       return false;

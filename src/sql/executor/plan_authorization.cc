@@ -21,6 +21,10 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
     require_privilege(*context.catalog, owner_oid != 0 ? owner_oid : context.role_oid, *relation,
                       privilege);
   }
+  for (const Oid oid : body.used_schema_oids) {
+    require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),
+                      Privilege::usage);
+  }
   role_oid_ = context.role_oid;
 }
 

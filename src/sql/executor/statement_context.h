@@ -44,6 +44,9 @@ struct StatementContext {
   Oid role_oid = 0;
   // The role that became role_oid through SET ROLE, or zero.
   Oid assuming_role_oid = 0;
+  // Nonzero while a referential action has replaced role_oid with a table's owner: the role that
+  // runs the statement.
+  Oid calling_role_oid = 0;
   // Schema names, with "$user" already replaced. pg_catalog is implicit.
   std::span<const std::string> search_path;
   // A writing plan then fails with 25006.

@@ -53,6 +53,7 @@ ExpressionPtr Binder::bind_default_value(const Relation& table, ColumnIndex colu
   }
   ExpressionPtr& value = default_values_[&column];
   if (value == nullptr) {
+    const ScopedAssignment stored(is_in_stored_expression_, true);
     value = coerce_to_column(bind_stored_expression(column.default_expression, nullptr), column);
   }
   return value;
@@ -264,6 +265,7 @@ void Binder::bind_conflict_clause(const PgQuery__OnConflictClause& clause, Modif
     action.condition = bind_condition(*clause.where_clause, {.name = "WHERE"});
   }
   target.node.conflict_action = std::move(action);
+  target.node.conflict_view_conditions = target.view_conditions;
 }
 
 std::vector<const Index*> Binder::infer_arbiters(const PgQuery__InferClause& clause,
@@ -283,6 +285,7 @@ std::vector<const Index*> Binder::infer_arbiters(const PgQuery__InferClause& cla
       throw SqlError(SqlState::wrong_object_type,
                      "constraint in ON CONFLICT clause has no associated index");
     }
+    require_relation_privilege(*target.relation, Privilege::select);
     return {table.find_index(constraint->index_oid)};
   }
 

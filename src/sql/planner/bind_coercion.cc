@@ -128,6 +128,12 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
     return coerce(coerce(literal, input_type), type,
                   cast.is_explicit ? CastContext::explicit_cast : CastContext::assignment);
   }
+  // Stored definitions are bound without a source text. Their names were checked at their creation.
+  const bool is_stored =
+      is_in_stored_expression_ || !open_views_.empty() || (is_standalone_ && source_text_.empty());
+  const ScopedAssignment role(context_.role_oid, is_stored && is_object_name_type(type)
+                                                     ? administrator_role_oid
+                                                     : context_.role_oid);
   Value value;
   try {
     value = cast.apply(literal->value, *context_.evaluation);
@@ -138,6 +144,10 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   if (value.is_null()) {
     return make_constant({}, type);
   }
+  if (!is_stored && get_scalar_type(type).is(types::regclass) &&
+      literal->value.get_string().find('.') != std::string_view::npos) {
+    require_schema_usage(value, type);
+  }
   // A regclass can also be an index, or any number.
   if (type.is(types::regclass) &&
       catalog_.find_relation(static_cast<Oid>(value.get_integer())) != nullptr) {
@@ -146,7 +156,6 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   if (bindings_ != nullptr && (is_object_name_type(type) || is_enum_type(get_scalar_type(type)))) {
     bindings_->catalog_literals.emplace(literal->location, make_constant(value, type));
   }
-  // Stored definitions are bound without a source text.
   const bool is_new_definition = context_.resolved_literals != nullptr && !source_text_.empty();
   if (!(is_new_definition && is_object_name_type(type)) &&
       !depends_on_session(literal->value, cast, value, *context_.evaluation)) {
@@ -173,6 +182,18 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   stable_cast.volatility = Volatility::stable;
   return finish_expression(
       {.kind = ExpressionKind::cast, .type = type, .arguments = {literal}, .cast = stable_cast});
+}
+
+void Binder::require_schema_usage(const Value& classes, Type type) {
+  for (const Value& element :
+       is_array_type(type) ? classes.get_elements() : std::span(&classes, 1)) {
+    const Oid oid = element.is_null() ? 0 : static_cast<Oid>(element.get_integer());
+    const Relation* relation = catalog_.find_relation(oid);
+    relation = relation != nullptr ? relation : catalog_.find_table_of_index(oid);
+    if (relation != nullptr) {
+      body_.used_schema_oids.insert(relation->schema_oid);
+    }
+  }
 }
 
 ExpressionPtr Binder::infer_parameter_type(const Expression& parameter, Type type) {

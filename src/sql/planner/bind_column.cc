@@ -215,6 +215,9 @@ ExpressionPtr Binder::bind_system_column(const RangeEntry& entry, std::string_vi
     return nullptr;
   }
   if (name == "tableoid") {
+    if (!is_in_stored_expression_) {
+      require_relation_privilege(*entry.relation, Privilege::select);
+    }
     ExpressionPtr oid = make_constant(Value::from_integer(entry.relation->oid), types::oid);
     return entry.presence_test == nullptr
                ? oid

@@ -159,6 +159,8 @@ BoundQuery Binder::bind_merge(const PgQuery__MergeStmt& merge) {
     } else if (clause.command_type == PG_QUERY__CMD_TYPE__CMD_DELETE) {
       require_target_privilege(target, Privilege::delete_rows);
       action.command = CommandKind::remove;
+    } else {
+      require_target_privilege(target, Privilege::select);
     }
     action.condition = make_junction(ExpressionKind::logical_and, std::move(conditions));
     target.node.actions.push_back(std::move(action));

@@ -142,6 +142,8 @@ class Binder {
   ExpressionPtr coerce(const ExpressionPtr& expression, Type type,
                        CastContext cast_context = CastContext::implicit);
   ExpressionPtr coerce_literal(const ExpressionPtr& literal, const Cast& cast);
+  // For a regclass constant, or an array of them, which other roles get with the cached plan.
+  void require_schema_usage(const Value& classes, Type type);
   ExpressionPtr infer_parameter_type(const Expression& parameter, Type type);
   ExpressionPtr coerce_argument(const ExpressionPtr& expression, Type type,
                                 std::string_view construct);

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,8 @@ struct PlanBody {
   // The statement's own command, also under EXPLAIN.
   CommandKind command = CommandKind::select;
   std::vector<RequiredPrivilege> required_privileges;
+  // The current role needs USAGE on these too.
+  std::set<Oid> used_schema_oids;
   std::vector<RelationDependency> dependencies;
   std::optional<ExplainOptions> explain;
   PlanAssumptions assumptions;

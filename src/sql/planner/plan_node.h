@@ -331,6 +331,8 @@ struct ModifyNode {
   // ON CONFLICT. It reads the new row as EXCLUDED.
   std::optional<ModifyAction> conflict_action;
   std::vector<const Index*> conflict_arbiters;
+  // Those of the views that ON CONFLICT DO UPDATE writes through. The old row must satisfy them.
+  ExpressionList conflict_view_conditions;
 };
 
 using NodeDetails =

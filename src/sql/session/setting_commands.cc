@@ -178,6 +178,10 @@ void set_setting(SessionState& session, std::string_view setting_name,
       name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
   check_memory_for_settings_copy(session);
   if (name == "role" || name == "session_authorization") {
+    if (session.environment.get_context().calling_role_oid != 0) {
+      throw_sql_error(SqlState::insufficient_privilege,
+                      "cannot set parameter \"{}\" within a referential action", name);
+    }
     (name == "role" ? set_role : set_session_authorization)(session, canonical_value, is_local);
     return;
   }
@@ -185,7 +189,8 @@ void set_setting(SessionState& session, std::string_view setting_name,
   const SettingDefinition* definition = find_setting_definition(name);
   const SettingAccess access = definition != nullptr ? definition->access : SettingAccess::user;
   if (access == SettingAccess::superuser &&
-      !is_superuser(session.environment.get_catalog(), previous->get_current_role_oid())) {
+      !is_superuser(session.environment.get_catalog(),
+                    session.environment.get_context().role_oid)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"",
                     name);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
 #include "sql/types/evaluation_scope.h"
 
@@ -39,11 +40,13 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
 void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings) {
   const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
   evaluation_.settings = settings_->value_settings;
-  context_.role_oid = settings_->get_current_role_oid();
+  if (context_.calling_role_oid == 0) {
+    context_.role_oid = settings_->get_current_role_oid();
+  }
   context_.assuming_role_oid = settings_->role_oid != 0 ? settings_->session_role_oid : 0;
   context_.memory_limit = settings_->statement_memory_limit;
   if (!previous || previous->search_path != settings_->search_path ||
-      previous->get_current_role_oid() != context_.role_oid) {
+      previous->get_current_role_oid() != settings_->get_current_role_oid()) {
     update_search_path();
   }
 }
@@ -56,6 +59,7 @@ void StatementEnvironment::attach_transaction(Transaction& transaction) {
     catalog_version_ = catalog_->get_version();
     update_search_path();
   }
+  certify_skipped_schemas();
 }
 
 std::string_view StatementEnvironment::get_role_name(Oid role_oid) const {
@@ -64,15 +68,32 @@ std::string_view StatementEnvironment::get_role_name(Oid role_oid) const {
 }
 
 void StatementEnvironment::update_search_path() {
-  search_path_ = settings_->search_path;
+  const Oid role_oid = settings_->get_current_role_oid();
+  search_path_.clear();
   search_path_key_.clear();
-  for (std::string& name : search_path_) {
-    if (name == "$user") {
-      name = get_role_name(context_.role_oid);
+  skipped_schema_oids_.clear();
+  for (const std::string& entry : settings_->search_path) {
+    const std::string_view name = entry == "$user" ? get_role_name(role_oid) : entry;
+    const Schema* schema = catalog_ ? catalog_->find_schema(name) : nullptr;
+    if (schema != nullptr &&
+        !has_privilege(*catalog_, role_oid, schema->access, Privilege::usage)) {
+      skipped_schema_oids_.push_back(schema->oid);
+    } else {
+      search_path_key_.append(search_path_.emplace_back(name)).push_back('\0');
     }
-    search_path_key_.append(name).push_back('\0');
   }
   context_.search_path = search_path_;
+  certify_skipped_schemas();
+}
+
+void StatementEnvironment::certify_skipped_schemas() {
+  for (const Oid oid : skipped_schema_oids_) {
+    if (const Schema* schema =
+            context_.transaction != nullptr ? context_.catalog->find_schema(oid) : nullptr) {
+      std::ignore = has_privilege(*context_.catalog, settings_->get_current_role_oid(),
+                                  schema->access, Privilege::usage);
+    }
+  }
 }
 
 StatementPointer StatementEnvironment::find_cached_statement(std::string_view text,

@@ -68,6 +68,8 @@ class StatementEnvironment {
            statement.search_path_key == search_path_key_;
   }
   void update_search_path();
+  // Makes the transaction depend on the privileges whose absence shortened the search path.
+  void certify_skipped_schemas();
   void replan_with_fixed_types(StatementPointer& statement);
   StatementPointer find_or_create_plan(const CompiledStatement& source,
                                        std::span<const Type> type_hints, bool allows_parameters);
@@ -78,6 +80,8 @@ class StatementEnvironment {
   std::uint64_t catalog_version_ = 0;
   // The names of search_path_, each followed by a zero byte.
   std::string search_path_key_;
+  // The schemas of the setting on which the current role lacks USAGE.
+  std::vector<Oid> skipped_schema_oids_;
   EvaluationContext evaluation_;
   StatementContext context_;
   SchemaSession schema_;

@@ -12,6 +12,7 @@
 #include "sql/table/row_writer.h"
 #include "sql/table/violations.h"
 #include "sql/types/comparison.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -216,6 +217,9 @@ class ActionRunner {
 
   // Returns the events that the action causes.
   std::vector<ForeignKeyEvent> run_action(const ForeignKeyEvent& event) {
+    // The defaults and checks are the owner's code, which must not get the caller's privileges.
+    const ScopedAssignment caller(context_.calling_role_oid, context_.role_oid);
+    const ScopedAssignment owner(context_.role_oid, event.foreign_key->child->access.owner);
     finder_.visit_children(event.key, context_, [&](const Row& row) {
       if (action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted) {
         writer_.delete_row(row);

@@ -151,6 +151,7 @@ void require_writable(const StatementContext& context, std::string_view function
     throw_sql_error(SqlState::read_only_sql_transaction,
                     "cannot execute {}() in a read-only transaction", function_name);
   }
+  require_assumed_role(context);
 }
 
 Value get_next_value(const FunctionCall& call) {

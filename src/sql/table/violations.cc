@@ -14,7 +14,9 @@ namespace quorate::sql {
 void throw_violation(StatementContext& context, const Relation& table, Violation violation) {
   SqlError error(violation.sqlstate, std::move(violation.message));
   const Relation& shown_table = violation.shown_table != nullptr ? *violation.shown_table : table;
-  if (has_privilege(*context.catalog, context.role_oid, shown_table.access, Privilege::select)) {
+  const Oid client_role_oid =
+      context.calling_role_oid != 0 ? context.calling_role_oid : context.role_oid;
+  if (has_privilege(*context.catalog, client_role_oid, shown_table.access, Privilege::select)) {
     error.detail = std::move(violation.detail);
   }
   error.schema_name = context.catalog->get_schema(table.schema_oid).name;
