@@ -5,7 +5,6 @@ from outcomes import fetch_value
 from sql_workloads import dump_and_restore
 
 
-@pytest.mark.known_bug("concurrent schema changes abort each other", strict=False)
 @pytest.mark.parametrize("job_count", [4, 1], ids=["four_jobs", "control_one_job"])
 def test_parallel_restore_loads_every_table(start_cluster, tmp_path, job_count):
     cluster = start_cluster(node_count=1)

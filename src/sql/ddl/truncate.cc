@@ -4,14 +4,51 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/statements.h"
 #include "sql/table/sequences.h"
+#include "sql/table/table_lock.h"
 
 namespace quorate::sql {
+namespace {
+
+// A larger table has removed rows to reclaim, and they would slow the search for a live one.
+constexpr std::uint64_t max_empty_table_size = std::uint64_t{1} << 20U;
+
+void require_truncatable_table(const Relation& table, const StatementContext& context) {
+  require_relation_kind(table, RelationKind::table);
+  require_privilege(*context.catalog, context.role_oid, table, Privilege::truncate);
+}
+
+bool is_empty_table(Transaction& transaction, const Relation& table, ReadIntent intent) {
+  const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
+  return transaction.estimate_range_size({prefix, get_prefix_end(prefix)}) <=
+             max_empty_table_size &&
+         !transaction.scan_prefix(prefix, ScanDirection::forward, {intent, Visibility::latest})
+              .next();
+}
+
+}  // namespace
+
+bool try_truncate_empty_table(StatementContext& context, const PgQuery__TruncateStmt& statement) {
+  if (!context.is_in_block || context.is_read_only || statement.n_relations != 1 ||
+      statement.restart_seqs != 0) {
+    return false;
+  }
+  const Relation& table = context.catalog->resolve_relation(
+      get_name(*statement.relations[0]->range_var), context.search_path);
+  require_truncatable_table(table, context);
+  Transaction& transaction = *context.transaction;
+  if (!table.referencing_table_oids.empty() ||
+      !is_empty_table(transaction, table, ReadIntent::uncertified)) {
+    return false;
+  }
+  transaction.require_certification();
+  lock_table(transaction, table, LockMode::share_row_exclusive);
+  return is_empty_table(transaction, table, ReadIntent::certified);
+}
 
 void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement) {
   std::vector<const Relation*> tables;
   const auto add_table = [&](const Relation& table) {
-    require_relation_kind(table, RelationKind::table);
-    require_privilege(ddl.catalog, ddl.context.role_oid, table, Privilege::truncate);
+    require_truncatable_table(table, ddl.context);
     if (std::ranges::count(tables, &table) == 0) {
       tables.push_back(&table);
     }

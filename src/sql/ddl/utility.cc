@@ -216,7 +216,9 @@ class StatementRunner {
         return run_ddl("DROP " + get_object_type_name(node.drop_stmt->remove_type), drop_objects,
                        *node.drop_stmt);
       case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
-        return run_ddl("TRUNCATE TABLE", truncate_tables, *node.truncate_stmt);
+        return try_truncate_empty_table(context_, *node.truncate_stmt)
+                   ? "TRUNCATE TABLE"
+                   : run_ddl("TRUNCATE TABLE", truncate_tables, *node.truncate_stmt);
       case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
         return run_ddl("CREATE SEQUENCE", create_sequence, *node.create_seq_stmt);
       case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
