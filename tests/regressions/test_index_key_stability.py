@@ -5,25 +5,29 @@ from pathlib import Path
 
 import pytest
 from node_operations import run_command, signal_until_exit, start_node, wait_until_synced
-from outcomes import SUCCESS, fetch_value, try_execute
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 from release_upgrades import start_old_cluster, upgrade_nodes
 from sql_workloads import read_linearizable
 
 
-@pytest.mark.known_bug("index keys depend on tzdata or on the release", strict=False)
 @pytest.mark.parametrize("digit_count", [0, 1], ids=["other_setting", "control"])
 def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, digit_count):
     cluster = start_old_cluster(start_cluster, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
         "CREATE UNIQUE INDEX ON parcels ((weight::text))",
+        "CREATE INDEX ON parcels ((weight::text) DESC)",
         f"SET extra_float_digits = {digit_count}",
         "INSERT INTO parcels VALUES (1, 0.30000000000000004)",
+        "INSERT INTO parcels SELECT id, id + 0.1::float8 + 0.2 FROM generate_series(10, 9999) id",
     )
     upgrade_nodes(cluster, [0])
-    connection = cluster.execute_setup("DELETE FROM parcels")
+    connection = cluster.execute_setup("DELETE FROM parcels WHERE id = 1")
+    assert poll_until(lambda: run_command(cluster, "verify", check=False).returncode == 0, 60)
     outcome = try_execute(connection, "INSERT INTO parcels VALUES (2, 0.3)")
     assert outcome.sqlstate == SUCCESS, outcome
+    duplicates = "INSERT INTO parcels SELECT -id, weight FROM parcels ON CONFLICT DO NOTHING"
+    assert connection.execute(duplicates).rowcount == 0
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from node_operations import run_command
 from outcomes import SUCCESS, fetch_value, try_execute
 from release_upgrades import start_old_cluster, upgrade_nodes
 from sql_workloads import FEATURE_NOT_SUPPORTED, execute_all, read_linearizable
@@ -99,11 +100,10 @@ def test_uncommitted_ttl_setting_deletes_no_rows(start_cluster, clauses):
     assert fetch_value(connection, "SELECT count(*) FROM parcels") == 100
 
 
-@pytest.mark.known_bug("a change of ttl deletes live rows", strict=False)
 @pytest.mark.parametrize(
     ("initial_ttl", "final_ttl"),
-    [("360 days", "10 years"), ("1 year", "1 year"), ("10 years", "10 years")],
-    ids=["extended", "one_year", "control"],
+    [("360 days", "10 years"), ("1 year", "1 year"), ("360 days", None)],
+    ids=["extended", "one_year", "reset"],
 )
 def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster, initial_ttl, final_ttl):
     """The rows reach an age of 360 days after the upgrade, which is less than final_ttl."""
@@ -112,7 +112,8 @@ def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster, initia
         "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz)"
         f" WITH (ttl = '{initial_ttl}', ttl_column = 'scanned_at')",
         "INSERT INTO scans SELECT generate_series(1, 100), now() - interval '360 days -10 seconds'",
-        f"ALTER TABLE scans SET (ttl = '{final_ttl}')",
+        "CREATE INDEX ON scans (scanned_at)",
+        "ALTER TABLE scans " + (f"SET (ttl = '{final_ttl}')" if final_ttl else "RESET (ttl, ttl_column)"),
     )
     check_time = time.monotonic() + 22  # A deadline is rounded up by at most 10 s.
     upgrade_nodes(cluster, [0])
@@ -120,3 +121,4 @@ def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster, initia
     time.sleep(max(0, check_time - time.monotonic()))
     row_count = read_linearizable(cluster, 0, "SELECT count(*) FROM scans")[0][0]
     assert row_count == 100, f"{row_count=} at an age of 360 days, {final_ttl=}"
+    run_command(cluster, "verify")

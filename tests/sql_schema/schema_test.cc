@@ -238,9 +238,9 @@ TEST_F(SchemaTest, DroppedDataIsReclaimed) {
   EXPECT_EQ(list_data_keys().size(), 1);
   run_sql(client, "DROP TABLE t");
   Transaction transaction = begin_transaction();
-  // The catalog's history and its name keys are bounded.
+  // The catalog's history, its name keys and the upgrade's position are bounded.
   for (Cursor cursor = transaction.scan({"\x01"}); cursor.next();) {
-    EXPECT_THAT(cursor.get_key().substr(0, 2), testing::AnyOf("\001c", "\001n"));
+    EXPECT_THAT(cursor.get_key().substr(0, 2), testing::AnyOf("\001c", "\001n", "\001u"));
   }
 }
 

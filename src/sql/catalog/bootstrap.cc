@@ -4,6 +4,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/scram_verifier.h"
+#include "sql/ddl/upgrade_repair.h"
 
 namespace quorate::sql {
 
@@ -12,6 +13,9 @@ bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password
     return false;
   }
   write_catalog_header(transaction, CatalogHeader{.version = generate_random_id()});
+  if (transaction.get_cluster_version() > ClusterVersion::v1) {
+    skip_upgrade_repair(transaction);
+  }
   write_descriptor(
       transaction,
       Schema{.oid = public_schema_oid,

@@ -7,6 +7,7 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/provisional_index.h"
+#include "sql/ddl/upgrade_repair.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_manager.h"
 
@@ -60,7 +61,9 @@ void commit_heartbeat(Transaction& transaction, Oid table_oid, Oid pending_oid) 
 }  // namespace
 
 ChangeSupervisor::ChangeSupervisor(SchemaService& service)
-    : service_(service), thread_([this] { supervise_changes(); }) {}
+    : service_(service),
+      thread_([this] { supervise_changes(); }),
+      repair_thread_([this] { repair_upgraded_tables(); }) {}
 
 void ChangeSupervisor::add_local_change(Oid pending_oid) {
   const std::lock_guard lock(mutex_);
@@ -82,19 +85,45 @@ void ChangeSupervisor::stop_threads() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  stop_requested_.notify_one();
+  stop_requested_.notify_all();
   if (thread_.joinable()) {
     thread_.join();
+    repair_thread_.join();
   }
   takeovers_.clear();
 }
 
-void ChangeSupervisor::supervise_changes() {
-  while (true) {
-    if (std::unique_lock lock(mutex_);
-        stop_requested_.wait_for(lock, inspection_interval, [&] { return is_stopping_.load(); })) {
+bool ChangeSupervisor::wait_unless_stopping(Duration duration) {
+  std::unique_lock lock(mutex_);
+  return !stop_requested_.wait_for(lock, duration, [&] { return is_stopping_.load(); });
+}
+
+void ChangeSupervisor::throw_if_stopping() const {
+  if (is_stopping_) {
+    throw NotSyncedError();
+  }
+}
+
+// Every node tries. Those that lose a step to another wait longer, so one does most of the work.
+void ChangeSupervisor::repair_upgraded_tables() {
+  for (Duration pause = inspection_interval; wait_unless_stopping(pause);) {
+    const MonotonicTime start_time = SystemClock().get_monotonic_time();
+    try {
+      if (!run_upgrade_repair_step(service_, [&] { throw_if_stopping(); })) {
+        return;
+      }
+      pause = SystemClock().get_monotonic_time() - start_time;
+    } catch (const TransactionError&) {
+      pause = 2 * inspection_interval;
+    } catch (const std::exception& error) {
+      spdlog::warn("the repair of upgraded tables has stopped: error={}", error.what());
       return;
     }
+  }
+}
+
+void ChangeSupervisor::supervise_changes() {
+  while (wait_unless_stopping(inspection_interval)) {
     takeovers_.remove_if([](const std::future<void>& takeover) {
       return takeover.wait_for(Duration::zero()) == std::future_status::ready;
     });
@@ -171,11 +200,7 @@ void ChangeSupervisor::run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid
   set_thread_name("schema-change");
   spdlog::info("{} online schema change table_oid={} oid={}",
                is_cancelled ? "removing" : "resuming", table_oid, pending_oid);
-  StandaloneContext standalone(service_, [&] {
-    if (is_stopping_) {
-      throw NotSyncedError();
-    }
-  });
+  StandaloneContext standalone(service_, [&] { throw_if_stopping(); });
   standalone.context.role_oid = role_oid;
   if (is_cancelled) {
     remove_online_change(standalone.context, table_oid, pending_oid);

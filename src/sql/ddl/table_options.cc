@@ -109,6 +109,29 @@ void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options) {
   }
 }
 
+bool try_update_stored_ttl(StatementContext& context, const Relation& table) {
+  if (!table.expiry) {
+    return false;
+  }
+  Relation new_table = table;
+  TtlChange change{.old_ttl = table.expiry->duration};
+  if (table.expiry->is_enabled()) {
+    new_table.expiry->duration = change.new_ttl =
+        parse_lifetime(table.options.at("ttl"), *context.evaluation);
+    if (change.new_ttl <= change.old_ttl) {
+      return false;
+    }
+  } else {
+    new_table.expiry.reset();
+    change = {.common_deadline = no_expiry};
+  }
+  CatalogEditor editor(context);
+  editor.change_ttl(table, change);
+  editor.put_descriptor(std::move(new_table));
+  editor.finish();
+  return true;
+}
+
 void alter_table_options(DdlContext& ddl, const Relation& table,
                          std::span<const PgQuery__AlterTableCmd* const> commands) {
   Relation new_table = table;

@@ -1,0 +1,10 @@
+# Tables of release 0.1 lost rows and kept stale index entries after an upgrade
+
+- **Found by** a review of the changelog's manual steps, and reproduced by independent testing (a model).
+- **Symptom:** rows expired under a `ttl` that release 0.1 had lengthened or reset, or after a year of 360 days. A unique index on `float8::text` refused a key on an empty table.
+- **Cause:** that release stored deadlines once, and computed entries under the writer's settings. Only manual steps repaired them.
+- **Fix:** once the cluster version is 3, one background pass visits every table with a `ttl` or an expression index. It applies a longer or reset `ttl`, raises each deadline that precedes `ttl_column` plus `ttl`, and corrects the entries of indexes that depend on a setting. It never shortens a deadline or changes a value. New clusters skip it.
+- **Limit:** without a `ttl_column`, nothing records when a row was written or under which `ttl`, so a `ttl` that release 0.1 lengthened still needs `RESET` and `SET`. A row can expire before the pass reaches it.
+- **Rejected:** building such an index again. Uniqueness would lapse meanwhile, and a duplicate would drop the index.
+- **Cost:** one scan of each table with a `ttl_column` or such an index, on half a core, also for clusters that release 0.1 never ran.
+- **Tests:** `test_ttl_set_by_previous_release_applies_after_upgrade`, `test_index_of_previous_release_has_no_entry_for_deleted_row`.
