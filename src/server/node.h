@@ -6,6 +6,7 @@
 
 #include "runtime/worker_thread.h"
 #include "server/admin_service.h"
+#include "server/boot_clock.h"
 #include "server/data_directory.h"
 #include "server/http_server.h"
 #include "server/node_report.h"
@@ -47,7 +48,7 @@ class Node {
   std::atomic<bool> must_discard_data_ = false;
 
   // Members depend only on those above them.
-  SystemClock clock_;
+  BootClock clock_;
   std::shared_ptr<TlsCredentials> credentials_;
   DataDirectory data_directory_;
   EpollLoop protocol_thread_{"protocol"};

@@ -39,7 +39,6 @@ int timerfd_settime(int timer, int flags, const struct itimerspec* value, struct
 """
 
 
-@pytest.mark.known_bug("the staleness bound ignores a suspend", strict=False)
 @pytest.mark.parametrize("uncounted_s", [10, 0], ids=["suspend", "control"])
 def test_default_read_after_host_suspend_is_current_or_refused(
     start_cluster, tmp_path, uncounted_s
