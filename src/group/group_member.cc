@@ -372,12 +372,18 @@ void GroupMember::update_own_status() {
       .successor = handover_.get_successor(),
       .supported_cluster_version = latest_cluster_version,
   };
+  // A voter that is catching up acknowledges nothing new. Reported positions are exact only while
+  // the stable one stands still.
+  const bool is_stability_idle =
+      context_.current_time - log_.get_stable_time() > context_.options.suspicion_timeout;
   // Outdated reachability would make a minority serve clients.
   own_status.has_quorum =
-      role_ == Role::sequencer && !failure_detector_.is_outdated() &&
+      role_ == Role::sequencer && !failure_detector_.is_outdated() && !is_ordering_blocked_ &&
       log.contains({state.promised_epoch, get_stable_sequence_number()}) &&
       context_.nodes.has_voter_quorum(log.get_latest_view(), [&](const MemberStatus& status) {
-        return status.promised_epoch == state.promised_epoch && !status.is_disk_stalled;
+        return status.promised_epoch == state.promised_epoch && !status.is_disk_stalled &&
+               (!is_stability_idle ||
+                status.last_position.sequence_number >= get_stable_sequence_number());
       });
   const auto get_urgent_fields = [](const MemberStatus& status) {
     return std::tie(status.role, status.promised_epoch, status.durable_promised_epoch,

@@ -46,6 +46,9 @@ class GroupMember {
     silent_sequencer_ = is_silent ? sequencer_ : NodeId{};
   }
   void set_service_status(const ServiceStatus& status) { service_status_ = status; }
+  // Whether the sequencer has long been unable to order, because every quorum has a peer that does
+  // not apply its entries. The primary component then does not count as working.
+  void set_ordering_blocked(bool is_blocked) { is_ordering_blocked_ = is_blocked; }
   [[nodiscard]] GroupEffects take_effects();
 
   // Catch-up. `batch` is from the log of a peer that was verified in `epoch`.
@@ -167,6 +170,7 @@ class GroupMember {
   NodeId silent_sequencer_;
   std::string candidacy_reason_;
   bool is_view_check_due_ = false;
+  bool is_ordering_blocked_ = false;
 
   WallTime wall_time_;
   ServiceStatus service_status_;

@@ -216,7 +216,10 @@ void ReplicatedLog::update_stability() {
 }
 
 void ReplicatedLog::advance_stable_sequence_number(SequenceNumber sequence_number) {
-  stable_sequence_number_ = std::max(stable_sequence_number_, sequence_number);
+  if (sequence_number > stable_sequence_number_) {
+    stable_sequence_number_ = sequence_number;
+    stable_time_ = context_.current_time;
+  }
   context_.disk.mark_stable(stable_sequence_number_);
 }
 

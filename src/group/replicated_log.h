@@ -57,6 +57,8 @@ class ReplicatedLog {
   [[nodiscard]] SequenceNumber get_stable_sequence_number() const {
     return stable_sequence_number_;
   }
+  // When that number last rose.
+  [[nodiscard]] MonotonicTime get_stable_time() const { return stable_time_; }
   [[nodiscard]] SequenceNumber get_cluster_stable_sequence_number() const;
 
  private:
@@ -70,6 +72,7 @@ class ReplicatedLog {
   bool is_verified_ = false;
   Acknowledgement acknowledgement_;
   SequenceNumber stable_sequence_number_;
+  MonotonicTime stable_time_;
   // Survives an epoch change, because every later epoch has those entries too.
   SequenceNumber announced_stable_sequence_number_;
   // The first entry that the sequencer sent live to this node; zero if it sends none.

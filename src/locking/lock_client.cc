@@ -143,6 +143,16 @@ void LockClient::abandon_locks() {
   }
 }
 
+void LockClient::abandon_waiting_requests() {
+  const std::scoped_lock lock(mutex_);
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto& [number, own] = *next++;
+    if (own.ticket->state < LockState::granted) {
+      set_state(number, LockState::lost);
+    }
+  }
+}
+
 bool LockClient::is_blocked(KeyRange range, LockMode mode, LockId owner) const {
   const std::scoped_lock lock(mutex_);
   return table_copy_.is_blocked(range, mode, owner, back_rank);

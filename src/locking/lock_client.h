@@ -54,6 +54,8 @@ class LockClient {
   void request_listing();
   // Call when the node leaves the primary component. Every request is lost.
   void abandon_locks();
+  // Call when the node cannot apply reports in time. Every request that is not granted is lost.
+  void abandon_waiting_requests();
 
   // The rest describes the table as of the applied log, with this node's requests on their way.
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;

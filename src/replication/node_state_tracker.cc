@@ -11,8 +11,11 @@ constexpr Duration::rep sync_lag_divisor = 8;
 }  // namespace
 
 NodeStateTracker::NodeStateTracker(Dependencies dependencies,
-                                   absl::AnyInvocable<void(NodeState)> handle_state_change)
-    : parts_(dependencies), handle_state_change_(std::move(handle_state_change)) {
+                                   absl::AnyInvocable<void(NodeState)> handle_state_change,
+                                   absl::AnyInvocable<void()> abandon_waits)
+    : parts_(dependencies),
+      handle_state_change_(std::move(handle_state_change)),
+      abandon_waits_(std::move(abandon_waits)) {
   state_ = compute_state();
   parts_.status_publisher.publish_status(state_);
 }
@@ -60,14 +63,20 @@ void NodeStateTracker::update_state() {
     synced_deadline_ = synced_deadline;
   }
   set_state(state);
+  // A node that is only briefly behind still learns its outcomes.
+  const bool is_lag_prolonged =
+      state == NodeState::catching_up &&
+      parts_.thread.current_time - state_change_time_ > options.group.quorum_loss_timeout;
   if (state != NodeState::synced && !parts_.origin.is_idle()) {
-    // A node that is only briefly behind still learns its outcomes.
     if (state != NodeState::catching_up) {
       parts_.origin.abandon_submissions(OutcomeKind::not_primary);
-    } else if (parts_.thread.current_time - state_change_time_ >
-               options.group.quorum_loss_timeout) {
+    } else if (is_lag_prolonged) {
       parts_.origin.abandon_submissions(OutcomeKind::not_synced);
     }
+  }
+  if (!std::exchange(has_abandoned_waits_, is_lag_prolonged) && is_lag_prolonged &&
+      abandon_waits_) {
+    abandon_waits_();
   }
   parts_.group.set_service_status({.applied_sequence_number = parts_.applier.get_sequence_number(),
                                    .is_synced = state == NodeState::synced,

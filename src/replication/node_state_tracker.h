@@ -29,9 +29,10 @@ class NodeStateTracker {
     StatusPublisher& status_publisher;
   };
 
-  // `handle_state_change` may be empty.
+  // See ReplicaHooks for the two callbacks, which may be empty.
   NodeStateTracker(Dependencies dependencies,
-                   absl::AnyInvocable<void(NodeState)> handle_state_change);
+                   absl::AnyInvocable<void(NodeState)> handle_state_change,
+                   absl::AnyInvocable<void()> abandon_waits);
 
   void update_state();
   // The node stops being synced, so it accepts no more submissions.
@@ -57,6 +58,7 @@ class NodeStateTracker {
 
   const Dependencies parts_;
   absl::AnyInvocable<void(NodeState)> handle_state_change_;
+  absl::AnyInvocable<void()> abandon_waits_;
 
   std::atomic<NodeState> state_{NodeState::uninitialized};
   // When the storage's data will be max_lag old, unless the node makes progress.
@@ -64,6 +66,7 @@ class NodeStateTracker {
   // The node is synced, or was until it became non_primary.
   std::atomic<bool> has_served_prefix_{false};
   MonotonicTime state_change_time_;
+  bool has_abandoned_waits_ = false;
   bool was_member_ = false;
   bool is_draining_ = false;
   bool is_leaving_ = false;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include <spdlog/spdlog.h>
+
 #include "transport/packet.h"
 
 namespace quorate {
@@ -13,15 +15,16 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
   const bool is_first_call = peer_addresses_.empty();
   const auto enforced_configuration =
       is_current ? std::optional(applied_view.configuration_sequence_number) : std::nullopt;
-  if (!is_first_call && enforced_configuration == enforced_configuration_ &&
+  const bool has_discovered_peers = discover_peers();
+  if (!is_first_call && !has_discovered_peers &&
+      enforced_configuration == enforced_configuration_ &&
       view.configuration_sequence_number == addressed_view_.configuration_sequence_number &&
       view.nodes.size() == addressed_view_.nodes.size()) {
     return;
   }
   const auto set_address = [&](const NodeDescriptor& descriptor) {
-    const NodeId id = make_node_id(descriptor.name);
-    peer_addresses_[id] = {id, descriptor.name, descriptor.site, descriptor.peer_address};
-    parts_.group.add_peer(descriptor.name);
+    add_peer(
+        {make_node_id(descriptor.name), descriptor.name, descriptor.site, descriptor.peer_address});
   };
   // A node that replays old views must not go back to the addresses in them.
   for (const ViewNode& node : view.nodes) {
@@ -47,6 +50,34 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
     }
   }
   parts_.network.set_peers(std::move(addresses));
+}
+
+bool PeerDirectory::discover_peers() {
+  const GroupMember& group = parts_.group;
+  // An empty node has missed no change: its file is the operator's latest word.
+  const bool is_enabled =
+      !group.is_primary() && !group.get_log().get_latest_view().nodes.empty() &&
+      parts_.thread.current_time - start_time_ > parts_.options.group.quorum_loss_timeout;
+  parts_.network.set_discovery_enabled(is_enabled);
+  if (!is_enabled) {
+    return false;
+  }
+  const std::size_t previous_count = peer_addresses_.size();
+  for (const PeerAddress& address : parts_.network.take_discovered_peers()) {
+    if (!peer_addresses_.contains(address.id)) {
+      spdlog::info("admitting a node that may have been added meanwhile: peer={:?} address={:?}",
+                   address.name, address.address);
+      add_peer(address);
+    }
+  }
+  return peer_addresses_.size() > previous_count;
+}
+
+void PeerDirectory::add_peer(const PeerAddress& address) {
+  if (peer_addresses_.insert_or_assign(address.id, address).second) {
+    peer_order_.push_back(address.id);
+  }
+  parts_.group.add_peer(address.name);
 }
 
 void PeerDirectory::forget_removed_peers(const View& applied_view) {

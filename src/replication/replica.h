@@ -47,6 +47,9 @@ struct ReplicaHooks {
   absl::AnyInvocable<void(absl::Status)> handle_fatal_error;
   // Invoked on the protocol thread.
   absl::AnyInvocable<void(NodeState)> handle_state_change;
+  // The node has been catching up for quorum_loss_timeout, so nothing should wait for its applier.
+  // Invoked on the protocol thread, once per such period.
+  absl::AnyInvocable<void()> abandon_waits;
   // Invoked on the applier thread of every node that applies a marker, with the storage at the end
   // of the marker's batch: the same sequence number on all nodes. Must not block.
   MarkerHandler handle_marker;

@@ -90,10 +90,11 @@ class Replica::Implementation {
       std::move(hooks_.handle_cluster_load)};
   NodeStateTracker node_state_{{options_, thread_, group_, environment_.clock, lag_meter_, load_,
                                 applier_, joiner_, origin_, transfer_progress_, status_publisher_},
-                               std::move(hooks_.handle_state_change)};
+                               std::move(hooks_.handle_state_change),
+                               std::move(hooks_.abandon_waits)};
   Administration administration_{
       {options_, thread_, group_}, applier_, origin_, node_state_, status_publisher_};
-  PeerDirectory peer_directory_{{options_, group_, environment_.network}};
+  PeerDirectory peer_directory_{{options_, thread_, group_, environment_.network}};
   std::optional<Sequencer> sequencer_;
 
   bool is_step_posted_ = false;

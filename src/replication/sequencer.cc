@@ -109,6 +109,14 @@ bool Sequencer::has_read_stored_locks() {
   return stored_locks_->has_value();
 }
 
+bool Sequencer::is_blocked_by_peers() const {
+  const GroupMember& group = parts_.group;
+  const SequenceNumber applied_sequence_number = group.get_quorum_applied_sequence_number();
+  return applied_sequence_number < group.get_service_status().applied_sequence_number &&
+         parts_.lag_meter.compute_lag(applied_sequence_number, parts_.thread.current_time) >
+             parts_.options.max_lag;
+}
+
 bool Sequencer::has_capacity() {
   const GroupMember& group = parts_.group;
   const SequenceNumber stable_sequence_number = group.get_stable_sequence_number();

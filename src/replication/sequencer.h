@@ -40,6 +40,8 @@ class Sequencer {
   [[nodiscard]] std::optional<MonotonicTime> order_submissions(const StorageState& applied_state);
 
   [[nodiscard]] Epoch get_epoch() const { return opening_position_.epoch; }
+  // True if every quorum has a peer that lags too much to be synced.
+  [[nodiscard]] bool is_blocked_by_peers() const;
 
  private:
   struct UnstableFlush {

@@ -75,7 +75,8 @@ bool TransferProgress::is_needed_for_quorum() const {
   const auto is_synced_peer = [&](const ViewNode& node) {
     const auto peer = group.get_peers().find(node.id);
     return peer != group.get_peers().end() && peer->second.is_reachable() &&
-           peer->second.get_status().service.is_synced;
+           peer->second.get_status().service.is_synced &&
+           !peer->second.get_status().is_disk_stalled;
   };
   return view.nodes.empty() ? !group.has_quorum() : !view.is_quorum(is_synced_peer);
 }

@@ -149,6 +149,7 @@ void Node::open_replica() {
   hooks.handle_state_change = [this](NodeState state) {
     transaction_manager_->handle_state_change(state);
   };
+  hooks.abandon_waits = [this] { transaction_manager_->abandon_lock_waits(); };
   hooks.request_data_discard = [this] {
     if (!must_discard_data_.exchange(true)) {
       spdlog::warn("discarding the outdated data to make room for a snapshot");

@@ -84,6 +84,10 @@ void TransactionManager::handle_state_change(NodeState node_state) {
                       services_->channel->get_cluster_version());
 }
 
+void TransactionManager::abandon_lock_waits() {
+  services_->lock_client.abandon_waiting_requests();
+}
+
 void TransactionManager::wait_for_submissions() {
   wait_for_auxiliary_outcome(nullptr, [this](OutcomeCallback callback) {
     services_->channel->submit_barrier(std::move(callback));

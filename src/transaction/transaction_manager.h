@@ -44,6 +44,8 @@ class TransactionManager {
   bool handle_marker(std::string_view payload);
   // Call from ReplicaHooks::handle_state_change.
   void handle_state_change(NodeState node_state);
+  // Call from ReplicaHooks::abandon_waits.
+  void abandon_lock_waits();
 
   // Waits until this node has applied its earlier submissions, or has given them up.
   void wait_for_submissions();

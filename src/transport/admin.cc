@@ -22,7 +22,7 @@ class TlsAdminClient final : public AdminClient {
             std::make_shared<TlsConnection>(asio::ip::tcp::socket(io_context_), credentials)) {}
 
   absl::Status open_connection(Duration timeout) {
-    return run_operation(connection_->connect(node_name_, address_, BootId{}, &resolver_), timeout)
+    return run_operation(connection_->connect(node_name_, address_, Hello{}, &resolver_), timeout)
         .status();
   }
 

@@ -102,9 +102,9 @@ class AsioConnectionService final : public ConnectionService {
  public:
   // Throws boost::system::system_error.
   AsioConnectionService(const HostAndPort& address, std::shared_ptr<TlsCredentials> credentials,
-                        BootId boot_id, Listener& listener)
+                        Hello hello, Listener& listener)
       : credentials_(std::move(credentials)),
-        boot_id_(boot_id),
+        hello_(std::move(hello)),
         listener_(listener),
         local_endpoint_(*tcp::resolver(io_context_)
                              .resolve(address.host, std::to_string(address.port),
@@ -158,8 +158,7 @@ class AsioConnectionService final : public ConnectionService {
     connection->set_timeout(handshake_timeout);
     connection->set_address_family(local_endpoint_.protocol());
     try {
-      const Hello hello =
-          co_await connection->connect(peer.name, peer.address, boot_id_, &resolver_);
+      const Hello hello = co_await connection->connect(peer.name, peer.address, hello_, &resolver_);
       listener_.handle_dial_success(peer, export_agreement(*connection, hello));
     } catch (const ConnectionError& error) {
       listener_.handle_dial_failure(peer, error.what());
@@ -169,7 +168,7 @@ class AsioConnectionService final : public ConnectionService {
   static KeyAgreement export_agreement(TlsConnection& connection, const Hello& remote_hello) {
     return {connection.export_packet_key(), remote_hello.boot_id,
             to_socket_address(connection.get_remote_endpoint()),
-            connection.get_common_cluster_version()};
+            connection.get_common_cluster_version(), remote_hello.peer_address};
   }
 
   asio::awaitable<void> accept_connections() {
@@ -247,10 +246,12 @@ class AsioConnectionService final : public ConnectionService {
       return absl::ResourceExhaustedError(
           fmt::format("more than {} administrative connections", max_admin_connection_count));
     }
-    const PeerAdmission admission = identity.role == CertificateRole::node
-                                        ? listener_.accept_key(make_node_id(identity.name),
-                                                               export_agreement(connection, *hello))
-                                        : PeerAdmission::accepted;
+    const PeerAdmission admission =
+        identity.role == CertificateRole::node
+            ? listener_.accept_key(
+                  {make_node_id(identity.name), identity.name, hello->site, hello->peer_address},
+                  export_agreement(connection, *hello))
+            : PeerAdmission::accepted;
     if (admission == PeerAdmission::starting) {
       return absl::UnavailableError(
           fmt::format(R"(node "{}" is starting)", credentials_->get_identity().name));
@@ -263,7 +264,12 @@ class AsioConnectionService final : public ConnectionService {
           fmt::format(R"(node "{}" is not in the configuration of node "{}")",
                       absl::CEscape(identity.name), credentials_->get_identity().name));
     }
-    return encode(Hello{.boot_id = boot_id_});
+    if (admission == PeerAdmission::duplicate) {
+      return absl::AlreadyExistsError(fmt::format(
+          "another process runs as node {:?} at its configured address; stop the one at {:?}",
+          identity.name, hello->peer_address));
+    }
+    return connection.encode_hello(hello_);
   }
 
   asio::awaitable<void> serve_admin_call(TlsConnection& connection) {
@@ -290,7 +296,7 @@ class AsioConnectionService final : public ConnectionService {
   }
 
   const std::shared_ptr<TlsCredentials> credentials_;
-  const BootId boot_id_;
+  const Hello hello_;
   Listener& listener_;
   // Coroutines update these when io_context_ destroys them, so they are declared before it.
   std::list<TlsConnection*> unauthenticated_connections_;
@@ -309,15 +315,17 @@ class AsioConnectionService final : public ConnectionService {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ConnectionService>> ConnectionService::create(
-    const std::string& address, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
+    const PeerAddress& local_node, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
     Listener& listener) {
+  const std::string& address = local_node.address;
   const absl::StatusOr<HostAndPort> host_and_port = parse_host_and_port(address);
   if (!host_and_port.ok()) {
     return host_and_port.status();
   }
   try {
-    return std::make_unique<AsioConnectionService>(*host_and_port, std::move(credentials), boot_id,
-                                                   listener);
+    return std::make_unique<AsioConnectionService>(
+        *host_and_port, std::move(credentials),
+        Hello{.boot_id = boot_id, .peer_address = address, .site = local_node.site}, listener);
   } catch (const boost::system::system_error& error) {
     return absl::UnavailableError(
         fmt::format("cannot listen on peer_address {}: {}", address, error.code().message()));

@@ -20,6 +20,8 @@ struct KeyAgreement {
   BootId remote_boot_id;
   SocketAddress remote_address;
   ClusterVersion remote_cluster_version = latest_cluster_version;
+  // The peer_address in the remote node's own file. Empty from an earlier release.
+  std::string announced_address;
 };
 
 enum class PeerAdmission : std::uint8_t {
@@ -29,6 +31,8 @@ enum class PeerAdmission : std::uint8_t {
   outdated,
   // The local node has not read its configuration from its log yet.
   starting,
+  // Another process runs under that name, at the configured address.
+  duplicate,
 };
 
 // The TCP side of the peer port: key agreements with peers, and administrative calls. It has its
@@ -39,15 +43,16 @@ class ConnectionService {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual PeerAdmission accept_key(NodeId peer, const KeyAgreement& agreement) = 0;
+    // `peer` is as the remote node announces itself.
+    virtual PeerAdmission accept_key(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_failure(const PeerAddress& peer, std::string reason) = 0;
     virtual void handle_admin_request(std::string request, AdminResponder responder) = 0;
   };
 
-  // Binds `address`. `listener` must outlive the result.
+  // Binds the address of `local_node`. `listener` must outlive the result.
   static absl::StatusOr<std::unique_ptr<ConnectionService>> create(
-      const std::string& address, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
+      const PeerAddress& local_node, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
       Listener& listener);
   virtual ~ConnectionService() = default;
 

@@ -20,8 +20,17 @@ inline constexpr std::size_t max_hello_byte_count = 4096;
 struct Hello {
   std::uint32_t protocol_version = peer_protocol_version;
   BootId boot_id;  // Zero from an administrator.
+  // The sender's own, as its file has them. Empty unless both ends are nodes that support cluster
+  // version 3.
+  std::string peer_address;
+  std::string site;
 
-  void serialize(auto& archive) { archive(protocol_version, boot_id); }
+  void serialize(auto& archive) {
+    archive(protocol_version, boot_id);
+    if (archive.has_trailing_fields(!peer_address.empty())) {
+      archive(peer_address, site);
+    }
+  }
 };
 
 // Fails, naming both versions, unless the frame has peer_protocol_version.

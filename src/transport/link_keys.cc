@@ -24,6 +24,9 @@ void LinkKeys::set_send_key(const KeyAgreement& agreement, MonotonicTime now) {
   encryptor_.emplace(agreement.key);
   remote_address_ = agreement.remote_address;
   remote_boot_id_ = agreement.remote_boot_id;
+  std::erase_if(receive_keys_, [&](const ReceiveKey& key) {
+    return key.announced_address != agreement.announced_address;
+  });
   renewal_time_ = now + key_lifetime;
   next_dial_time_ = now + dial_interval;
 }
@@ -32,10 +35,11 @@ void LinkKeys::add_receive_key(const KeyAgreement& agreement, MonotonicTime now)
   if (receive_keys_.size() == max_receive_key_count) {
     receive_keys_.pop_back();
   }
-  receive_keys_.insert(receive_keys_.begin(), {PacketDecryptor(agreement.key), now});
+  receive_keys_.insert(receive_keys_.begin(),
+                       {PacketDecryptor(agreement.key), now, agreement.announced_address});
   if (agreement.remote_boot_id != remote_boot_id_) {
     // The peer has restarted and does not know the send key.
-    renewal_time_ = next_dial_time_ = MonotonicTime();
+    expire_send_key();
   }
 }
 

@@ -15,6 +15,7 @@ namespace quorate {
 // a key for sending, so each direction has a handshake of its own. Not thread-safe.
 class LinkKeys {
  public:
+  // Also drops the receive keys of any process that announced another address.
   void set_send_key(const KeyAgreement& agreement, MonotonicTime now);
   void add_receive_key(const KeyAgreement& agreement, MonotonicTime now);
 
@@ -27,11 +28,14 @@ class LinkKeys {
   // Returns true if the caller must dial now. `is_neighbor` says that the send key is known to
   // work.
   bool begin_dial_if_due(bool is_neighbor, MonotonicTime now);
+  // Makes a dial due.
+  void expire_send_key() { renewal_time_ = next_dial_time_ = MonotonicTime(); }
 
  private:
   struct ReceiveKey {
     PacketDecryptor decryptor;
     MonotonicTime agreement_time;
+    std::string announced_address;
   };
 
   std::optional<PacketEncryptor> encryptor_;

@@ -68,6 +68,11 @@ class Network {
   virtual void send(std::span<const NodeId> destinations, Channel channel, SharedBytes message) = 0;
   // Replaces the set of nodes that may exchange messages with this one. May include the local node.
   virtual void set_peers(std::vector<PeerAddress> peers) = 0;
+  // For a node whose configuration may be outdated. While it is enabled, a peer that does not
+  // answer at its address is also dialed at the one that it announces, and nodes outside
+  // set_peers() that have a certificate of this cluster are collected.
+  virtual void set_discovery_enabled(bool /*is_enabled*/) {}
+  virtual std::vector<PeerAddress> take_discovered_peers() { return {}; }
   // Later handshakes with a release that does not support `version` fail, and tell it why.
   virtual void set_cluster_version(ClusterVersion /*version*/) {}
   virtual void set_receiver(Receiver receiver) = 0;

@@ -30,6 +30,8 @@ constexpr Duration statistics_interval = 20ms;
 constexpr Duration log_interval = 10s;
 // After this many handshakes with no datagram confirmed, UDP itself is reported as blocked.
 constexpr int max_unconfirmed_key_count = 4;
+// A process counts as running for this long after it has answered a dial.
+constexpr Duration dial_success_validity = 1s;
 // Draining the socket first keeps a stalled thread from mistaking its backlog for silence.
 constexpr int max_receive_call_count = 8;
 // From this rate of sent and received bytes on, the protocol thread no longer serves the socket.
@@ -62,7 +64,7 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   absl::Status bind_sockets(std::shared_ptr<TlsCredentials> credentials) {
     auto connections =
-        ConnectionService::create(local_node_.address, std::move(credentials), boot_id_, *this);
+        ConnectionService::create(local_node_, std::move(credentials), boot_id_, *this);
     if (!connections.ok()) {
       return connections.status();
     }
@@ -109,10 +111,18 @@ class UdpPeerNetwork final : public PeerNetwork,
       LinkStatistics& statistics = shared_peers_[peer.id].statistics;
       statistics.peer = peer.id;
       statistics.peer_name = peer.name;
+      shared_peers_[peer.id].configured_address = peer.address;
     }
     new_peers_ = std::move(peers);
     has_peer_list_ = true;
     loop_.post([this] { run_cycle(); });
+  }
+
+  void set_discovery_enabled(bool is_enabled) override { is_discovery_enabled_ = is_enabled; }
+
+  std::vector<PeerAddress> take_discovered_peers() override {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(discovered_peers_, {});
   }
 
   void set_cluster_version(ClusterVersion version) override { cluster_version_ = version; }
@@ -154,9 +164,17 @@ class UdpPeerNetwork final : public PeerNetwork,
     std::uint32_t message_version = base_message_version;
     bool is_silent = false;
     LinkStatistics statistics;
+    std::string configured_address;
+    // What the process that answers this node's dials has announced; empty if none is running.
+    std::string running_address;
   };
   struct Link {
     PeerAddress address;
+    // Where the peer has moved by its own account; empty while `address` answers.
+    std::string discovered_address;
+    // Of the latest dial that succeeded.
+    std::string announced_address;
+    MonotonicTime dial_success_time;
     LinkKeys keys;
     int unconfirmed_key_count = 0;
     std::string last_error;
@@ -172,16 +190,35 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   // ConnectionService::Listener, on the connection thread.
 
-  PeerAdmission accept_key(NodeId peer, const KeyAgreement& agreement) override {
+  PeerAdmission accept_key(const PeerAddress& peer, const KeyAgreement& agreement) override {
     const std::lock_guard lock(mutex_);
-    if (!shared_peers_.contains(peer)) {
+    const bool can_discover = is_discovery_enabled_ && !peer.address.empty();
+    const auto position = shared_peers_.find(peer.id);
+    if (position == shared_peers_.end()) {
+      if (can_discover && discovered_peers_.size() < max_peer_count) {
+        discovered_peers_.push_back(peer);
+        return PeerAdmission::starting;
+      }
       return has_peer_list_ ? PeerAdmission::not_configured : PeerAdmission::starting;
     }
     if (agreement.remote_cluster_version < cluster_version_) {
       return PeerAdmission::outdated;
     }
-    post_link_task(peer, [agreement](Link& link) {
+    const SharedPeer& known = position->second;
+    const bool has_other_address =
+        !peer.address.empty() && peer.address != known.configured_address;
+    if (has_other_address && !known.running_address.empty() &&
+        peer.address != known.running_address) {
+      return PeerAdmission::duplicate;
+    }
+    const bool has_moved = has_other_address && can_discover && known.running_address.empty();
+    post_link_task(peer.id, [agreement, has_moved](Link& link) {
       link.keys.add_receive_key(agreement, get_current_time());
+      if (has_moved) {
+        link.discovered_address = agreement.announced_address;
+      } else if (agreement.announced_address == link.address.address) {
+        link.discovered_address.clear();
+      }
     });
     return PeerAdmission::accepted;
   }
@@ -197,9 +234,13 @@ class UdpPeerNetwork final : public PeerNetwork,
       return;
     }
     post_link_task(peer.id, [address = peer.address, agreement](Link& link) {
-      if (address != link.address.address) {
+      if (address == link.address.address) {
+        link.discovered_address.clear();
+      } else if (address != link.discovered_address) {
         return;
       }
+      link.announced_address = agreement.announced_address;
+      link.dial_success_time = get_current_time();
       link.keys.set_send_key(agreement, get_current_time());
       if (++link.unconfirmed_key_count > max_unconfirmed_key_count) {
         record_error(link, "TCP connects, but the peer confirms no datagram; is UDP blocked?");
@@ -351,7 +392,12 @@ class UdpPeerNetwork final : public PeerNetwork,
     if (peers) {
       retain_peers(links_, *peers);
       for (const PeerAddress& peer : *peers) {
-        links_[peer.id].address = peer;
+        Link& link = links_[peer.id];
+        if (std::exchange(link.address, peer).address != peer.address) {
+          link.discovered_address.clear();
+          link.announced_address.clear();
+          link.keys.expire_send_key();
+        }
       }
       protocol_.set_peers(*peers, now);
     }
@@ -375,6 +421,9 @@ class UdpPeerNetwork final : public PeerNetwork,
       }
       if (link.keys.begin_dial_if_due(is_neighbor, now)) {
         connections_->dial(link.address);
+        if (!link.discovered_address.empty()) {
+          connections_->dial({peer, link.address.name, link.address.site, link.discovered_address});
+        }
       }
       const NodeId next_hop = protocol_.get_routes().get_next_hop(peer);
       if (std::exchange(link.logged_next_hop, next_hop) != next_hop) {
@@ -401,6 +450,9 @@ class UdpPeerNetwork final : public PeerNetwork,
       position->second.is_silent = protocol_.get_session(peer).get_silence_detector().is_silent();
       if (is_statistics_due) {
         position->second.statistics = collect_statistics(link);
+        const bool is_running = protocol_.get_routes().is_neighbor(peer) ||
+                                now - link.dial_success_time < dial_success_validity;
+        position->second.running_address = is_running ? link.announced_address : "";
       }
     }
   }
@@ -443,12 +495,14 @@ class UdpPeerNetwork final : public PeerNetwork,
   // Watches the socket and sends the outbox. Handshakes always use loop_.
   std::atomic<EpollLoop*> serving_loop_ = &loop_;
   std::atomic<ClusterVersion> cluster_version_ = ClusterVersion::v1;
+  std::atomic<bool> is_discovery_enabled_ = false;
 
   // Guarded by mutex_.
   mutable std::mutex mutex_;
   std::map<NodeId, SharedPeer> shared_peers_;
   std::optional<std::vector<PeerAddress>> new_peers_;
   bool has_peer_list_ = false;
+  std::vector<PeerAddress> discovered_peers_;
   std::vector<OutboundMessage> outbox_;
   bool is_cycle_posted_ = false;
 

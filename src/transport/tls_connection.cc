@@ -64,7 +64,7 @@ void TlsConnection::close(absl::Status reason) {
 }
 
 asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
-                                              BootId local_boot_id, HostResolver* resolver) {
+                                              Hello local_hello, HostResolver* resolver) {
   co_await connect_socket(std::move(address), resolver);
   const Identity identity = co_await run_handshake(asio::ssl::stream_base::client);
   if (identity.role != CertificateRole::node || identity.name != node_name) {
@@ -72,10 +72,17 @@ asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string
         fmt::format(R"(the certificate identifies {} "{}", expected node "{}")",
                     get_role_name(identity.role), absl::CEscape(identity.name), node_name)));
   }
-  const std::string hello = encode(Hello{.boot_id = local_boot_id});
+  const std::string hello = encode_hello(std::move(local_hello));
   co_await write_frame(hello);
   const std::string reply = co_await read_frame(max_hello_byte_count);
   co_return get_value_or_throw(decode_hello(get_value_or_throw(decode_result(reply))));
+}
+
+std::string TlsConnection::encode_hello(Hello hello) {
+  if (get_common_cluster_version() < ClusterVersion::v3) {
+    hello.peer_address.clear();
+  }
+  return encode(hello);
 }
 
 asio::awaitable<Identity> TlsConnection::accept() {

@@ -55,8 +55,10 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
   // Connects to `address`, checks that it is the node `node_name`, and returns its hello.
   // `resolver` must outlive the call.
-  Awaitable<Hello> connect(std::string node_name, std::string address, BootId local_boot_id,
+  Awaitable<Hello> connect(std::string node_name, std::string address, Hello local_hello,
                            HostResolver* resolver);
+  // Omits the fields that the other end cannot decode.
+  [[nodiscard]] std::string encode_hello(Hello hello);
   // Completes the server's side of the TLS handshake and returns the client's identity.
   Awaitable<Identity> accept();
 

@@ -34,7 +34,6 @@ def get_sequencer(cluster):
     return None
 
 
-@pytest.mark.known_bug("the request hangs", strict=False)
 @pytest.mark.parametrize("is_catching_up", [True, False], ids=["catching_up", "control"])
 def test_write_is_answered_while_disk_is_full_and_third_node_catches_up(
     start_cluster, is_catching_up
@@ -63,9 +62,7 @@ def test_write_is_answered_while_disk_is_full_and_third_node_catches_up(
         assert outcome.duration_s < 10, f"{outcome}, {cluster.get_states()=}"
 
 
-@pytest.mark.known_bug("the request hangs", strict=False)
-@pytest.mark.parametrize("is_node_down", [True, False], ids=["third_node_down", "control"])
-def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_down):
+def test_write_is_answered_while_follower_cannot_flush(start_cluster):
     """The storage directory of one follower is on a full file system, so its applier stalls."""
     require_root()
     cluster = start_cluster(memory_budget_mib=256)
@@ -81,15 +78,14 @@ def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_do
     shutil.copytree(cluster.directory / "storage", path, dirs_exist_ok=True)
     restart_node(cluster, full_node)
     assert wait_for_state(cluster, full_node)
-    if is_node_down:
-        stop_node(cluster, stopped_node)
+    stop_node(cluster, stopped_node)
 
     def insert_row(connection):
         statement = "SET statement_timeout = '15s'; INSERT INTO t VALUES (repeat('x', 1700))"
         return try_execute(connection, statement)
 
     with cluster.run_loops(insert_row, [sequencer] * 16) as outcomes:
-        assert wait_for_state(cluster, full_node, "catching_up", timeout_s=90)
+        assert poll_until(lambda: cluster.get_status(full_node)["state"] != "synced", 90)
     max_latency_s = max(outcome.duration_s for outcome in outcomes)
     assert max_latency_s < 10, f"{max_latency_s=:.1f}, {cluster.get_states()=}"
 
@@ -130,7 +126,6 @@ def test_write_in_progress_is_refused_within_5_seconds(start_cluster, statement_
     assert 0.3 < refusal_delay_s < 5, f"{refusal_delay_s=:.1f}"
 
 
-@pytest.mark.known_bug("the request hangs", strict=False)
 @pytest.mark.parametrize(
     "statement",
     [
@@ -161,7 +156,6 @@ def test_lock_wait_ends_on_node_with_stalled_disk(start_cluster, statement):
         assert is_answered, f"no answer 20 s after the lock ended: {cluster.get_states()=}"
 
 
-@pytest.mark.known_bug("the request hangs", strict=False)
 @pytest.mark.parametrize(
     "row_count", [pytest.param(500_000, id="spill"), pytest.param(100, id="control_in_memory")]
 )

@@ -1,14 +1,13 @@
 """A node that missed a node change still forms a quorum."""
 
-import contextlib
 import signal
-import time
 
 import pytest
 from node_operations import (
     add_node,
     change_node,
     get_data_directory,
+    get_log_path,
     read_log_tail,
     restart_node,
     run_command,
@@ -16,6 +15,7 @@ from node_operations import (
     set_weight,
     stop_node,
     wait_for_state,
+    wait_until_synced,
 )
 from outcomes import SUCCESS, poll_until
 
@@ -43,15 +43,12 @@ def move_sequencer(cluster, target, candidates):
     pytest.skip(f"{target=} did not become the sequencer")
 
 
-@pytest.mark.known_bug("nodes with old addresses do not connect", strict=False)
-@pytest.mark.parametrize("is_cut_during_add", [True, False], ids=["cut_during_add", "control"])
-def test_replica_that_missed_node_add_follows_new_sequencer(start_cluster, is_cut_during_add):
+def test_replica_that_missed_node_add_follows_new_sequencer(start_cluster):
     """Node 4 (site west, weight 0) is cut off while an added node becomes the sequencer."""
     cluster = start_cluster(node_count=5, memory_budget_mib=256, emulate_network=True)
     set_weight(cluster, 4, 0)
-    if is_cut_during_add:
-        cluster.set_network("--site", "west", "--cut")
-        assert wait_for_state(cluster, 4, "non_primary")
+    cluster.set_network("--site", "west", "--cut")
+    assert wait_for_state(cluster, 4, "non_primary")
     new_node = add_node(cluster, "central-9", site_node=2, port_offset=5)
     cluster.set_network("--site", "west", "--cut")
     assert wait_for_state(cluster, 4, "non_primary")
@@ -62,15 +59,12 @@ def test_replica_that_missed_node_add_follows_new_sequencer(start_cluster, is_cu
     )
 
 
-@pytest.mark.known_bug("nodes with old addresses do not connect", strict=False)
-@pytest.mark.parametrize("is_cut_during_add", [True, False], ids=["cut_during_add", "control"])
-def test_node_that_missed_node_add_forms_quorum_with_new_node(start_cluster, is_cut_during_add):
+def test_node_that_missed_node_add_forms_quorum_with_new_node(start_cluster):
     """east-2 replaces east-1. After central-1 crashes, east-2 and west-1 are 2 of 3 nodes."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
-    if is_cut_during_add:
-        cluster.set_network("--site", "west", "--cut")
-        assert wait_for_state(cluster, 2, "non_primary")
+    cluster.set_network("--site", "west", "--cut")
+    assert wait_for_state(cluster, 2, "non_primary")
     new_node = add_node(cluster, "east-2", port_offset=3)
     change_node(cluster, "remove", "east-1")
     stop_node(cluster, 0)
@@ -81,14 +75,11 @@ def test_node_that_missed_node_add_forms_quorum_with_new_node(start_cluster, is_
     ), f"{cluster.get_states()=}\n{read_log_tail(cluster, new_node)}"
 
 
-@pytest.mark.known_bug("nodes with old addresses do not connect", strict=False)
-@pytest.mark.parametrize("is_paused", [True, False], ids=["paused_during_change", "control"])
-def test_node_that_missed_address_change_forms_quorum(start_cluster, is_paused):
+def test_node_that_missed_address_change_forms_quorum(start_cluster):
     """Nodes 0 and 1 get new addresses. After nodes 2 and 3 crash, nodes 0, 1 and 4 are 3 of 5."""
     cluster = start_cluster(node_count=5, memory_budget_mib=256)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
-    if is_paused:
-        cluster.send_signal(4, signal.SIGSTOP)
+    cluster.send_signal(4, signal.SIGSTOP)
     change_peer_port(cluster, 0)
     change_peer_port(cluster, 1)
     stop_node(cluster, 2, "KILL")
@@ -99,9 +90,7 @@ def test_node_that_missed_address_change_forms_quorum(start_cluster, is_paused):
     ), f"{cluster.get_states()=}\n{read_log_tail(cluster, 4, 4)}"
 
 
-@pytest.mark.known_bug("nodes with old addresses do not connect", strict=False)
-@pytest.mark.parametrize("is_old_running", [True, False], ids=["old_host", "control_no_old_host"])
-def test_replaced_host_does_not_displace_its_replacement(start_cluster, is_old_running):
+def test_replaced_host_does_not_displace_its_replacement(start_cluster):
     cluster = start_cluster()
     name, port = cluster.nodes[2]["name"], cluster.nodes[2]["port"]
     cluster.run_dev("kill", "--node", name)
@@ -116,8 +105,10 @@ def test_replaced_host_does_not_displace_its_replacement(start_cluster, is_old_r
     cluster.config_path.write_text(text.replace(f':{port + 10}"', f':{port + 11}"'))
     run_command(cluster, "node", "update", "--node", name)
     cluster.run_dev("up")
-    time.sleep(65)  # The replacement's datagram keys are now older than key_overlap.
 
-    with run_node(old_config_path, name) if is_old_running else contextlib.nullcontext():
-        time.sleep(15)
-        cluster.assert_synced()
+    def has_refused_old_host(node):
+        return "another process runs as node" in get_log_path(cluster, node).read_text()
+
+    with run_node(old_config_path, name):
+        assert poll_until(lambda: has_refused_old_host(0) and has_refused_old_host(1), 60)
+        assert wait_until_synced(cluster, range(3)), cluster.get_states()

@@ -146,6 +146,7 @@ absl::Status SimulatedNode::open_replica() {
        *process.maintenance_thread},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
        .handle_state_change = [this](NodeState state) { handle_state_change(state); },
+       .abandon_waits = [this] { process_->lock_client->abandon_waiting_requests(); },
        .handle_marker =
            [this](std::string_view payload, const std::shared_ptr<const Snapshot>& snapshot) {
              if (!process_->lock_client->handle_marker(payload)) {

@@ -340,7 +340,7 @@ TEST_F(PeerNetworkTest, NodeCertificateCannotMakeAdminCalls) {
     return future.get();
   };
   HostResolver resolver;
-  run_operation(connection->connect("a", a_.address, BootId{1}, &resolver));
+  run_operation(connection->connect("a", a_.address, Hello{.boot_id = BootId{1}}, &resolver));
   EXPECT_THROW(
       {
         run_operation(connection->write_frame("status"));

@@ -12,6 +12,7 @@
 
 #include "common/descriptor_reserve.h"
 #include "common/disk_reserve.h"
+#include "transaction/snapshot_reads.h"
 
 namespace quorate::sql {
 namespace {
@@ -28,13 +29,15 @@ constexpr std::size_t write_buffer_size = std::size_t{64} << 10U;
 
 SpillFile::SpillFile(const StatementContext& context) {
   std::string path = fmt::format("{}/spill-XXXXXX", context.temporary_directory);
-  descriptor_ = mkostemp(path.data(), O_CLOEXEC);
-  if (descriptor_ < 0) {
-    throw_file_error("create", errno);
-  }
-  unlink(path.c_str());
+  run_on_reader_thread([&] {
+    descriptor_ = mkostemp(path.data(), O_CLOEXEC);
+    if (descriptor_ < 0) {
+      throw_file_error("create", errno);
+    }
+    unlink(path.c_str());
+  });
   if (const DescriptorReserve reserve; reserve.is_nearly_exhausted(descriptor_)) {
-    close(descriptor_);
+    run_on_reader_thread([&] { close(descriptor_); });
     throw_sql_error(SqlState::insufficient_resources,
                     "too many temporary files: the rest of open_file_limit={} is reserved",
                     reserve.limit);
@@ -42,7 +45,7 @@ SpillFile::SpillFile(const StatementContext& context) {
 }
 
 SpillFile::~SpillFile() {
-  close(descriptor_);
+  post_to_reader_thread([descriptor = descriptor_] { close(descriptor); });
 }
 
 void SpillFile::append(std::string_view bytes) {
@@ -65,14 +68,16 @@ void SpillFile::require_space(std::uint64_t size) const {
 }
 
 void SpillFile::write_bytes(std::uint64_t offset, std::string_view bytes) const {
-  for (std::size_t done_size = 0; done_size < bytes.size();) {
-    const ssize_t written_size = pwrite(descriptor_, &bytes[done_size], bytes.size() - done_size,
-                                        static_cast<off_t>(offset + done_size));
-    if (written_size < 0 && errno != EINTR) {
-      throw_file_error("write", errno);
+  run_on_reader_thread([&] {
+    for (std::size_t done_size = 0; done_size < bytes.size();) {
+      const ssize_t written_size = pwrite(descriptor_, &bytes[done_size], bytes.size() - done_size,
+                                          static_cast<off_t>(offset + done_size));
+      if (written_size < 0 && errno != EINTR) {
+        throw_file_error("write", errno);
+      }
+      done_size += std::max<ssize_t>(written_size, 0);
     }
-    done_size += std::max<ssize_t>(written_size, 0);
-  }
+  });
 }
 
 void SpillFile::flush() {
@@ -91,9 +96,11 @@ bool SpillFile::is_overwritten_in_place() const {
 
 void* SpillFile::map_bytes(std::size_t size) const {
   require_space(size);
-  if (const int error_number = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
-    throw_file_error("extend", error_number);
-  }
+  run_on_reader_thread([&] {
+    if (const int error_number = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
+      throw_file_error("extend", error_number);
+    }
+  });
   void* address =
       mmap(nullptr, size, is_overwritten_in_place() ? PROT_READ | PROT_WRITE : PROT_READ,
            MAP_SHARED, descriptor_, 0);

@@ -12,7 +12,8 @@ namespace quorate::sql {
 inline constexpr std::uint64_t max_spill_file_size = std::uint64_t{16} << 30U;
 
 // An append-only temporary file without a name, so it cannot outlive the process. Every method
-// throws SqlError on failure.
+// throws SqlError on failure. Changes of the file suspend the fiber, so that a stalled disk blocks
+// no other connection.
 class SpillFile {
  public:
   explicit SpillFile(const StatementContext& context);
@@ -38,7 +39,7 @@ class SpillFile {
   void require_space(std::uint64_t size) const;
   void flush();
 
-  int descriptor_;
+  int descriptor_ = -1;
   std::uint64_t flushed_size_ = 0;
   std::string write_buffer_;
 };
