@@ -396,3 +396,19 @@ def test_views_over_system_tables_survive_upgrade(start_cluster):
         assert fetch_rows(connection, f"TABLE v{index}") == rows
         [(definition,)] = fetch_rows(connection, f"SELECT pg_get_viewdef('v{index}')")
         assert fetch_rows(connection, definition) == rows
+
+
+def test_definition_waits_until_every_node_can_bind_it(start_cluster):
+    statements = [
+        "ALTER TABLE parcels ADD token uuid DEFAULT uuid_generate_v4()",
+        "CREATE INDEX ON parcels (uuid_generate_v5(uuid_ns_dns(), id::text))",
+        "CREATE VIEW activity AS SELECT * FROM pg_stat_activity",
+    ]
+    cluster = start_old_cluster(start_cluster)
+    upgrade_nodes(cluster, [0])
+    connection = cluster.execute_setup("CREATE TABLE parcels (id int PRIMARY KEY)")
+    assert [try_execute(connection, text).sqlstate for text in statements] == ["55000"] * 3
+
+    upgrade_nodes(cluster, [1, 2, 0])
+
+    cluster.execute_setup(*statements)

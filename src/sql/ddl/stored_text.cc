@@ -1,8 +1,10 @@
 #include "sql/ddl/stored_text.h"
 
 #include <algorithm>
+#include <array>
 
 #include "sql/catalog/extensions.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,7 +49,12 @@ class NameQualifier {
       }
     } else if (auto* call =
                    cast_message<PgQuery__FuncCall>(message, pg_query__func_call__descriptor)) {
-      if (is_extension_function(get_string(*QUORATE_NODES(*call, funcname).back()))) {
+      const std::string_view name = get_string(*QUORATE_NODES(*call, funcname).back());
+      if (name.starts_with("uuid_") || name.find("_advisory_") != name.npos ||
+          name == "pg_stat_statements_reset") {
+        require_cluster_version_2(name);
+      }
+      if (is_extension_function(name)) {
         call->funcname += std::exchange(call->n_funcname, 1) - 1;
       }
     } else if (auto* node = cast_message<Node>(message, pg_query__node__descriptor)) {
@@ -74,11 +81,26 @@ class NameQualifier {
     cte_names_.resize(outer_name_count);
   }
 
+  // Every node binds the text, and release 0.1 lacks `name` or some of its columns.
+  void require_cluster_version_2(std::string_view name) const {
+    if (context_.transaction->get_cluster_version() < ClusterVersion::v2) {
+      throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                      "a definition cannot use \"{}\" until every node is upgraded", name);
+    }
+  }
+
   void qualify_relation(PgQuery__RangeVar& range) {
-    if (*range.schemaname == '\0' && std::ranges::count(cte_names_, range.relname) == 0) {
-      if (const Relation* relation =
-              catalog_.find_relation(get_name(range), context_.search_path)) {
-        range.schemaname = tree_.copy_string(catalog_.get_schema(relation->schema_oid).name);
+    constexpr std::array<std::string_view, 5> version_2_names = {"pg_available_extensions",
+                                                                 "pg_locks", "pg_stat_activity",
+                                                                 "pg_stat_statements", "sessions"};
+    if (*range.schemaname == '\0' && std::ranges::count(cte_names_, range.relname) > 0) {
+      return;
+    }
+    if (const Relation* relation = catalog_.find_relation(get_name(range), context_.search_path)) {
+      range.schemaname = tree_.copy_string(catalog_.get_schema(relation->schema_oid).name);
+      if (relation->kind == RelationKind::virtual_table &&
+          std::ranges::count(version_2_names, relation->name) > 0) {
+        require_cluster_version_2(relation->name);
       }
     }
   }
