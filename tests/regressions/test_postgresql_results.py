@@ -27,6 +27,12 @@ POSTGRESQL_RESULTS = {
         " AND proargtypes = ARRAY['text'::regtype]::oidvector)",
         [(True,)],
     ),
+    "activerecord_case_insensitive_cast": (
+        "SELECT castsource::regtype::text FROM pg_proc"
+        " JOIN pg_cast ON ARRAY[casttarget]::oidvector = proargtypes"
+        " WHERE proname = 'lower' AND castsource IN ('varchar'::regtype, 'int'::regtype)",
+        [("character varying",)],
+    ),
     "control_oidvector_literal": ("SELECT '25'::oidvector::text", [("25",)]),
     # ActiveRecord parses these texts to find the defaults of a new record.
     "activerecord_backslash_default": (
@@ -126,11 +132,9 @@ POSTGRESQL_RESULTS = {
 @pytest.mark.known_bug(
     "the result differs from PostgreSQL's",
     cases=[
-        "activerecord_case_insensitive_lookup",
         "activerecord_backslash_default",
         "activerecord_bytea_default",
         "activerecord_interval_default",
-        "typeorm_enum_array_type",
         "current_setting_after_set_config",
         "record_field_names",
         "condition_over_except",

@@ -192,6 +192,15 @@ Value cast_array(const Value& value, const Cast& cast, const Context& context) {
       value, [&](const Value& element) { return element_cast.apply(element, context); });
 }
 
+Value cast_array_to_vector(const Value& value, const Cast& cast, const Context& /*context*/) {
+  const std::span<const Value> elements = value.get_elements();
+  if (std::ranges::any_of(elements, &Value::is_null)) {
+    throw_sql_error(SqlState::datatype_mismatch, "array is not a valid {}",
+                    format_type(cast.target_type));
+  }
+  return Value::from_array({elements.begin(), elements.end()}, 0);
+}
+
 bool is_text_form_context_dependent(Type type) {
   return is_input_context_dependent(type) || is_array_type(type) || type.is(types::record) ||
          type.is(types::interval);
@@ -294,6 +303,10 @@ std::optional<Conversion> find_conversion(Type source, Type target) {
       conversion->function = cast_array;
     }
     return conversion;
+  }
+  if (is_array_type(source) && is_vector_type(target) &&
+      get_element_type(source).is(get_element_type(target))) {
+    return Conversion{explicit_cast, cast_array_to_vector};
   }
   if (source.is(types::jsonb) && (target.is(types::boolean) || get_number_rank(target) != 0)) {
     return Conversion{explicit_cast, cast_jsonb_scalar};

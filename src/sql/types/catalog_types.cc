@@ -28,7 +28,15 @@ std::optional<Oid> find_catalog_oid(std::string_view name, Type reference_type,
   if (context.catalog == nullptr) {
     return std::nullopt;
   }
-  return context.catalog->find_object_oid(reference_type, schema_name, parts.back());
+  const std::string_view object_name = parts.back();
+  const std::optional<Oid> oid =
+      context.catalog->find_object_oid(reference_type, schema_name, object_name);
+  if (oid || !reference_type.is(types::regtype) || !object_name.starts_with('_')) {
+    return oid;
+  }
+  const std::optional<Oid> enum_oid =
+      context.catalog->find_object_oid(reference_type, schema_name, object_name.substr(1));
+  return enum_oid ? std::optional(get_array_type(Type{*enum_oid}).oid) : std::nullopt;
 }
 
 std::optional<Oid> find_type_oid(std::string_view name, const EvaluationContext& context) {

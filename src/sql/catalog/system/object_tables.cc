@@ -140,6 +140,23 @@ void scan_extensions(SystemScan& scan) {
   }
 }
 
+// ActiveRecord compares without case only if pg_proc and pg_cast show that lower() accepts the
+// column's type. They list nothing else.
+void scan_functions(SystemScan& scan) {
+  constexpr Oid lower_function_oid = 870;
+  scan.emit_row({lower_function_oid, "lower", types::text.oid,
+                 Value::from_array({Value::from_integer(types::text.oid)}, 0)});
+}
+
+void scan_casts(SystemScan& scan) {
+  constexpr Oid first_cast_oid = 10000;
+  for (const TypeInfo& source : get_builtin_types()) {
+    if (get_type_category({source.oid}) == TypeCategory::string && source.oid != types::text.oid) {
+      scan.emit_row({first_cast_oid + source.oid, source.oid, types::text.oid});
+    }
+  }
+}
+
 void scan_comments(SystemScan& scan) {
   visit_comments(scan.catalog,
                  [&](Oid oid, Oid class_oid, int column_number, const std::string& comment) {
@@ -231,7 +248,9 @@ std::vector<SystemTable> list_empty_tables() {
       {2602, "pg_amop", "oid oid, amopfamily oid"},
       {2603, "pg_amproc", "oid oid, amprocfamily oid"},
       {2605, "pg_cast",
-       "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char"},
+       "oid oid, castsource oid, casttarget oid, castfunc oid=0, castcontext char=i, castmethod "
+       "char=i",
+       scan_casts},
       {2607, "pg_conversion", "oid oid, conname name, connamespace oid, conowner oid"},
       {3466, "pg_event_trigger",
        "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, "
@@ -266,10 +285,13 @@ std::vector<SystemTable> list_empty_tables() {
        "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
        "polqual pg_node_tree, polwithcheck pg_node_tree"},
       {1255, "pg_proc",
-       "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, "
-       "prosecdef bool, proisstrict bool, proretset bool, provolatile char, proparallel char, "
-       "pronargs int2, prorettype oid, proargtypes oidvector, proallargtypes _oid, "
-       "proargmodes _char, proargnames _text, prosrc text, proacl _aclitem"},
+       "oid oid, proname name, pronamespace oid=11, proowner oid=10, prolang oid=12, prokind "
+       "char=f, "
+       "prosecdef bool=f, proisstrict bool=t, proretset bool=f, provolatile char=i, proparallel "
+       "char=s, "
+       "pronargs int2=1, prorettype oid, proargtypes oidvector, proallargtypes _oid=, "
+       "proargmodes _char=, proargnames _text=, prosrc text=lower, proacl _aclitem=",
+       scan_functions},
       {6104, "pg_publication",
        "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
        "pubdelete bool, pubtruncate bool, pubviaroot bool"},
