@@ -1,6 +1,8 @@
 #include <algorithm>
+#include <utility>
 
 #include "common/assert.h"
+#include "storage/overlay_iterator.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
@@ -28,6 +30,15 @@ void Cursor::State::record_passed_range() const {
   read_set->add(read);
 }
 
+void Cursor::State::open_rows(KeyRange range) {
+  rows = transaction->snapshot->scan(range, direction);
+  snapshot = transaction->snapshot;
+  if (auto written_rows = transaction->writes.scan(range, direction, write_position)) {
+    rows = make_overlay_iterator(std::move(written_rows), std::move(rows), direction,
+                                 transaction->get_write_expiry_time(visibility));
+  }
+}
+
 Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Cursor::Cursor(Cursor&&) noexcept = default;
 Cursor& Cursor::operator=(Cursor&&) noexcept = default;
@@ -38,6 +49,18 @@ bool Cursor::next() {
   QUORATE_ASSERT(state.transaction != nullptr, "cursor is used after its transaction ended");
   if (state.is_started && state.current_row == nullptr) {
     return false;
+  }
+  // The advance has validated the passed range, so the cursor might as well have started there.
+  if (state.snapshot != state.transaction->snapshot && state.read_set != nullptr) [[unlikely]] {
+    KeyInterval remaining{state.begin, state.end};
+    if (const StoredRow* row = std::exchange(state.current_row, nullptr)) {
+      if (state.direction == ScanDirection::forward) {
+        remaining.begin.assign(row->key).push_back('\0');
+      } else {
+        remaining.end = row->key;
+      }
+    }
+    state.open_rows({remaining.begin, remaining.end});
   }
   state.is_started = true;
   RowVersion version;

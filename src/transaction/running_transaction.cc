@@ -36,9 +36,8 @@ bool RunningTransaction::try_advance_snapshot(AdvancePoint point, SequenceNumber
   if (latest->get_sequence_number() < snapshot->get_sequence_number()) {
     throw NotSyncedError();
   }
-  if ((point == AdvancePoint::within_command &&
-       latest->get_catalog_version() != snapshot->get_catalog_version()) ||
-      !try_detach_snapshot()) {
+  if (point == AdvancePoint::within_command &&
+      latest->get_catalog_version() != snapshot->get_catalog_version()) {
     return false;
   }
   record_cursor_ranges();
@@ -49,6 +48,7 @@ bool RunningTransaction::try_advance_snapshot(AdvancePoint point, SequenceNumber
     throw ConflictError({}, {}, snapshot->get_sequence_number());
   }
   SnapshotComparison(*snapshot, *latest, ignored_entry).validate_transaction(all_reads, writes);
+  detach_snapshot();
   snapshot = std::move(latest);
   return true;
 }

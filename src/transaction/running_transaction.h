@@ -25,7 +25,7 @@ struct RunningTransaction : Workspace {
   [[nodiscard]] SequenceNumber wait_for_barrier() const;
   // Moves to this node's latest snapshot, on which the transaction might as well have started.
   // Throws ConflictError if anything that it has read or written differs there, at every isolation
-  // level. Returns false, without an effect, if a cursor is open or the catalog prevents it.
+  // level. Returns false, without an effect, if the catalog prevents it.
   // The writes of `ignored_entry` count as unchanged.
   [[nodiscard]] bool try_advance_snapshot(AdvancePoint point, SequenceNumber ignored_entry = {});
   // Whether the row differs between `snapshot` and this node's latest one.
@@ -33,8 +33,8 @@ struct RunningTransaction : Workspace {
 
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
-  // Drops all that refers to `snapshot`. Returns false if a cursor still needs it.
-  [[nodiscard]] virtual bool try_detach_snapshot() = 0;
+  // Drops what is known only of `snapshot`.
+  virtual void detach_snapshot() = 0;
 
   TransactionServices& services;
   TransactionClient* client;

@@ -6,7 +6,6 @@
 #include "common/assert.h"
 #include "common/removal_spill_scope.h"
 #include "runtime/fiber.h"
-#include "storage/overlay_iterator.h"
 #include "transaction/commit/revalidator.h"
 #include "transaction/commit_driver.h"
 #include "transaction/errors.h"
@@ -121,6 +120,7 @@ Transaction::State::~State() {
   for (Cursor::State* cursor : cursors) {
     cursor->transaction = nullptr;
     cursor->rows.reset();
+    cursor->snapshot.reset();
   }
 }
 
@@ -128,19 +128,6 @@ void Transaction::State::record_cursor_ranges() {
   for (const Cursor::State* cursor : cursors) {
     cursor->record_passed_range();
   }
-}
-
-bool Transaction::State::try_detach_snapshot() {
-  if (std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
-        return !cursor->is_started || cursor->current_row != nullptr;
-      })) {
-    return false;
-  }
-  for (Cursor::State* cursor : cursors) {
-    cursor->rows.reset();
-  }
-  empty_ranges.clear();
-  return true;
 }
 
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
@@ -178,14 +165,11 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
     cursor->begin = range.begin;
     cursor->end = range.end;
   }
-  cursor->rows = state_->snapshot->scan(range, direction);
-  if (auto written_rows =
-          state_->writes.scan(range, direction, state_->get_visible_position(mode.visibility))) {
-    cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
-                                         direction, state_->get_write_expiry_time(mode.visibility));
-  }
+  cursor->write_position = state_->get_visible_position(mode.visibility);
+  cursor->visibility = mode.visibility;
   state_->cursors.push_back(cursor.get());
   cursor->transaction = state_.get();
+  cursor->open_rows(range);
   return Cursor(std::move(cursor));
 }
 

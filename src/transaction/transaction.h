@@ -156,7 +156,7 @@ class Transaction {
 
   // Advances the snapshot past `entry`, which the caller has committed separately, and whose writes
   // this transaction overwrites or does not depend on. Throws ConflictError if another commit has
-  // changed what it has read or written, or if a cursor is open.
+  // changed what it has read or written.
   void advance_past_own_commit(SequenceNumber entry);
   // Whether it has read or written within `range`. True while any cursor exists.
   [[nodiscard]] bool has_used_range(KeyRange range) const;

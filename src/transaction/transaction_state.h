@@ -50,7 +50,7 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] RowVersion observe_deadline(std::string_view key, RowVersion version,
                                             ReadSet* read_set) const;
   void record_cursor_ranges() override;
-  [[nodiscard]] bool try_detach_snapshot() override;
+  void detach_snapshot() override { empty_ranges.clear(); }
 
   TransactionLocks locks;
   ConfirmationScope confirmation_scope;
@@ -76,10 +76,17 @@ struct Transaction::State final : RunningTransaction {
 struct Cursor::State {
   ~State();
   void record_passed_range() const;
+  // Reads `range` in the transaction's current snapshot.
+  void open_rows(KeyRange range);
 
   // Null once the transaction is destroyed.
   Transaction::State* transaction = nullptr;
+  // That of `rows`. A cursor with a read_set follows the transaction's snapshot at its next row.
+  std::shared_ptr<const Snapshot> snapshot;
   std::unique_ptr<RowIterator> rows;
+  // The transaction's own writes that it sees.
+  WritePosition write_position;
+  Visibility visibility = Visibility::statement_start;
   ScanDirection direction = ScanDirection::forward;
   // The transaction's set that records the passed range, or null.
   ReadSet* read_set = nullptr;

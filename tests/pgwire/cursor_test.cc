@@ -93,5 +93,34 @@ TEST_F(CursorTest, LimitOfALockingSubqueryBoundsItsUpdate) {
   }
 }
 
+TEST_F(CursorTest, SnapshotAdvancesAfterALockBesideAnOpenCursor) {
+  other.run_query("INSERT INTO jobs VALUES (4, 0), (5, 0)");
+  client.run_query(
+      "BEGIN; DECLARE up CURSOR FOR SELECT * FROM jobs ORDER BY id; FETCH up;"
+      "DECLARE down CURSOR FOR SELECT * FROM jobs ORDER BY id DESC; FETCH down;"
+      "DECLARE unstarted CURSOR FOR TABLE notes; INSERT INTO jobs VALUES (3, 0)");
+  other.run_query("UPDATE jobs SET state = 7 WHERE id = 2; INSERT INTO notes VALUES (9)");
+  client.run_query("SELECT pg_advisory_xact_lock(1)");
+  EXPECT_EQ(client.run_query("TABLE notes; FETCH ALL up; FETCH ALL down; FETCH unstarted; COMMIT"),
+            "T D(9) C(SELECT 1) T D(2,7) D(4,0) D(5,0) C(FETCH 3) T D(4,0) D(2,7) D(1,0) "
+            "C(FETCH 3) T D(9) C(FETCH 1) C(COMMIT) Z(I)");
+}
+
+TEST_F(CursorTest, ChangeOfAFetchedRowPreventsTheAdvance) {
+  client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
+  other.run_query("UPDATE jobs SET state = 7 WHERE id = 1");
+  client.run_query("SELECT pg_advisory_xact_lock(1)");
+  EXPECT_EQ(client.run_query("TABLE notes"), "E(40001) Z(E)");
+}
+
+TEST_F(CursorTest, RestartedWriteUsesTheNewCatalog) {
+  client.run_query("BEGIN; SELECT 1");
+  other.run_query("UPDATE jobs SET state = 7; CREATE TABLE added ()");
+  EXPECT_EQ(client.run_query("UPDATE jobs SET state = length(to_regclass('add' || 'ed')::text) "
+                             "WHERE id IN (SELECT id FROM jobs WHERE id = 1 FOR UPDATE) "
+                             "RETURNING state; COMMIT"),
+            "T D(5) C(UPDATE 1) C(COMMIT) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -24,7 +24,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("the statement gets a false error")
 @pytest.mark.parametrize(
     "fetch", [pytest.param("FETCH 1 c", id="open_cursor"), pytest.param("CLOSE c", id="control")]
 )
@@ -37,7 +36,6 @@ def test_skip_locked_without_rows_succeeds_beside_cursor(start_cluster, fetch):
     assert try_execute(connection, query).sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("the statement gets a false error", strict=False)
 @pytest.mark.parametrize(
     "statement",
     [pytest.param("CREATE TABLE other (id int)", id="ddl"), pytest.param("SELECT 1", id="control")],

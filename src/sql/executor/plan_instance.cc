@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/catalog/schema_session.h"
 #include "sql/executor/constant_folding.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/subquery_runner.h"
@@ -166,7 +167,12 @@ void PlanInstance::run_to_completion() {
     } catch (const StatementRestart&) {
       reset_operators();
     }
+    const std::optional<SequenceNumber> catalog_version = transaction.get_catalog_version();
     locks.restart_statement();
+    // The plan stays valid, because the restart has validated its look-ups.
+    if (transaction.get_catalog_version() != catalog_version) {
+      SchemaSession::from_context(*context_).refresh_catalog();
+    }
     modified_row_count = 0;
   }
   locks.release_unused_locks();

@@ -236,8 +236,6 @@ void TransactionLocks::advance_past_grants(AdvancePoint point) {
     if (transaction_.try_advance_snapshot(point)) {
       transaction_.certifies_queries = !are_all_granted;
       pending_advance_ = are_all_granted ? PendingAdvance::none : PendingAdvance::optional;
-    } else if (point == AdvancePoint::between_commands) {
-      transaction_.requires_certification = true;
     }
   } catch (const ConflictError& conflict) {
     pending_advance_ = PendingAdvance::none;
@@ -257,8 +255,8 @@ void TransactionLocks::restart_statement() {
   transaction_.reads.remove_statement_reads();
   transaction_.query_reads.remove_statement_reads();
   pending_advance_ = PendingAdvance::required;
-  advance_past_grants(AdvancePoint::within_command);
-  if (pending_advance_ == PendingAdvance::required || ++restart_count_ > max_restart_count) {
+  advance_past_grants(AdvancePoint::between_commands);
+  if (++restart_count_ > max_restart_count) {
     throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
   }
 }

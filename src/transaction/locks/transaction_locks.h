@@ -50,7 +50,8 @@ class TransactionLocks {
                          LockWaitPolicy policy);
 
   // Undoes the reads and writes of the statement, which has no open cursor, and advances the
-  // snapshot. Its row locks end unless the next run asks for them again.
+  // snapshot. Its row locks end unless the next run asks for them again. That run must use the
+  // new snapshot's catalog.
   void restart_statement();
   // Call when a restarted statement is complete.
   void release_unused_locks();
