@@ -45,7 +45,7 @@ class ConflictError : public TransactionError {
   bool was_staged = false;
 };
 
-// A lock was not granted. Unlike the others, this error ends only the statement.
+// A lock was not granted. Unlike most others, this error ends only the statement.
 class LockError : public TransactionError {
  public:
   using TransactionError::TransactionError;
@@ -74,6 +74,12 @@ class TransactionLimitError : public TransactionError {
  public:
   explicit TransactionLimitError(const std::string& message, const char* sqlstate = "54000")
       : TransactionError(sqlstate, message) {}
+};
+
+// The write has had no effect, so this error ends only the statement.
+class KeySizeError : public TransactionLimitError {
+ public:
+  using TransactionLimitError::TransactionLimitError;
 };
 
 class WriteMemoryError : public TransactionError {

@@ -247,6 +247,10 @@ bool Transaction::is_written_by_current_statement(std::string_view key) const {
   return write != nullptr && write->position >= state_->statement_start.write_count;
 }
 
+bool Transaction::has_written_key(std::string_view key) const {
+  return state_->writes.find(key, state_->writes.get_position()) != nullptr;
+}
+
 WritePosition Transaction::create_savepoint() const {
   return {state_->writes.get_position().write_count, state_->trace.get_last_command()};
 }

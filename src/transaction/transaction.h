@@ -119,6 +119,7 @@ class Transaction {
   // Returns to the visibility of an earlier statement, to continue a suspended portal.
   void resume_statement(WritePosition statement_start);
   [[nodiscard]] bool is_written_by_current_statement(std::string_view key) const;
+  [[nodiscard]] bool has_written_key(std::string_view key) const;
 
   [[nodiscard]] WritePosition create_savepoint() const;
   // Undoes the later writes; WritePosition{} undoes all. Reads stay certified.

@@ -53,7 +53,6 @@ def test_lock_waiter_is_not_aborted_by_unrelated_schema_change(start_cluster, st
     assert lock_request.result().sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("the statement gets a false error", strict=False)
 @pytest.mark.parametrize("updated_id", [1, 2], ids=["conflict", "control_no_conflict"])
 def test_statement_timeout_applies_per_statement_in_rerun(start_cluster, updated_id):
     cluster = start_cluster(node_count=1)
@@ -68,7 +67,6 @@ def test_statement_timeout_applies_per_statement_in_rerun(start_cluster, updated
     assert fetch_value(writer, "SELECT sum(weight) FROM parcels") == 4
 
 
-@pytest.mark.known_bug("the statement gets a false error")
 @pytest.mark.parametrize("is_cancelled", [True, False], ids=["idle_cancel", "control_no_cancel"])
 def test_cancel_while_idle_after_flush_has_no_effect(start_cluster, is_cancelled):
     cluster = start_cluster(node_count=1)
@@ -84,7 +82,6 @@ def test_cancel_while_idle_after_flush_has_no_effect(start_cluster, is_cancelled
     assert asyncio.run(execute_after_cancel()) == 1
 
 
-@pytest.mark.known_bug("the statement gets a false error")
 @pytest.mark.parametrize("assignment", ["id = 11", pytest.param("status = 'found'", id="control")])
 def test_update_skips_check_of_unchanged_foreign_key(start_cluster, assignment):
     """A NOT VALID foreign key applies to an existing row only if its referencing column changes."""
@@ -97,7 +94,6 @@ def test_update_skips_check_of_unchanged_foreign_key(start_cluster, assignment):
     assert fetch_rows(connection, query) == [(1,)]
 
 
-@pytest.mark.known_bug("the statement gets a false error")
 @pytest.mark.parametrize(
     "column", [pytest.param("id", id="primary_key"), pytest.param("weight", id="control")]
 )
@@ -112,7 +108,6 @@ def test_update_does_not_check_unchanged_reference(start_cluster, column):
     assert try_execute(connection, f"UPDATE parcels SET {column} = 2").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("the statement gets a false error")
 @pytest.mark.parametrize("assignment", ["id = 2", pytest.param("weight = 2", id="control")])
 def test_update_does_not_check_an_unchanged_foreign_key(start_cluster, assignment):
     connection = start_cluster(node_count=1).execute_setup(
@@ -125,7 +120,6 @@ def test_update_does_not_check_an_unchanged_foreign_key(start_cluster, assignmen
     assert outcome.sqlstate == SUCCESS, outcome.message
 
 
-@pytest.mark.known_bug("the statement gets a false error")
 @pytest.mark.parametrize("key_size", [9000, pytest.param(1, id="control_duplicate_key")])
 def test_savepoint_recovers_from_oversized_key(start_cluster, key_size):
     connection = start_cluster(node_count=1, **SETTINGS).execute_setup(

@@ -89,6 +89,8 @@ bool is_current_exception_transaction_error() {
     throw;
   } catch (const LockError&) {
     return false;
+  } catch (const KeySizeError&) {
+    return false;
   } catch (const TransactionError&) {
     return true;
   } catch (...) {

@@ -82,6 +82,8 @@ bool RestartPoint::is_attempt_linearizable() const {
 void RestartPoint::restart_transaction(const ConflictError& conflict) {
   restart_count_ += conflict.was_staged ? staged_restart_weight : 1;
   session_.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
+  const bool has_several_statements =
+      session_.has_multiple_statements || session_.statement_count > 1;
   session_.transaction.mark_searches_lost();
   roll_back_transaction(session_);
   session_.channel.retract_output(output_position_);
@@ -97,9 +99,10 @@ void RestartPoint::restart_transaction(const ConflictError& conflict) {
     portal.is_started = saved.is_started;
   }
   session_.has_multiple_statements = false;
+  session_.statement_count = 0;
   session_.transaction.restore_checkpoint(checkpoint_);
   session_.transaction.begin_rerun(conflict.barrier_sequence_number);
-  session_.monitor.begin_restart();
+  session_.monitor.begin_restart(has_several_statements);
 }
 
 }  // namespace quorate::sql

@@ -81,6 +81,9 @@ void Session::State::begin_work() {
     complete_online_change(*this);
   }
   monitor.begin_work();
+  if (!transaction.is_active()) {
+    statement_count = 0;
+  }
   transaction.ensure_active(environment.get_evaluation().statement_time);
 }
 
@@ -352,6 +355,7 @@ void Session::check_memory(std::size_t upcoming_size) {
 }
 
 void Session::finish_fiber() {
+  state_->monitor.begin_idle_period();
   state_->monitor.get_memory().finish_fiber();
 }
 

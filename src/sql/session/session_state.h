@@ -59,7 +59,7 @@ struct Session::State {
   // Counts the calls of forbid_rerun().
   std::uint32_t irreversible_effect_count = 0;
   bool has_multiple_statements = false;
-  // The statements that the current transaction has started.
+  // The statements that the latest transaction has started.
   std::uint64_t statement_count = 0;
   // The output positions of the current statement's CommandComplete, if it has been sent.
   std::optional<std::uint64_t> completion_begin;

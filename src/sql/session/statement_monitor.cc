@@ -44,6 +44,9 @@ void StatementMonitor::register_session(std::optional<std::uint32_t> role_connec
 
 void StatementMonitor::begin_work() {
   if (is_restarting_) {
+    if (restarts_timeout_) {
+      timeout_start_time_ = SystemClock().get_monotonic_time();
+    }
     return;
   }
   if (!std::exchange(is_in_request_, true)) {
@@ -52,7 +55,7 @@ void StatementMonitor::begin_work() {
   }
   is_working_ = true;
   set_wait_event_destination(&record_->wait_event);
-  work_start_time_ = SystemClock().get_monotonic_time();
+  work_start_time_ = timeout_start_time_ = SystemClock().get_monotonic_time();
   environment_.get_evaluation().statement_time = SystemClock().get_wall_time();
 }
 
@@ -151,7 +154,7 @@ void StatementMonitor::log_slow_request(std::string_view statement_text) {
 Duration StatementMonitor::get_remaining_time() const {
   const Duration timeout = environment_.get_settings().statement_timeout;
   return timeout > Duration::zero()
-             ? timeout - (SystemClock().get_monotonic_time() - work_start_time_)
+             ? timeout - (SystemClock().get_monotonic_time() - timeout_start_time_)
              : Duration::max();
 }
 

@@ -32,7 +32,13 @@ class StatementMonitor final : public TransactionClient {
   void end_work();
   // Between these, the statements that run again count as part of the work that met the conflict,
   // and share its timeout.
-  void begin_restart() { is_restarting_ = true; }
+  // The timeout of a single statement covers all its runs. With several, each run has its own.
+  void begin_restart(bool has_several_statements) {
+    is_restarting_ = true;
+    restarts_timeout_ = has_several_statements;
+  }
+  // The session waits for its client, so a cancellation from now on has no target.
+  void begin_idle_period() { is_in_request_ = false; }
   void end_restart() { is_restarting_ = false; }
   void record_error(const SqlError& error);
   void finish_request(TransactionStatus status);
@@ -64,9 +70,11 @@ class StatementMonitor final : public TransactionClient {
   bool is_in_request_ = false;
   bool is_working_ = false;
   bool is_restarting_ = false;
+  bool restarts_timeout_ = false;
   bool is_registered_ = false;
   std::uint32_t request_statement_count_ = 0;
   MonotonicTime work_start_time_;
+  MonotonicTime timeout_start_time_;
   Duration request_duration_{};
   std::optional<Duration> abandonment_timeout_;
 };

@@ -11,7 +11,6 @@ void finish_transaction(SessionState& session, bool is_committed) {
   session.transaction.finish_transaction(is_committed);
   session.replay_log.clear_entries();
   session.online_change = nullptr;
-  session.statement_count = 0;
 }
 
 // After a conflict, an implicit transaction first restarts here, because the rejection serves as a

@@ -179,6 +179,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
   encode_old_row_key(old_row);
   encode_row_key(row_key_, table, new_row);
   const bool is_moved = old_row_key_ != row_key_;
+  const bool was_written = is_moved && context_->transaction->has_written_key(old_row_key_);
   if (is_moved) {
     require_unused_row_key(new_row);
     context_->transaction->remove(old_row_key_);
@@ -199,10 +200,15 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
   for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
     record_parent_change(foreign_key, old_row, new_row, foreign_key_events_);
   }
-  // A pending check finds its row by key, so a moved row is checked like a new one.
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
-    record_child_change(foreign_key, is_moved ? std::span<const Value>() : old_row, new_row,
-                        row_key_, can_remove_parent(foreign_key), *context_->transaction,
+    // A queued check finds its row by key, and an online validation may have passed the new key.
+    // So a moved row is checked like a new one, unless NOT VALID exempts it.
+    const bool is_checked_as_new =
+        was_written ||
+        (is_moved && (foreign_key.constraint->is_validated ||
+                      foreign_key.constraint->pending_validation != PendingValidation::none));
+    record_child_change(foreign_key, is_checked_as_new ? std::span<const Value>() : old_row,
+                        new_row, row_key_, can_remove_parent(foreign_key), *context_->transaction,
                         foreign_key_events_);
   }
 }
