@@ -106,6 +106,11 @@ void LockClient::set_state(std::uint64_t number, LockState state) {
   if (own == requests_.end() || own->second.ticket->state.exchange(state) == state) {
     return;
   }
+  if (state == LockState::waiting) {
+    own->second.ticket->has_waited = true;
+  } else if (state == LockState::lost) {
+    ++loss_count_;
+  }
   if (state >= LockState::granted) {
     own->second.callback(state);
   }

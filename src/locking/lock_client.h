@@ -21,6 +21,8 @@ struct LockTicket {
   std::uint64_t number = 0;
   // `granted` implies that this node has applied the commits of all earlier holders.
   std::atomic<LockState> state = LockState::submitted;
+  // It has queued behind another request.
+  std::atomic<bool> has_waited = false;
   // For LockWaitPolicy::skip_locked, once granted.
   std::vector<KeyInterval> selected_intervals;
 };
@@ -57,6 +59,9 @@ class LockClient {
   // Call when the node cannot apply reports in time. Every request that is not granted is lost.
   void abandon_waiting_requests();
 
+  // Increases after a ticket has become `lost`.
+  [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
+
   // The rest describes the table as of the applied log, with this node's requests on their way.
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;
   [[nodiscard]] std::vector<QueuedLock> list_locks() const;
@@ -81,6 +86,7 @@ class LockClient {
   const std::uint64_t client_id_;
   const SubmitFunction submit_;
   std::atomic<std::uint64_t> last_number_ = 0;
+  std::atomic<std::uint64_t> loss_count_ = 0;
   mutable std::mutex mutex_;
   // By number: those that are neither final nor released.
   std::map<std::uint64_t, OwnRequest> requests_;

@@ -370,8 +370,12 @@ CommitResult Transaction::commit(const CommitOptions& options) {
                  "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
   state.is_finished = true;
   if (state.writes.is_empty() && !state.requires_certification) {
-    state.locks.wait_for_grants();
-    return {};
+    if (!state.locks.has_explicit_locks()) {
+      return {};
+    }
+    // Only the sequencer knows whether the locks are still held. The reads need no certification.
+    state.reads.clear();
+    return drive_commit(state, state.locks, {});
   }
   // The destructor reads these after the wait.
   add_fiber_working_set(&state.trace, sizeof(state.trace));

@@ -149,7 +149,8 @@ class Transaction {
   // As confirm_reads(), but ignores the rows.
   void confirm_catalog_reads();
   // Waits until the commit is stable and visible on this node, and returns its sequence number.
-  // Returns zero at once if there is nothing to certify. The transaction is finished either way.
+  // Returns zero at once if there is nothing to certify and no lock to confirm. The transaction is
+  // finished either way.
   SequenceNumber commit() { return commit({}).sequence_number; }
   CommitResult commit(const CommitOptions& options);
   // Takes the place of commit() in a replay.

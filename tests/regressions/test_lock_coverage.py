@@ -39,7 +39,6 @@ def test_bulk_delete_waits_for_key_share_lock(start_cluster, row_count):
     assert sqlstates == ("55P03", SUCCESS), f"{sqlstates=}"
 
 
-@pytest.mark.known_bug("the lock misses its target", strict=False)
 @pytest.mark.parametrize(
     "statements",
     [

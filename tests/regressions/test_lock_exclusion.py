@@ -37,7 +37,6 @@ def try_lock(connection, statement):
     return outcome.sqlstate == SUCCESS and outcome.message != "SELECT 0"
 
 
-@pytest.mark.known_bug("a lock has two holders", strict=False)
 @pytest.mark.parametrize("lock_function", ["pg_advisory_xact_lock", "pg_advisory_lock"])
 @pytest.mark.parametrize(
     "statement",
@@ -69,7 +68,6 @@ def test_commit_fails_after_advisory_lock_was_granted_to_another_session(
         assert commit.result().sqlstate != SUCCESS, "COMMIT succeeded after the lock had ended"
 
 
-@pytest.mark.known_bug("a lock has two holders", strict=False)
 @pytest.mark.parametrize(
     "statement",
     [
@@ -92,7 +90,6 @@ def test_commit_fails_after_stalled_disk_ended_advisory_lock(start_cluster, stat
     assert outcome.sqlstate != SUCCESS, "COMMIT succeeded while another session held the lock"
 
 
-@pytest.mark.known_bug("a lock has two holders", strict=False)
 @pytest.mark.parametrize("upgraded_count", [2, 3], ids=["mixed_releases", "control"])
 def test_lock_has_one_holder_during_rolling_upgrade(start_cluster, upgraded_count):
     """Both clients use nodes that run the new release."""
@@ -114,7 +111,6 @@ def test_lock_has_one_holder_during_rolling_upgrade(start_cluster, upgraded_coun
     assert statements_with_two_holders == []
 
 
-@pytest.mark.known_bug("a lock has two holders", strict=False)
 @pytest.mark.parametrize(
     "statement",
     ["SELECT id FROM jobs FOR UPDATE NOWAIT", "LOCK TABLE jobs NOWAIT"],
@@ -138,7 +134,6 @@ def test_lock_has_one_holder_after_planned_restart(start_cluster, restarts_seque
         assert outcome.sqlstate != SUCCESS, f"two holders: {outcome=}, {commit=}"
 
 
-@pytest.mark.known_bug("a lock has two holders", strict=False)
 @pytest.mark.parametrize("delay_s", [0, 1], ids=["within_round_trip", "control"])
 def test_for_update_returns_to_one_client_at_a_time(start_cluster, delay_s):
     cluster = start_cluster(emulate_network=True)

@@ -99,8 +99,8 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
     if (mode != LockMode::access_share) {
       require_relation_kind(table, RelationKind::table);
       context.transaction->require_certification();
-      lock_table(*context.transaction, table, mode,
-                 statement.nowait != 0 ? LockWaitPolicy::no_wait : LockWaitPolicy::wait);
+      lock_committed_table(context, table, mode,
+                           statement.nowait != 0 ? LockWaitPolicy::no_wait : LockWaitPolicy::wait);
     }
   }
 }

@@ -39,6 +39,11 @@ class LockOperator final : public Operator {
   }
 
   void open() override {
+    for (const auto& [table, clause] : lock_.tables) {
+      if (clause.policy != LockWaitPolicy::wait) {
+        get_transaction().get_locks().require_support("NOWAIT and SKIP LOCKED are");
+      }
+    }
     reset();
     returned_row_count_ = 0;
     unbounded_batch_size_ = 1;

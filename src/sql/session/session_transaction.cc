@@ -183,6 +183,9 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   if (attempt_error_) {
     std::rethrow_exception(attempt_error_);
   }
+  if (!attempt_ && is_in_block() && locks_.has_advisory_locks()) {
+    open_attempt({});
+  }
   if (!attempt_) {
     return std::nullopt;
   }

@@ -30,8 +30,7 @@ class StatementMonitor final : public TransactionClient {
   void record_completion(std::string_view command_tag);
   // Adds the time since begin_work() to the request's.
   void end_work();
-  // Between these, the statements that run again count as part of the work that met the conflict,
-  // and share its timeout.
+  // Between these, the statements that run again count as part of the work that met the conflict.
   // The timeout of a single statement covers all its runs. With several, each run has its own.
   void begin_restart(bool has_several_statements) {
     is_restarting_ = true;

@@ -382,6 +382,10 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
   session.monitor.record_statement(portal.statement);
   check_block_state(session, *portal.statement);
   session.monitor.throw_if_interrupted();
+  if (Transaction* attempt = session.transaction.find_attempt();
+      attempt != nullptr && !portal.statement->can_run_after_failure()) {
+    attempt->get_locks().throw_if_lock_lost();
+  }
   if (portal.statement->kind == StatementKind::empty) {
     session.channel.send_empty_query_response();
     return;

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
+#include "sql/catalog/schema_session.h"
 #include "sql/table/row_codec.h"
 #include "transaction/locks/transaction_locks.h"
+#include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
 
@@ -14,6 +17,24 @@ inline void lock_table(Transaction& transaction, const Relation& table, LockMode
   const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
   transaction.get_locks().lock_range(
       {prefix, mode >= LockMode::share ? get_prefix_end(prefix) : prefix + '\0'}, mode, policy);
+}
+
+// LOCK TABLE. Other transactions use the committed storage of `table`, which TRUNCATE may have
+// replaced in this one.
+inline void lock_committed_table(const StatementContext& context, const Relation& table,
+                                 LockMode mode, LockWaitPolicy policy) {
+  Transaction& transaction = *context.transaction;
+  transaction.get_locks().require_support("LOCK TABLE is");
+  std::shared_ptr<const Catalog> committed_catalog;
+  if (!transaction.get_catalog_version()) {
+    SchemaService& service = SchemaSession::from_context(context).get_service();
+    Transaction latest = service.get_transaction_manager().begin({.starts_with_write = true});
+    committed_catalog = service.get_catalog(latest);
+  }
+  const Relation* committed =
+      committed_catalog ? committed_catalog->find_relation(table.oid) : nullptr;
+  const bool is_table = committed != nullptr && committed->kind == RelationKind::table;
+  lock_table(transaction, is_table ? *committed : table, mode, policy);
 }
 
 }  // namespace quorate::sql

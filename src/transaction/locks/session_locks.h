@@ -34,6 +34,7 @@ class SessionLocks {
     has_unconfirmed_release_ |= !advisory_locks_.empty();
     advisory_locks_.clear();
   }
+  [[nodiscard]] bool has_advisory_locks() const { return !advisory_locks_.empty(); }
   // Whether an explicit lock has been released since the last call, other than by a commit. Other
   // nodes find it free once a barrier has been applied.
   [[nodiscard]] bool take_unconfirmed_release() {

@@ -1,7 +1,6 @@
 #include "transaction/locks/transaction_locks.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 namespace quorate {
@@ -21,13 +20,33 @@ std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
 
 }  // namespace
 
-bool TransactionLocks::needs_claim() const {
+bool TransactionLocks::has_explicit_locks() const {
   const SessionLocks* session = requester_.find_session();
-  return !locks_.empty() || implicit_locks_.holds_intervals() ||
-         (session != nullptr && !session->advisory_locks_.empty());
+  return !locks_.empty() || (session != nullptr && session->has_advisory_locks());
 }
 
-std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acquisition) {
+void TransactionLocks::require_support(std::string_view subject) const {
+  if (!requester_.can_lock()) {
+    throw LockError("0A000",
+                    fmt::format("{} not supported until every node has been upgraded", subject));
+  }
+}
+
+void TransactionLocks::throw_if_lock_lost() {
+  if (has_skipped_row_lock_ && requester_.can_lock()) {
+    throw_if_lock_failed(LockState::lost);
+  }
+  const std::uint64_t loss_count = transaction_.services.lock_client.get_loss_count();
+  if (loss_count != checked_loss_count_) {
+    for (const auto& [number, lock] : locks_) {
+      throw_if_lock_failed(lock.handle->get_ticket().state);
+    }
+    checked_loss_count_ = loss_count;
+  }
+}
+
+std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acquisition,
+                                                           bool expects_changes) {
   // A worker whose row has gone must not hold up the workers behind it while it waits for the next
   // row. With several requests, the later ones are probably still to be used.
   if (locks_.size() < 2 || std::next(locks_.rbegin())->first <= statement_position_) {
@@ -40,7 +59,11 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acqui
     return nullptr;
   }
   transaction_.certifies_queries = true;
-  pending_advance_ = PendingAdvance::required;
+  if (expects_changes || handle->get_ticket().has_waited) {
+    pending_advance_ = PendingAdvance::required;
+  } else if (transaction_.isolation_level != IsolationLevel::serializable) {
+    pending_advance_ = std::max(pending_advance_, PendingAdvance::optional);
+  }
   return handle;
 }
 
@@ -109,10 +132,14 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
   std::ranges::copy_if(keys, std::back_inserter(lock.keys),
                        [&](const std::string& key) { return !use_held_lock(key, mode); });
   transaction_.certifies_queries |= !lock.keys.empty();
-  if (lock.keys.empty() || !requester_.can_lock()) {
+  if (lock.keys.empty()) {
     return true;
   }
-  const bool awaits_grant =
+  if (!requester_.can_lock()) {
+    has_skipped_row_lock_ = true;
+    return true;
+  }
+  const bool expects_changes =
       policy == LockWaitPolicy::no_wait || restart_count_ > 0 ||
       std::ranges::any_of(lock.keys, [&](const auto& key) { return is_contended(key, mode); });
   LockAcquisition acquisition{{.mode = mode, .intervals = make_intervals(lock.keys)}, policy};
@@ -121,18 +148,13 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
     lock.keys = {std::ranges::min(lock.keys)};
     acquisition.request.intervals = {KeyInterval::from_keys(lock.keys.front(), lock.last_key)};
   }
-  lock.handle = awaits_grant ? acquire_lock(std::move(acquisition))
-                             : requester_.submit_request(std::move(acquisition));
+  lock.handle = acquire_lock(std::move(acquisition), expects_changes);
   if (!lock.handle) {
     throw LockError("55P03", "could not obtain lock on row");
   }
   add_lock(std::move(lock));
-  if (transaction_.isolation_level != IsolationLevel::serializable) {
-    pending_advance_ = std::max(pending_advance_, PendingAdvance::optional);
-  }
-  return !awaits_grant || std::ranges::none_of(keys, [&](const std::string& key) {
-    return transaction_.has_row_changed(key);
-  });
+  return std::ranges::none_of(
+      keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
 }
 
 std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::string> keys,
@@ -142,12 +164,6 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
   transaction_.trace.retain_command();
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
-  if (!requester_.can_lock()) {
-    transaction_.certifies_queries = true;
-    indexes.resize(std::min(group_count, max_group_count));
-    std::iota(indexes.begin(), indexes.end(), 0);
-    return indexes;
-  }
   if (locks_by_key_.size() > max_locked_row_count) {
     throw LockError("54000",
                     fmt::format("SKIP LOCKED cannot lock more than {} rows in one transaction",
@@ -198,9 +214,7 @@ void TransactionLocks::lock_range(KeyRange range, LockMode mode, LockWaitPolicy 
 
 bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                                          LockWaitPolicy policy) {
-  if (!requester_.can_lock()) {
-    throw LockError("0A000", "advisory locks are not supported until every node has been upgraded");
-  }
+  require_support("advisory locks are");
   auto& session_locks = requester_.get_session().advisory_locks_;
   if (scope == AdvisoryScope::transaction ? !use_held_lock(key, mode)
                                           : !session_locks.contains({key, mode})) {
@@ -224,18 +238,12 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
   return true;
 }
 
-// A lock that was not awaited lets the transaction continue on its snapshot if that cannot move.
 void TransactionLocks::advance_past_grants(AdvancePoint point) {
-  const bool are_all_granted = std::ranges::all_of(
-      locks_, [](const auto& entry) { return entry.second.handle->is_granted(); });
   const bool is_required = pending_advance_ == PendingAdvance::required;
-  if (!are_all_granted && !is_required) {
-    return;
-  }
   try {
     if (transaction_.try_advance_snapshot(point)) {
-      transaction_.certifies_queries = !are_all_granted;
-      pending_advance_ = are_all_granted ? PendingAdvance::none : PendingAdvance::optional;
+      transaction_.certifies_queries = false;
+      pending_advance_ = PendingAdvance::none;
     }
   } catch (const ConflictError& conflict) {
     pending_advance_ = PendingAdvance::none;
@@ -276,7 +284,7 @@ bool TransactionLocks::try_refresh_snapshot() {
 }
 
 void TransactionLocks::attach_claim(std::string& read_set) {
-  if (!needs_claim() && implicit_locks_.get_handles().empty()) {
+  if (!has_explicit_locks() && implicit_locks_.get_handles().empty()) {
     return;
   }
   LockClaim claim{requester_.get_owner()};

@@ -32,18 +32,23 @@ class TransactionLocks {
   TransactionLocks(const TransactionLocks&) = delete;
   TransactionLocks& operator=(const TransactionLocks&) = delete;
 
-  // Locks rows of one table that the statement has read. With `wait`, the grant is awaited only if
-  // a row is contended. Returns false if one has changed meanwhile: call restart_statement().
+  // Throws 0A000 below the cluster version that has locks. `subject` ends with "is" or "are".
+  void require_support(std::string_view subject) const;
+  // Throws ConflictError if this node knows that a lock of the transaction has ended.
+  void throw_if_lock_lost();
+
+  // Locks rows of one table that the statement has read. Returns false if one has changed
+  // meanwhile: call restart_statement(). Locks nothing without require_support().
   [[nodiscard]] bool lock_rows(std::span<const std::string> keys, LockMode mode,
                                LockWaitPolicy policy);
   // Each group_size keys are one candidate. Locks at most max_group_count of those that are free
-  // and unchanged, and returns their ascending indexes.
+  // and unchanged, and returns their ascending indexes. Call require_support() first.
   [[nodiscard]] std::vector<std::size_t> lock_free_rows(std::span<const std::string> keys,
                                                         std::size_t group_size,
                                                         std::size_t max_group_count, LockMode mode);
   // Whether this node knows of another session's request that prevents the lock.
   [[nodiscard]] bool is_locked_by_other(std::string_view key, LockMode mode);
-  // Always awaits the grant, and then advances the snapshot.
+  // Advances the snapshot after the grant. Only certifies the range without require_support().
   void lock_range(KeyRange range, LockMode mode, LockWaitPolicy policy);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
@@ -77,8 +82,8 @@ class TransactionLocks {
     restart_count_ = 0;
     implicit_locks_.begin_statement();
   }
-  // Whether a commit depends on a lock, or could be blocked by one, of its own session.
-  [[nodiscard]] bool needs_claim() const;
+  // Whether a commit depends on a lock of the transaction or its session.
+  [[nodiscard]] bool has_explicit_locks() const;
   // Names the locks in the read-set of a write-set that may commit the transaction.
   void attach_claim(std::string& read_set);
   // Throws unless every lock that was asked for is granted and still held.
@@ -101,8 +106,10 @@ class TransactionLocks {
   void add_lock(HeldLock lock);
   std::map<std::uint64_t, HeldLock>::iterator erase_lock(
       std::map<std::uint64_t, HeldLock>::iterator lock);
-  // Returns null if the lock is unavailable.
-  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition acquisition);
+  // Returns null if the lock is unavailable. After a wait, or with `expects_changes`, the
+  // transaction continues only if its snapshot can advance.
+  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition acquisition,
+                                                         bool expects_changes = true);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   void advance_past_grants(AdvancePoint point);
 
@@ -114,7 +121,11 @@ class TransactionLocks {
   absl::btree_map<std::pair<LockMode, std::string_view>, HeldLock*> locks_by_key_;
   PendingAdvance pending_advance_ = PendingAdvance::none;
   std::uint64_t statement_position_ = 0;
+  // LockClient::get_loss_count() when no lock of the transaction had been lost.
+  std::uint64_t checked_loss_count_ = 0;
   int restart_count_ = 0;
+  // It has returned rows as locked before the cluster had locks.
+  bool has_skipped_row_lock_ = false;
 };
 
 }  // namespace quorate

@@ -125,6 +125,13 @@ void ReadSet::remove_key(std::string_view key) {
   }
 }
 
+void ReadSet::clear() {
+  reads_.clear();
+  last_read_offset_ = statement_offset_ = std::string::npos;
+  recent_read_offsets_.clear();
+  earliest_expiry_ = no_expiry;
+}
+
 void ReadSet::remove_statement_reads() {
   if (statement_offset_ == std::string::npos) {
     return;

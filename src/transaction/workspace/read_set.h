@@ -30,6 +30,7 @@ class ReadSet {
   void drop_last_read(std::string_view key);
   // Has no effect on a read that has been merged into a range.
   void remove_key(std::string_view key);
+  void clear();
   void begin_statement() { statement_offset_ = reads_.size(); }
   // Forgets the rows read since begin_statement(), unless reads have been merged or removed since.
   void remove_statement_reads();

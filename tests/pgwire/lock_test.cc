@@ -1,0 +1,67 @@
+// Locks whose requests are decided at once, or that end at a timeout.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "replication/status.h"
+#include "test_client.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class LockTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_THAT(other.run_query("CREATE TABLE parents (id int PRIMARY KEY, n int);"
+                                "CREATE TABLE children (parent int REFERENCES parents);"
+                                "INSERT INTO parents VALUES (1, 0), (2, 0);"
+                                "SET lock_timeout = '30ms'"),
+                Not(HasSubstr("E(")));
+  }
+
+  TestDatabase node;
+  TestClient other{node.engine};
+  TestClient client{node.engine};
+  const std::string lock_parent = "SELECT FROM parents WHERE id = 1 FOR UPDATE";
+};
+
+TEST_F(LockTest, StatementAfterALostLockFails) {
+  for (const std::string statement : {"SELECT 1", "SHOW TimeZone", "SAVEPOINT s"}) {
+    client.run_query("BEGIN;" + lock_parent);
+    node.database.get_transaction_manager().handle_state_change(NodeState::non_primary);
+    node.database.get_transaction_manager().handle_state_change(NodeState::synced);
+    EXPECT_THAT(client.run_query(statement), testing::EndsWith("E(40001) Z(E)"));
+    EXPECT_EQ(client.run_query("ROLLBACK"), "C(ROLLBACK) Z(I)");
+  }
+}
+
+TEST_F(LockTest, UncontendedLockDoesNotValidateEarlierQueriesAtReadCommitted) {
+  client.run_query("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE children");
+  other.run_query("INSERT INTO children VALUES (2)");
+  EXPECT_THAT(client.run_query(lock_parent + "; SELECT 1; COMMIT"), Not(HasSubstr("E(")));
+}
+
+TEST_F(LockTest, CommitThatOnlyConfirmsAnAdvisoryLockCertifiesNoRead) {
+  client.run_query("SELECT pg_advisory_lock(1)");
+  client.run_query("BEGIN; TABLE parents");
+  other.run_query("UPDATE parents SET n = 1");
+  EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
+}
+
+TEST_F(LockTest, ClusterOfVersionOneRefusesLocksThatItCannotEnforce) {
+  node.database.set_cluster_version(ClusterVersion::v1);
+  for (const std::string& statement : {lock_parent + " NOWAIT", lock_parent + " SKIP LOCKED",
+                                       std::string("LOCK parents; SELECT")}) {
+    EXPECT_THAT(client.run_query(statement), HasSubstr("E(0A000)"));
+  }
+  EXPECT_THAT(client.run_query("BEGIN; LOCK parents IN ACCESS SHARE MODE;" + lock_parent),
+              Not(HasSubstr("E(")));
+  node.database.set_cluster_version(ClusterVersion::v2);
+  EXPECT_THAT(client.run_query("SELECT 1"), HasSubstr("E(40001)"));
+}
+
+}  // namespace
+}  // namespace quorate::pgwire
