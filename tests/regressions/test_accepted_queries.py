@@ -7,7 +7,6 @@ from sql_workloads import PARCEL_TABLES, create_parcels_and_migrations, fetch_ro
 DEPOT_NAME = "(SELECT name FROM depots d WHERE d.depot_id = p.depot_id)"
 
 
-@pytest.mark.known_bug("the query is refused")
 @pytest.mark.parametrize(
     "query",
     [
@@ -23,7 +22,6 @@ def test_repeated_subquery_matches_select_list(start_cluster, query):
     assert sorted(fetch_rows(connection, query)) == [("north",), ("south",)]
 
 
-@pytest.mark.known_bug("the query is refused")
 @pytest.mark.parametrize("is_repeated", [True, False], ids=["repeated", "control_ordinal"])
 def test_group_by_repeated_subquery(start_cluster, is_repeated):
     connection = create_parcels_and_migrations(start_cluster(node_count=1))
@@ -32,9 +30,39 @@ def test_group_by_repeated_subquery(start_cluster, is_repeated):
     assert connection.execute(query).fetchall() == [(False, 2)]
 
 
-@pytest.mark.known_bug("the query is refused")
 @pytest.mark.parametrize("parameters", [[1], None], ids=["parameter", "control_literal"])
 def test_create_table_as_accepts_parameter(start_cluster, parameters):
     connection = create_parcels_and_migrations(start_cluster(node_count=1))
     statement = f"CREATE TABLE held AS SELECT * FROM parcels WHERE id = {'%s' if parameters else 1}"
-    assert try_execute(connection, statement, parameters).sqlstate in {"00000", "0A000"}
+    assert try_execute(connection, statement, parameters).message == "SELECT 1"
+    assert fetch_rows(connection, "SELECT id FROM held") == [(1,)]
+
+
+def test_prepared_select_into_infers_parameter_type(start_cluster):
+    connection = start_cluster(node_count=1).open_connection()
+    for day in ("2026-01-01", "2026-01-02"):
+        connection.execute(
+            "SELECT date '2026-01-03' - %s::date AS age INTO ages", [day], prepare=True
+        )
+        assert fetch_rows(connection, "TABLE ages") == [(3 - int(day[-1]),)]
+        connection.execute("DROP TABLE ages")
+    assert try_execute(connection, "CREATE TABLE ages AS SELECT $1").sqlstate == "42P02"
+
+
+@pytest.mark.parametrize(
+    ("query", "expected_rows"),
+    [
+        ("SELECT DISTINCT ON ({0}) id FROM parcels p ORDER BY {0}", [(10,), (20,)]),
+        (
+            "SELECT {0} || '!', max({0}) FROM parcels p WHERE {0} > '' GROUP BY {0} HAVING {0} < 's'",
+            [("north!", "north")],
+        ),
+        ("SELECT {0}, {0} FROM parcels p GROUP BY depot_id HAVING {0} > 's'", [("south", "south")]),
+        ("SELECT {1}, count(*) FROM parcels GROUP BY {1} ORDER BY 1", [(False, 1), (True, 1)]),
+    ],
+    ids=["distinct_on", "every_clause", "above_grouping", "row_list"],
+)
+def test_repeated_subquery_in_other_clauses(start_cluster, query, expected_rows):
+    connection = start_cluster(node_count=1).execute_setup(*PARCEL_TABLES)
+    statement = query.format(DEPOT_NAME, "(id, depot_id) IN ((10, 1), (30, 3))")
+    assert fetch_rows(connection, statement) == expected_rows

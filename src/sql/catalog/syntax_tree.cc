@@ -22,6 +22,8 @@ std::string pack_node(const Node& node) {
   return bytes;
 }
 
+}  // namespace
+
 std::string pack_without_locations(const Node& node) {
   SyntaxTree tree(node);
   visit_all_messages(tree.get_root().base, [](ProtobufCMessage& message) {
@@ -37,6 +39,8 @@ std::string pack_without_locations(const Node& node) {
   });
   return pack_node(tree.get_root());
 }
+
+namespace {
 
 std::string deparse_root(const Node& root) {
   return root.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ? deparse_statement(root)

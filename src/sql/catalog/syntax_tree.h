@@ -28,6 +28,9 @@ void visit_all_messages(ProtobufCMessage& message,
 // Likewise, but only the messages that are a Node.
 void visit_all_nodes(Node& root, absl::FunctionRef<void(Node&)> visitor);
 
+// Equal for trees that differ only in their position and layout in the text.
+[[nodiscard]] std::string pack_without_locations(const Node& node);
+
 // A private, mutable copy of an expression or a SELECT, from which the catalog's text is printed.
 class SyntaxTree {
  public:

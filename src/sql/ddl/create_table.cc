@@ -226,13 +226,17 @@ void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement) {
 }
 
 std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__IntoClause& into,
-                                             const Node& query, bool if_not_exists) {
+                                             const Node& query, bool if_not_exists,
+                                             const UtilityOptions& options) {
   if (query.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) {
     throw_unsupported("CREATE TABLE AS EXECUTE");
   }
   require_default_storage(into.table_space_name, into.access_method, "heap");
   const std::shared_ptr<const Plan> plan =
-      create_plan(query, ddl.context, {.allows_parameters = false, .source_text = ddl.source_text});
+      create_plan(query, ddl.context,
+                  {.parameter_type_hints = options.parameter_types.first(options.parameters.size()),
+                   .allows_parameters = !options.parameters.empty(),
+                   .source_text = ddl.source_text});
   std::optional<Relation> table = ddl.make_relation(*into.rel, RelationKind::table, if_not_exists);
   if (!table) {
     return std::nullopt;
@@ -254,7 +258,7 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
   const Relation& created = ddl.catalog.get_relation(table->oid);
   const std::shared_ptr<const WritePlan> write_plan = create_write_plan(created, ddl.context);
   RowWriter writer(*write_plan, ddl.context);
-  Execution execution(plan, {}, ddl.context);
+  Execution execution(plan, options.parameters, ddl.context);
   Row row(created.columns.size());
   while (execution.next()) {
     std::ranges::copy(execution.get_row(), row.begin());

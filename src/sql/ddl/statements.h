@@ -13,7 +13,8 @@ namespace quorate::sql {
 void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement);
 // Returns the row count, or nullopt if the query was not run.
 std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__IntoClause& into,
-                                             const Node& query, bool if_not_exists);
+                                             const Node& query, bool if_not_exists,
+                                             const UtilityOptions& options);
 
 // indexes.cc
 void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement);

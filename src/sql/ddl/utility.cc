@@ -289,7 +289,7 @@ class StatementRunner {
     const std::string tag = run_ddl(
         "CREATE TABLE AS",
         [&](DdlContext& ddl, const Node& select) {
-          row_count = create_table_as(ddl, into, select, if_not_exists);
+          row_count = create_table_as(ddl, into, select, if_not_exists, options_);
         },
         query);
     return row_count ? fmt::format("SELECT {}", *row_count) : tag;

@@ -9,6 +9,7 @@
 #include "sql/executor/statement_context.h"
 #include "sql/parser/parser.h"
 #include "sql/types/sql_error.h"
+#include "sql/types/value.h"
 
 struct PgQuery__VariableSetStmt;
 
@@ -45,6 +46,9 @@ struct UtilityOptions {
   // validation or rewrite on a large table then continues online, in
   // SchemaSession::finish_commit().
   bool is_only_statement = false;
+  // For the query of CREATE TABLE AS or SELECT INTO. Without values, the types are ignored.
+  std::span<const Type> parameter_types;
+  std::span<const Value> parameters;
 };
 
 // Runs DDL, TRUNCATE, COPY, GRANT, COMMENT, LOCK, VACUUM, ANALYZE, SET CONSTRAINTS, CREATE TABLE AS

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "sql/catalog/syntax_tree.h"
 #include "sql/executor/constant_folding.h"
 #include "sql/planner/binder.h"
 
@@ -42,11 +43,31 @@ ExpressionPtr Binder::bind_expression(const Node& node) {
   check_stack_space();
   context_.check_interrupts();
   try {
-    return track_implicit_casts(dispatch_expression(node), node);
+    return track_implicit_casts(share_subquery(dispatch_expression(node), node), node);
   } catch (SqlError& error) {
     set_error_position(error, get_node_location(node));
     throw;
   }
+}
+
+ExpressionPtr Binder::share_subquery(const ExpressionPtr& expression, const Node& node) {
+  // A list of rows after IN becomes a subquery too.
+  const bool is_candidate = node.node_case == PG_QUERY__NODE__NODE_SUB_LINK ||
+                            (node.node_case == PG_QUERY__NODE__NODE_A_EXPR &&
+                             node.a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_IN);
+  if (!is_candidate || !scope_->shares_subqueries) {
+    return expression;
+  }
+  bool has_subquery = false;
+  bool is_volatile = expression->is_volatile();
+  visit_expression(*expression, [&](const Expression& part) {
+    has_subquery |= part.subquery != nullptr;
+    is_volatile |= part.subquery != nullptr && part.subquery->is_volatile;
+  });
+  return has_subquery && !is_volatile
+             ? scope_->shared_subqueries.try_emplace(pack_without_locations(node), expression)
+                   .first->second
+             : expression;
 }
 
 ExpressionPtr Binder::bind_in_clause(const Node& node, Clause clause) {

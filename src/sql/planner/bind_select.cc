@@ -38,11 +38,13 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
     targets.columns = std::move(query.columns);
   } else {
     root = bind_from_clause(QUORATE_NODES(select, from_clause));
+    scope.shares_subqueries = select.n_group_clause + select.n_distinct_clause > 0;
     targets.columns =
         bind_targets(QUORATE_NODES(select, target_list), make_output_clause("SELECT"));
     for (const ScopeColumn& column : targets.columns) {
       record_constant_parts(column.expression);
     }
+    const ScopedAssignment unshared(scope.shares_subqueries, false);
     root = add_filter(root, select.where_clause);
   }
   targets.visible_count = targets.columns.size();

@@ -159,6 +159,7 @@ class Binder {
   void record_constant_parts(const ExpressionPtr& expression);
   ExpressionPtr bind_condition(const Node& node, Clause clause);
   ExpressionList bind_expressions(NodeList nodes);
+  ExpressionPtr share_subquery(const ExpressionPtr& expression, const Node& node);
   ExpressionPtr dispatch_expression(const Node& node);
   ExpressionPtr bind_parameter(const PgQuery__ParamRef& reference);
   ExpressionPtr bind_type_cast(const PgQuery__TypeCast& cast);

@@ -2,6 +2,7 @@
 
 // What names mean at one level of a query, and what binding that level has collected.
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -111,6 +112,10 @@ struct Scope {
   std::optional<RowLockClause> inherited_lock;
   std::vector<LockedTable> locked_tables;
   bool has_recursive_reference = false;
+  // Expressions compare subqueries by identity. While the clauses that GROUP BY and DISTINCT match
+  // are bound, equal syntax therefore gives one expression.
+  bool shares_subqueries = false;
+  std::map<std::string, ExpressionPtr> shared_subqueries;
 
   // Whether FOR UPDATE or FOR SHARE applies to the FROM item `alias`.
   [[nodiscard]] std::optional<RowLockClause> find_lock_clause(std::string_view alias) const;

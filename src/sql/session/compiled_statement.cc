@@ -71,6 +71,20 @@ bool is_writing_statement(const Node& node, StatementKind kind) {
   }
 }
 
+bool has_parameterized_query(const Node& utility) {
+  const Node& query = utility.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT
+                          ? *utility.create_table_as_stmt->query
+                          : utility;
+  bool has_parameter = false;
+  if (query.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
+    visit_nodes(query, [&](const Node& node) {
+      has_parameter |= node.node_case == PG_QUERY__NODE__NODE_PARAM_REF;
+      return !has_parameter;
+    });
+  }
+  return has_parameter;
+}
+
 }  // namespace
 
 SharedCharge::~SharedCharge() {
@@ -135,6 +149,8 @@ StatementPointer classify_statement(ParsedStatement parsed, std::string_view tex
   if (parsed.node != nullptr) {
     statement->kind = get_statement_kind(*parsed.node);
     statement->is_writing = is_writing_statement(*parsed.node, statement->kind);
+    statement->is_parameterized_utility =
+        statement->kind == StatementKind::utility && has_parameterized_query(*parsed.node);
   }
   statement->parsed = std::move(parsed);
   const std::string query = normalize_query(statement->get_redacted_text());

@@ -56,6 +56,8 @@ struct CompiledStatement {
   std::vector<Type> type_hints;
   StatementKind kind = StatementKind::empty;
   bool is_writing = false;
+  // CREATE TABLE AS or SELECT INTO with a parameter. The plan of its query only gives the types.
+  bool is_parameterized_utility = false;
   // Empty for a planned query: the tree is far larger than the text.
   ParsedStatement parsed;
 
@@ -74,7 +76,8 @@ struct CompiledStatement {
   mutable SharedCharge charge;
 
   [[nodiscard]] bool needs_plan() const {
-    return kind == StatementKind::query || kind == StatementKind::declare_cursor;
+    return kind == StatementKind::query || kind == StatementKind::declare_cursor ||
+           is_parameterized_utility;
   }
   [[nodiscard]] std::span<const Type> get_parameter_types() const {
     return plan ? plan->parameter_types : type_hints;

@@ -18,6 +18,9 @@ bool have_same_result_types(const Plan& left, const Plan& right) {
 }
 
 const Node& get_query_node(const Node& statement) {
+  if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
+    return *statement.create_table_as_stmt->query;
+  }
   return statement.node_case == PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT
              ? *statement.declare_cursor_stmt->query
              : statement;
@@ -186,7 +189,8 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   statement->query_id = source.query_id;
   statement->type_hints.assign(type_hints.begin(), type_hints.end());
   statement->kind = source.kind;
-  statement->is_writing = statement->plan->is_writing;
+  statement->is_parameterized_utility = source.is_parameterized_utility;
+  statement->is_writing = statement->plan->is_writing || source.is_parameterized_utility;
   statement->catalog_version = catalog_version_;
   statement->search_path_key = search_path_key_;
   if (source.kind != StatementKind::query) {

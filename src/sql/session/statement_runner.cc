@@ -172,10 +172,15 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     start_bound_queries(session);
   }
   if (portal.statement->kind == StatementKind::utility) {
+    if (portal.statement->plan) {
+      revalidate_portal(session, portal);
+    }
     SessionUtilityClient client(session);
     session.send_command_complete(execute_utility_statement(
         portal.statement->parsed, environment.get_context(), client,
-        {.is_only_statement = is_first && !session.is_in_statement_group()}));
+        {.is_only_statement = is_first && !session.is_in_statement_group(),
+         .parameter_types = portal.statement->get_parameter_types(),
+         .parameters = portal.parameters}));
     if (environment.get_schema().has_post_commit_tasks()) {
       session.online_change = portal.statement;
     }
