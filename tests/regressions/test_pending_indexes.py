@@ -11,6 +11,7 @@ from outcomes import (
     try_execute,
 )
 from sql_workloads import (
+    run_client,
     wait_for_constraint,
 )
 
@@ -82,3 +83,20 @@ def test_do_nothing_skips_duplicate_while_key_is_added(start_cluster, constraint
         outcome = try_execute(connection, "INSERT INTO scans VALUES (1) ON CONFLICT DO NOTHING")
         future.result()
     assert outcome.sqlstate == SUCCESS
+
+
+def test_dump_omits_constraints_that_are_being_added(start_cluster):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE parcels (depot int CONSTRAINT kept CHECK (depot > 0))",
+        "INSERT INTO parcels VALUES (1)",
+        "ALTER TABLE parcels ADD CONSTRAINT unvalidated CHECK (depot < 9) NOT VALID",
+    )
+    check = "CONSTRAINT pending CHECK (pg_sleep(60 * depot) IS NULL)"
+    with ThreadPoolExecutor(1) as executor:
+        adder = cluster.open_connection()
+        executor.submit(try_execute, adder, f"ALTER TABLE parcels ADD {check}")
+        wait_for_constraint(connection, "pending")
+        dump = run_client(cluster, "pg_dump")
+        adder.cancel()
+    assert ["kept" in dump, "unvalidated" in dump, "pending" in dump] == [True, True, False]

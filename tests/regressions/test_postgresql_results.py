@@ -129,20 +129,7 @@ POSTGRESQL_RESULTS = {
 }
 
 
-@pytest.mark.known_bug(
-    "the result differs from PostgreSQL's",
-    cases=[
-        "activerecord_backslash_default",
-        "activerecord_bytea_default",
-        "activerecord_interval_default",
-        "current_setting_after_set_config",
-        "record_field_names",
-        "condition_over_except",
-        "nullif_result_type",
-        "json_interval_field",
-        "ntile_after_null",
-    ],
-)
+@pytest.mark.known_bug("the result differs from PostgreSQL's", cases=["nullif_result_type"])
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
 def test_script_matches_postgresql(start_cluster, name):
     script, expected = POSTGRESQL_RESULTS[name]

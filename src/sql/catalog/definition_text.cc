@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
@@ -94,12 +95,26 @@ std::string format_literal_type(Type type, const StatementContext& context) {
 }
 
 std::string get_typed_default(const Column& column, const StatementContext& context) {
-  static const RE2 literal_pattern("'(?:[^']|'')*'");
-  if (!RE2::FullMatch(column.default_expression, literal_pattern)) {
+  static const RE2 literal_pattern("(E?)'((?:[^']|'')*)'(::[a-z ]+)?");
+  std::string escape_prefix;
+  std::string literal;
+  std::string cast;
+  if (!RE2::FullMatch(column.default_expression, literal_pattern, &escape_prefix, &literal,
+                      &cast)) {
     return column.default_expression;
   }
-  return fmt::format("{}::{}", column.default_expression,
-                     format_literal_type(column.type, context));
+  // Clients parse these texts, and expect PostgreSQL's form. The deparser escapes only backslashes.
+  if (!escape_prefix.empty()) {
+    absl::StrReplaceAll({{R"(\\)", R"(\)"}}, &literal);
+  }
+  const EvaluationContext& evaluation = *context.evaluation;
+  if (column.type.is(types::interval) && evaluation.settings.prints_iso_intervals &&
+      (cast.empty() || cast == "::interval")) {
+    const Type type = cast.empty() ? column.type : types::interval;
+    literal = format_value(parse_text_value(literal, type, evaluation), type, evaluation);
+  }
+  return fmt::format("'{}'{}", literal,
+                     cast.empty() ? "::" + format_literal_type(column.type, context) : cast);
 }
 
 std::string format_expression(std::string_view stored_text, const StatementContext& context,

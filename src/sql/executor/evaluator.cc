@@ -35,6 +35,10 @@ Value call_function(const Expression& call, Frame& frame) {
   }
   absl::InlinedVector<Value, 4> values(arguments.size());
   evaluate_expressions(arguments, frame, values.data());
+  // The cached results of stable functions may depend on the setting.
+  if (frame.instance != nullptr && call.function.definition->name == "set_config") {
+    frame.instance->clear_cached_values();
+  }
   return call.function.evaluate(values, *frame.evaluation);
 }
 

@@ -252,7 +252,7 @@ void PlanInstance::reset_operators() {
       store->reset();
     }
   }
-  std::ranges::fill(cached_values_, std::nullopt);
+  clear_cached_values();
   if (!element_sets_.empty()) {
     element_sets_.clear();
   }

@@ -73,6 +73,7 @@ class PlanInstance {
   [[nodiscard]] std::optional<Value>& get_cached_value(std::uint32_t cache_index) {
     return cached_values_[cache_index];
   }
+  void clear_cached_values() { std::ranges::fill(cached_values_, std::nullopt); }
   [[nodiscard]] const ValueSet& get_element_set(std::uint32_t cache_index,
                                                 std::span<const Value> elements);
   // Its foreign keys are checked when all of the statement's writes are done.

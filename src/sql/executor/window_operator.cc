@@ -94,7 +94,7 @@ class WindowCallState {
   }
 
   void start_partition() {
-    start_.range_position = end_.range_position = 0;
+    start_.range_position = end_.range_position = first_bucket_position_ = 0;
     aggregate_.clear();
   }
 
@@ -191,9 +191,10 @@ class WindowCallState {
             clip({excluded.end, end})};
   }
 
-  Value compute_ntile(WindowPartition& partition) const {
-    const Value argument = partition.get_value(0, first_argument_column_);
+  Value compute_ntile(WindowPartition& partition) {
+    const Value argument = partition.get_value(first_bucket_position_, first_argument_column_);
     if (argument.is_null()) {
+      ++first_bucket_position_;
       return {};
     }
     const Position bucket_count = argument.get_integer();
@@ -205,10 +206,10 @@ class WindowCallState {
     const Position small_size = partition.count_rows() / bucket_count;
     const Position large_count = partition.count_rows() % bucket_count;
     const Position large_row_count = large_count * (small_size + 1);
-    return Value::from_integer(
-        1 + (partition.position < large_row_count
-                 ? partition.position / (small_size + 1)
-                 : large_count + (partition.position - large_row_count) / small_size));
+    const Position position = partition.position - first_bucket_position_;
+    return Value::from_integer(1 + (position < large_row_count
+                                        ? position / (small_size + 1)
+                                        : large_count + (position - large_row_count) / small_size));
   }
 
   Value compute_neighbor(WindowPartition& partition) const {
@@ -257,6 +258,8 @@ class WindowCallState {
   PlanInstance& instance_;
   WindowFunction function_;
   std::size_t first_argument_column_;
+  // ntile() starts at the first row whose argument is not NULL.
+  Position first_bucket_position_ = 0;
 
   Bound start_;
   Bound end_;

@@ -335,6 +335,10 @@ Binder::FromItem Binder::bind_json_records(const Node& call, const PgQuery__Rang
           {make_expression(ExpressionKind::is_null, types::boolean, {value}),
            make_constant({}, json_type), make_operator("->", {object, make_text(column_name)})});
     }
+    if (type.is(types::interval)) {
+      // As in a literal, the modifier decides the unit of a bare number.
+      value = coerce(relabel_expression(value, types::unknown), type);
+    }
     query.columns.push_back({std::string(column_name),
                              coerce(coerce(value, type.drop_typmod(), CastContext::explicit_cast),
                                     type, CastContext::assignment)});

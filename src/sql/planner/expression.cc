@@ -159,6 +159,12 @@ bool are_expressions_equal(const Expression& left, const Expression& right) {
         return false;
       }
       break;
+    case ExpressionKind::row_constructor:
+      if (!std::ranges::equal(*left.record_shape, *right.record_shape, {}, &RecordField::name,
+                              &RecordField::name)) {
+        return false;
+      }
+      break;
     default:
       if (left.function.definition != right.function.definition ||
           !std::ranges::equal(left.function.argument_types, right.function.argument_types,

@@ -10,6 +10,17 @@ namespace {
 
 constexpr double assumed_row_limit = 100;
 constexpr double assumed_iteration_count = 10;
+
+// Such as 1.0 and 1.00.
+bool can_distinguish_equal_values(const Expression& condition) {
+  bool has_inexact_column = false;
+  visit_expression(condition, [&](const Expression& part) {
+    has_inexact_column |= part.kind == ExpressionKind::slot && !is_key_decodable(part.type);
+  });
+  return has_inexact_column &&
+         !(condition.kind == ExpressionKind::comparison && condition.arguments[0]->is_leaf() &&
+           condition.arguments[1]->is_leaf());
+}
 // A cheaper full sort is not worth a search for an incremental one.
 constexpr double min_incremental_sort_saving = 200;
 constexpr std::size_t max_presorted_key_count = 3;
@@ -104,6 +115,10 @@ PlannedNode Optimizer::optimize_set_operation(const PlanNode& node, ExpressionLi
     }
   }
   std::erase_if(conditions, [&](const ExpressionPtr& condition) {
+    // It could keep a row, and drop the equal one that removes it.
+    if (operation.kind == SetOperationKind::except && can_distinguish_equal_values(*condition)) {
+      return false;
+    }
     ExpressionList versions;
     for (std::size_t child = 0; child < node.children.size(); ++child) {
       versions.push_back(is_recursive ? nullptr : substitute_slots(condition, assignments[child]));

@@ -158,23 +158,26 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
       continue;
     }
     const bool is_foreign = constraint.kind == ConstraintKind::foreign_key;
+    // It may yet fail. pg_dump leaves out a constraint that appears to be inherited.
+    const bool is_being_added = constraint.pending_validation == PendingValidation::drop_on_failure;
     const auto get_action_code = [&](ReferentialAction action) {
       return is_foreign ? "arcnd"[static_cast<int>(action)] : ' ';
     };
-    scan.emit_row(
-        {constraint.oid, constraint.name, table.schema_oid,
-         "pucf"[static_cast<int>(constraint.kind)], constraint.is_deferrable,
-         constraint.is_initially_deferred,
-         constraint.has_own_index() ? table.find_index(constraint.index_oid)->is_ready
-                                    : constraint.is_validated,
-         table.oid, constraint.index_oid, constraint.referenced_table_oid,
-         get_action_code(constraint.update_action), get_action_code(constraint.delete_action),
-         !is_foreign                ? ' '
-         : constraint.is_match_full ? 'f'
-                                    : 's',
-         constraint.kind != ConstraintKind::check, make_column_numbers(constraint.columns),
-         make_column_numbers(constraint.referenced_columns),
-         make_nullable_text(constraint.check_expression)});
+    scan.emit_row({constraint.oid, constraint.name, table.schema_oid,
+                   "pucf"[static_cast<int>(constraint.kind)], constraint.is_deferrable,
+                   constraint.is_initially_deferred,
+                   constraint.has_own_index() ? table.find_index(constraint.index_oid)->is_ready
+                                              : constraint.is_validated,
+                   table.oid, constraint.index_oid, is_being_added ? constraint.oid : Oid{0},
+                   constraint.referenced_table_oid, get_action_code(constraint.update_action),
+                   get_action_code(constraint.delete_action),
+                   !is_foreign                ? ' '
+                   : constraint.is_match_full ? 'f'
+                                              : 's',
+                   !is_being_added, constraint.kind != ConstraintKind::check,
+                   make_column_numbers(constraint.columns),
+                   make_column_numbers(constraint.referenced_columns),
+                   make_nullable_text(constraint.check_expression)});
   }
 }
 
@@ -347,8 +350,8 @@ std::vector<SystemTable> list_relation_tables() {
       {pg_constraint_oid, "pg_constraint",
        "oid oid, conname name, connamespace oid, contype char, condeferrable bool, "
        "condeferred bool, convalidated bool, conrelid oid, contypid oid=0, conindid oid, "
-       "conparentid oid=0, confrelid oid, confupdtype char, confdeltype char, confmatchtype char, "
-       "conislocal bool=t, coninhcount int4=0, connoinherit bool, conkey _int2, confkey _int2, "
+       "conparentid oid, confrelid oid, confupdtype char, confdeltype char, confmatchtype char, "
+       "conislocal bool, coninhcount int4=0, connoinherit bool, conkey _int2, confkey _int2, "
        "conpfeqop _oid=, conppeqop _oid=, conffeqop _oid=, confdelsetcols _int2=, "
        "conexclop _oid=, conbin pg_node_tree",
        nullptr, scan_constraints},
