@@ -33,11 +33,13 @@ def test_online_check_accepts_rows_that_obey_it(start_cluster, write):
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("the schema change gets a false error", strict=False)
 @pytest.mark.parametrize(
     "condition",
     [
-        pytest.param("note <> current_user", id="session_function"),
+        pytest.param(
+            "note <> current_user || current_setting('TimeZone') || current_schema",
+            id="session_function",
+        ),
         pytest.param("id > 0", id="control"),
     ],
 )

@@ -113,7 +113,8 @@ def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster, initia
         f" WITH (ttl = '{initial_ttl}', ttl_column = 'scanned_at')",
         "INSERT INTO scans SELECT generate_series(1, 100), now() - interval '360 days -10 seconds'",
         "CREATE INDEX ON scans (scanned_at)",
-        "ALTER TABLE scans " + (f"SET (ttl = '{final_ttl}')" if final_ttl else "RESET (ttl, ttl_column)"),
+        "ALTER TABLE scans "
+        + (f"SET (ttl = '{final_ttl}')" if final_ttl else "RESET (ttl, ttl_column)"),
     )
     check_time = time.monotonic() + 22  # A deadline is rounded up by at most 10 s.
     upgrade_nodes(cluster, [0])

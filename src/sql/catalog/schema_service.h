@@ -48,7 +48,7 @@ class SchemaService {
   [[nodiscard]] std::vector<std::string> check_all_indexes(
       std::function<void()> check_interrupts = {});
 
-  // For tests that decide when a pending change continues.
+  // Pending changes then continue only through their sessions.
   void stop_change_supervisor();
 
   [[nodiscard]] TransactionManager& get_transaction_manager() { return transaction_manager_; }

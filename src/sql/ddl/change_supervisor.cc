@@ -65,6 +65,11 @@ ChangeSupervisor::ChangeSupervisor(SchemaService& service)
       thread_([this] { supervise_changes(); }),
       repair_thread_([this] { repair_upgraded_tables(); }) {}
 
+void ChangeSupervisor::set_session_emulator(SessionEmulator emulator) {
+  const std::lock_guard lock(mutex_);
+  session_emulator_ = std::move(emulator);
+}
+
 void ChangeSupervisor::add_local_change(Oid pending_oid) {
   const std::lock_guard lock(mutex_);
   local_oids_.insert(pending_oid);
@@ -205,6 +210,11 @@ void ChangeSupervisor::run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid
   if (is_cancelled) {
     remove_online_change(standalone.context, table_oid, pending_oid);
   } else {
+    std::unique_lock lock(mutex_);
+    const SessionEmulator emulate_session = session_emulator_;
+    lock.unlock();
+    const std::shared_ptr<void> session =
+        emulate_session ? emulate_session(standalone.context) : nullptr;
     run_online_change(standalone.context, table_oid, pending_oid, standalone.memory.get());
   }
 } catch (const std::exception& error) {

@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <future>
 #include <list>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -26,10 +28,14 @@ class SchemaService;
 // heartbeat have not moved for a few seconds. Thread-safe.
 class ChangeSupervisor {
  public:
+  // Makes session functions, such as current_user, available to a context while the result lives.
+  using SessionEmulator = std::function<std::shared_ptr<void>(StatementContext&)>;
+
   // `service` must outlive the supervisor.
   explicit ChangeSupervisor(SchemaService& service);
   ~ChangeSupervisor() { stop_threads(); }
 
+  void set_session_emulator(SessionEmulator emulator);
   // Enclose the time in which this node runs a change.
   void add_local_change(Oid pending_oid);
   void remove_local_change(Oid pending_oid);
@@ -59,7 +65,8 @@ class ChangeSupervisor {
   std::mutex mutex_;
   std::condition_variable stop_requested_;
   std::atomic<bool> is_stopping_ = false;
-  // Guarded by mutex_.
+  // Both are guarded by mutex_.
+  SessionEmulator session_emulator_;
   std::multiset<Oid> local_oids_;
   // Only thread_ uses these two. Each takeover has a thread, so that a slow one delays no other.
   std::map<Oid, Observation> observations_;

@@ -1,10 +1,12 @@
 #include "sql/session/engine.h"
 
+#include "sql/ddl/change_supervisor.h"
 #include "sql/planner/plan.h"
 #include "sql/session/activity_views.h"
 #include "sql/session/engine_state.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/session_views.h"
+#include "sql/session/statement_environment.h"
 #include "sql/session/statement_replayer.h"
 #include "transaction/transaction_manager.h"
 
@@ -29,6 +31,20 @@ std::vector<Relation> list_virtual_tables(const EngineOptions& options) {
   return tables;
 }
 
+// A session of context.role_oid with the default settings.
+std::shared_ptr<void> emulate_session(Engine::State& engine, StatementContext& context) {
+  auto environment = std::make_shared<StatementEnvironment>(engine);
+  auto settings = std::make_shared<Settings>();
+  settings->session_role_oid = context.role_oid;
+  environment->use_settings(std::move(settings));
+  Transaction transaction = engine.transaction_manager.begin();
+  environment->attach_transaction(transaction);
+  environment->detach_transaction();
+  context.functions = &engine.functions;
+  context.evaluation->set_service(environment.get());
+  return environment;
+}
+
 }  // namespace
 
 Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
@@ -40,9 +56,12 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       schema_service(manager, list_virtual_tables(options), &memory) {
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
+  schema_service.get_change_supervisor().set_session_emulator(
+      [this](StatementContext& context) { return emulate_session(*this, context); });
 }
 
 Engine::State::~State() {
+  schema_service.stop_change_supervisor();
   transaction_manager.set_replay_executor(nullptr);
 }
 
