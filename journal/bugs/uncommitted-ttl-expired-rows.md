@@ -6,4 +6,4 @@
 - **Fix:** inside the transaction, changes convert deadlines and remove nothing, also among its own later writes. A commit's second change of a prefix carries the least time, so storage applies it to every row that the first one converted; released nodes read it the same way. A provisional index repeats the block's changes. A first `ttl` locks the table. A written deadline without `ttl_column` is certified.
 - **Rejected:** storing one composed change. A conversion rounds the start time, so an index entry that was converted twice could differ from its row.
 - **Cost:** a block no longer sees the effect of its own shorter `ttl`. A first `ttl` makes writers wait for its commit. A transaction that outlasts the `ttl` of its rows gets 40001.
-- **Tests:** `TtlTest.OnlyTheCommittedTtlExpiresRows`, `ChangeRevivesNoExpiredRowOfItsOwnTransaction`, `CommitFailsAfterTheDeadlineOfItsRow`, and the expiry cases of `tests/regressions`.
+- **Tests:** `TtlTest.OnlyTheCommittedTtlExpiresRows`, `ChangeRevivesNoExpiredRowOfItsOwnTransaction`, `ProvisionalIndexFollowsTheChangesOfItsBlock`, `CommitFailsAfterTheDeadlineOfItsRow`, and the expiry cases of `tests/regressions`.
