@@ -74,7 +74,8 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
                                     ? submit_barrier(configuration)
                                     : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
   const std::uint64_t archive_id =
-      description.manifest.checkpoint_id ^ hash_value(std::filesystem::canonical(directory));
+      (description.manifest.checkpoint_id & checkpoint_id_mask) |
+      (hash_value(std::filesystem::canonical(directory)) & ~checkpoint_id_mask);
   LogFetcher fetcher(configuration, description.cluster_id, archive_id,
                      exits_when_current ? catch_up_stall_timeout : archive_stall_timeout);
   LogPosition last_position = log.get_state().last_position;

@@ -60,7 +60,8 @@ absl::StatusOr<std::string> ClusterClient::exchange_bytes(const std::string& nod
                               fmt::format("node {}: {}", node_name, get_message(status)));
   };
   if (!connection) {
-    auto connected = AdminClient::connect(*credentials_, node_name, address, connect_timeout);
+    auto connected =
+        AdminClient::connect(*credentials_, node_name, address, std::min(connect_timeout, timeout));
     if (!connected.ok()) {
       return name_node(connected.status());
     }

@@ -1,5 +1,6 @@
 #include "cli/log_fetcher.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "server/errors.h"
@@ -9,6 +10,9 @@ namespace {
 
 // Even an idle cluster orders an entry every second.
 constexpr Duration reload_interval = std::chrono::seconds(3);
+constexpr Duration min_request_timeout = std::chrono::seconds(1);
+constexpr Duration max_request_timeout = ClusterClient::default_timeout;
+constexpr Duration retry_interval = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -18,7 +22,8 @@ LogFetcher::LogFetcher(const Configuration& configuration, ClusterId cluster_id,
       client_(std::make_unique<ClusterClient>(*configuration_)),
       cluster_id_(cluster_id),
       archive_id_(archive_id),
-      stall_timeout_(stall_timeout) {}
+      stall_timeout_(stall_timeout),
+      request_timeout_(min_request_timeout) {}
 
 std::vector<Batch> LogFetcher::fetch_batches(LogPosition last_position) {
   const SequenceNumber next_sequence_number = last_position.sequence_number + 1;
@@ -26,8 +31,18 @@ std::vector<Batch> LogFetcher::fetch_batches(LogPosition last_position) {
   std::size_t permanent_failure_count = 0;
   for (std::size_t attempt = 0; attempt < node_count; ++attempt, ++node_index_) {
     const std::string& node_name = configuration_->nodes[node_index_ % node_count].name;
+    const MonotonicTime start_time = SystemClock().get_monotonic_time();
+    if (start_time < histories_[node_name].retry_time) {
+      continue;
+    }
     absl::StatusOr<std::vector<Batch>> batches = read_from_node(node_name, last_position);
     const absl::Status& status = batches.status();
+    const Duration duration = SystemClock().get_monotonic_time() - start_time;
+    // A lost host can also fail slowly with another error, such as that of a name look-up.
+    if (!status.ok() && (absl::IsDeadlineExceeded(status) || duration >= min_request_timeout)) {
+      histories_[node_name].retry_time = start_time + retry_interval;
+      request_timeout_ = std::min(2 * request_timeout_, max_request_timeout);
+    }
     if ((absl::IsNotFound(status) || absl::IsFailedPrecondition(status)) &&
         ++permanent_failure_count == node_count) {
       throw OperationError("no node has entry {}; take a new backup ({})", next_sequence_number,
@@ -38,6 +53,7 @@ std::vector<Batch> LogFetcher::fetch_batches(LogPosition last_position) {
     }
     if (batches.ok() && !batches->empty()) {
       stall_start_time_.reset();
+      request_timeout_ = std::clamp(4 * duration, min_request_timeout, max_request_timeout);
       return *std::move(batches);
     }
   }
@@ -52,11 +68,11 @@ absl::StatusOr<std::vector<Batch>> LogFetcher::read_from_node(const std::string&
   bool& is_earlier_release = histories_[node_name].is_earlier_release;
   absl::StatusOr<SharedBytes> bytes;
   if (!is_earlier_release) {
-    bytes = client_->call_node(node_name, request);
+    bytes = client_->call_node(node_name, request, request_timeout_);
   }
   if (is_earlier_release || absl::IsInvalidArgument(bytes.status())) {
     request.last_epoch = {};
-    bytes = client_->call_node(node_name, request);
+    bytes = client_->call_node(node_name, request, request_timeout_);
     // An upgrade breaks the connection.
     is_earlier_release = bytes.ok();
   }
@@ -77,7 +93,14 @@ void LogFetcher::handle_stall(SequenceNumber next_sequence_number) {
   if (!stall_start_time_) {
     stall_start_time_ = reload_time_ = current_time;
   }
-  if (current_time - *stall_start_time_ > stall_timeout_) {
+  const bool may_need_longer_timeout =
+      request_timeout_ < max_request_timeout &&
+      std::ranges::any_of(
+          configuration_->nodes,
+          [&](const NodeConfiguration& node) {
+            return absl::IsDeadlineExceeded(histories_[node.name].last_status);
+          });
+  if (current_time - *stall_start_time_ > stall_timeout_ && !may_need_longer_timeout) {
     std::string errors;
     for (const NodeConfiguration& node : configuration_->nodes) {
       const absl::Status& status = histories_[node.name].last_status;
@@ -89,6 +112,9 @@ void LogFetcher::handle_stall(SequenceNumber next_sequence_number) {
   if (current_time - reload_time_ > reload_interval) {
     reload_time_ = current_time;
     reload_client();
+    for (auto& [node_name, history] : histories_) {
+      history = {.last_status = history.last_status};
+    }
   }
 }
 
@@ -98,9 +124,6 @@ void LogFetcher::reload_client() {
     auto configuration = std::make_unique<Configuration>(load_configuration(configuration_->path));
     client_ = std::make_unique<ClusterClient>(*configuration);
     configuration_ = std::move(configuration);
-    for (auto& [node_name, history] : histories_) {
-      history.is_earlier_release = false;
-    }
   } catch (const OperationError& error) {
     if (std::exchange(reload_error_, error.what()) != error.what()) {
       fmt::print(stderr, "quorate: warning: {}\n", error.what());

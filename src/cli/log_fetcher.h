@@ -26,6 +26,8 @@ class LogFetcher {
     absl::Status last_status;
     // Its release does not decode ReadLogRequest::last_epoch.
     bool is_earlier_release = false;
+    // After a timeout, the node is skipped until then, unless the archive stalls.
+    MonotonicTime retry_time;
   };
 
   absl::StatusOr<std::vector<Batch>> read_from_node(const std::string& node_name,
@@ -39,6 +41,8 @@ class LogFetcher {
   ClusterId cluster_id_;
   std::uint64_t archive_id_;
   Duration stall_timeout_;
+  // Follows the duration of the last reply, and doubles with each timeout.
+  Duration request_timeout_;
   std::size_t node_index_ = 0;
   std::map<std::string, NodeHistory> histories_;
   std::optional<MonotonicTime> stall_start_time_;

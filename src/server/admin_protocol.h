@@ -104,6 +104,9 @@ struct ReadBackupRequest {
   void serialize(auto& archive) { archive(checkpoint_id, offset); }
 };
 
+// An archive_id has these bits of its backup's checkpoint_id. The others tell its copies apart.
+inline constexpr std::uint64_t checkpoint_id_mask = 0xFFFF'FFFF'0000'0000;
+
 // The response is the next applied batches; empty if there is none yet. NotFound if evicted, and
 // FailedPrecondition if the node holds another history than the archive.
 struct ReadLogRequest {

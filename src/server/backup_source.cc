@@ -11,6 +11,7 @@ constexpr std::size_t chunk_size = std::size_t{4} << 20U;
 constexpr std::size_t max_checkpoint_count = 4;
 constexpr Duration checkpoint_timeout = std::chrono::minutes(2);
 constexpr Duration log_pin_timeout = std::chrono::hours(1);
+constexpr std::uint64_t pending_checkpoint_id = checkpoint_id_mask;
 
 }  // namespace
 
@@ -45,11 +46,17 @@ absl::StatusOr<BackupDescription> BackupSource::begin_backup() {
     return absl::ResourceExhaustedError(
         fmt::format("{} backups are already running", checkpoints_.size()));
   }
+  // The checkpoint's flush would let the log be evicted before its position is known.
+  pin_log_for_backup(
+      {.checkpoint_id = pending_checkpoint_id, .state = storage_.get_applied_state()},
+      checkpoint_timeout);
   const auto checkpoint = storage_.create_checkpoint();
+  log_pins_.erase(pending_checkpoint_id);
   if (!checkpoint.ok()) {
     return checkpoint.status();
   }
   const CheckpointManifest& manifest = (*checkpoint)->get_manifest();
+  pin_log_for_backup(manifest, checkpoint_timeout);
   checkpoints_.emplace(
       manifest.checkpoint_id,
       OpenCheckpoint{*checkpoint, clock_.get_monotonic_time(), clock_.get_wall_time()});
@@ -70,10 +77,13 @@ absl::StatusOr<std::string> BackupSource::read_backup(const ReadBackupRequest& r
   open.last_use_time = clock_.get_monotonic_time();
   open.checkpoint->release_prefix(request.offset);
   absl::StatusOr<std::string> chunk = open.checkpoint->read_chunk(request.offset, chunk_size);
-  if (!chunk.ok() || request.offset + chunk->size() == total_size) {
-    if (chunk.ok()) {
-      backup_time_ = open.creation_time;
-    }
+  const bool is_complete = chunk.ok() && request.offset + chunk->size() == total_size;
+  pin_log_for_backup(open.checkpoint->get_manifest(),
+                     is_complete ? log_pin_timeout : checkpoint_timeout);
+  if (is_complete) {
+    backup_time_ = open.creation_time;
+  }
+  if (is_complete || !chunk.ok()) {
     checkpoints_.erase(iterator);
   }
   return chunk;
@@ -99,7 +109,9 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
   if (absl::IsNotFound(bytes.status()) || !history_status.ok()) {
     log_pins_.erase(request.archive_id);
   } else {
-    log_pins_[request.archive_id] = {request.first_sequence_number, clock_.get_monotonic_time()};
+    log_pins_.erase(request.archive_id & checkpoint_id_mask);
+    log_pins_[request.archive_id] = {request.first_sequence_number,
+                                     clock_.get_monotonic_time() + log_pin_timeout};
   }
   update_log_pin();
   // The archiver has synced every entry before the one that it requests.
@@ -117,9 +129,14 @@ void BackupSource::release_abandoned_resources() {
   std::erase_if(checkpoints_, [&](const auto& entry) {
     return current_time - entry.second.last_use_time > checkpoint_timeout;
   });
-  std::erase_if(log_pins_, [&](const auto& entry) {
-    return current_time - entry.second.last_use_time > log_pin_timeout;
-  });
+  std::erase_if(log_pins_,
+                [&](const auto& entry) { return current_time > entry.second.expiry_time; });
+  update_log_pin();
+}
+
+void BackupSource::pin_log_for_backup(const CheckpointManifest& manifest, Duration timeout) {
+  log_pins_[manifest.checkpoint_id & checkpoint_id_mask] = {
+      manifest.state.position.sequence_number + 1, clock_.get_monotonic_time() + timeout};
   update_log_pin();
 }
 

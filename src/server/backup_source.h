@@ -51,9 +51,10 @@ class BackupSource {
 
   struct LogPin {
     SequenceNumber first_sequence_number;
-    MonotonicTime last_use_time;
+    MonotonicTime expiry_time;
   };
 
+  void pin_log_for_backup(const CheckpointManifest& manifest, Duration timeout);
   void update_log_pin();
 
   Replica& replica_;
@@ -62,7 +63,7 @@ class BackupSource {
   SystemClock clock_;
   // By checkpoint_id. Concurrent backups of an idle node may share an identifier.
   std::multimap<std::uint64_t, OpenCheckpoint> checkpoints_;
-  // By archive_id.
+  // By archive_id, or until a backup has an archiver, by its masked checkpoint_id.
   std::map<std::uint64_t, LogPin> log_pins_;
   std::atomic<WallTime> backup_time_;
   std::atomic<WallTime> archive_time_;

@@ -142,8 +142,8 @@ def test_restore_never_changes_a_damaged_backup(cluster, backup_directory):
 def test_archive_once_fails_while_a_node_is_down(create_cluster, tmp_path):
     cluster = create_cluster(settings={"log_retention_size": "1MiB"}).initialize_cluster()
     backup_arguments = ["--directory", tmp_path / "backup"]
-    cluster.run_command("backup", *backup_arguments)
     node, other_node, stopped_node = cluster.nodes
+    cluster.run_command("backup", *backup_arguments, "--node", stopped_node.name)
     archived_number = node.execute_sql("SELECT max(applied_sequence_number) FROM quorate.nodes")
     node.execute_sql("CREATE TABLE t (k int PRIMARY KEY, body text)")
     node.execute_sql("INSERT INTO t SELECT k, repeat('x', 100000) FROM generate_series(1, 10) k")

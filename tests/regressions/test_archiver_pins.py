@@ -46,3 +46,14 @@ def test_failed_archiver_does_not_prevent_log_eviction(start_cluster, tmp_path, 
         return cluster.get_status(0)["log_byte_count"] // MEBIBYTE
 
     assert poll_until(lambda: get_log_size_mib() < 200, 15), f"{get_log_size_mib()=}"
+
+
+def test_log_is_kept_for_the_first_archiver_of_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256, log_retention_size="1MiB")
+    connection = create_wide_table(cluster)
+    run_command(cluster, "backup", "--directory", tmp_path / "backup")
+    insert_wide_rows(connection, range(600))
+
+    run_command(cluster, "archive", "--once", "--directory", tmp_path / "backup")
+
+    assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 60)

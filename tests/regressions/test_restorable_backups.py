@@ -168,3 +168,22 @@ def test_only_the_backup_itself_is_private(start_cluster, tmp_path):
     run_command(cluster, "backup", "--directory", tmp_path / "backups/monday")
     assert (tmp_path / "backups").stat().st_mode == (tmp_path / "expected").stat().st_mode
     assert (tmp_path / "backups/monday").stat().st_mode & 0o777 == 0o700
+
+
+def test_archiver_passes_over_a_paused_node(cluster, tmp_path):
+    """A request to the paused node used to time out only after 30 s."""
+    paused_node, *other_nodes = cluster.nodes
+    cluster.config_path = cluster.configuration_path
+    cluster.run_command("backup", "--directory", tmp_path / "backup")
+
+    def wait_until_archived(commit_time, timeout_s):
+        name = "quorate_archive_timestamp_seconds"
+        return poll_until(
+            lambda: any(node.get_metrics().get(name, 0) > commit_time for node in other_nodes),
+            timeout_s,
+        )
+
+    with run_archiver(cluster, tmp_path / "backup"):
+        assert wait_until_archived(time.time(), 60)
+        paused_node.send_signal(signal.SIGSTOP)
+        assert wait_until_archived(time.time() + 2, 20)
