@@ -43,5 +43,25 @@ TEST(LayerStackTest, CachedRowsOfADiscardedRangeAreAbsentBeforeAndAfterTheSweep)
   EXPECT_FALSE(is_visible());
 }
 
+// Nothing flushes, so an apply() that waited would never return.
+TEST(LayerStackTest, StagedCommitsAreAppliedBeyondTheFullFlushDebt) {
+  const auto database = make_memory_storage();
+  WritePacer pacer;
+  const DiskStorageOptions options{.memory_budget = std::size_t{48} << 20U};
+  RetiredTables retired({}, MemoryPlan(options).recent_table_size, pacer);
+  LayerStack layers(options, retired, pacer);
+  StorageState state;
+  layers.reset(database->get_snapshot(), std::make_shared<RowCache>(std::size_t{1} << 20U), state,
+               std::make_shared<ExpiryHistory>());
+  for (std::uint64_t stage_id = 1; stage_id <= 30; ++stage_id) {
+    state.position.sequence_number = {stage_id};
+    const StagedMutations staged{stage_id, {{std::uint64_t{16} << 20U, "a", "b"}}};
+    ASSERT_TRUE(layers.apply_staged_mutations(staged, state).ok());
+  }
+  StorageStatistics statistics;
+  layers.add_statistics(statistics);
+  EXPECT_EQ(statistics.flush_debt, 1);
+}
+
 }  // namespace
 }  // namespace quorate

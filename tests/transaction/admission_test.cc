@@ -139,6 +139,21 @@ TEST_F(AdmissionTest, SmallerWaiterIsAdmittedBeforeAnEarlierLargerOne) {
   EXPECT_FALSE(is_larger_admitted);
 }
 
+TEST_F(AdmissionTest, StagedCommitWaitsForThePreviousOneAndForThePressure) {
+  AdmissionPermit previous_permit = admission.acquire_staged_commit_permit(nullptr);
+  const std::jthread staged([&] { commit_row("large", 2 * staging_threshold); });
+  while (admission.get_statistics().admitted_byte_count < 2 * staging_threshold) {
+    sleep_for(1ms);
+  }
+  wait_for_waiter_count(1);
+  admission.set_cluster_load({.pressure = 1});
+  previous_permit = nullptr;
+  commit_row("small", 1000);
+  wait_for_waiter_count(1);
+  EXPECT_FALSE(manager.begin().contains("large"));
+  admission.set_cluster_load({});
+}
+
 TEST_F(AdmissionTest, ACommitThatIsCanceledWhileItWaitsWritesNothing) {
   admission.set_cluster_load({.pressure = 1});
   for (const std::size_t value_size : {mebibyte, 2 * staging_threshold}) {

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration queue_poll_interval = std::chrono::milliseconds(1);
 // Bounds the delay of a cancellation.
 constexpr Duration max_waiter_poll_interval = std::chrono::milliseconds(40);
+// That of the nodes' load reports.
+constexpr Duration staged_commit_interval = std::chrono::milliseconds(25);
 
 }  // namespace
 
@@ -42,31 +44,50 @@ void AdmissionQueue::admit_waiters() {
     statistics_.admitted_byte_count += entry.mapped()->byte_count;
     entry.mapped()->admission.signal();
   }
+  if (!staged_commit_waiters_.empty() && statistics_.load.pressure < 1 &&
+      current_time >= next_staged_commit_time_) {
+    next_staged_commit_time_ = MonotonicTime::max();
+    staged_commit_waiters_.extract(staged_commit_waiters_.begin()).mapped()->admission.signal();
+  }
 }
 
-AdmissionPermit AdmissionQueue::acquire_bulk_permit(std::size_t byte_count,
-                                                    TransactionClient* client) {
+MonotonicTime AdmissionQueue::wait_for_admission(WaiterQueue& queue, std::size_t byte_count,
+                                                 TransactionClient* client) {
   std::unique_lock lock(mutex_);
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
   const WaitScope wait(WaitEvent::admission);
   Waiter waiter{.byte_count = byte_count};
-  const auto entry = waiters_.emplace(virtual_time_ + byte_count, &waiter);
+  const auto entry = queue.emplace(virtual_time_ + byte_count, &waiter);
   for (admit_waiters(); !waiter.admission.is_signaled(); admit_waiters()) {
     const Duration timeout =
-        std::min(std::ssize(waiters_) * queue_poll_interval, max_waiter_poll_interval);
+        std::min(std::ssize(queue) * queue_poll_interval, max_waiter_poll_interval);
     lock.unlock();
     const bool is_interrupted =
         !waiter.admission.wait_for(timeout) && client != nullptr && client->is_interrupted();
     lock.lock();
     if (is_interrupted && !waiter.admission.is_signaled()) {
-      waiters_.erase(entry);
+      queue.erase(entry);
       lock.unlock();
       client->throw_interruption();
     }
   }
   const MonotonicTime admission_time = SystemClock().get_monotonic_time();
   statistics_.wait_duration += admission_time - start_time;
-  lock.unlock();
+  return admission_time;
+}
+
+AdmissionPermit AdmissionQueue::acquire_staged_commit_permit(TransactionClient* client) {
+  const MonotonicTime admission_time = wait_for_admission(staged_commit_waiters_, 0, client);
+  return {this, [queue = shared_from_this(), admission_time](void*) {
+            const std::scoped_lock lock(queue->mutex_);
+            queue->next_staged_commit_time_ = admission_time + staged_commit_interval;
+            queue->admit_waiters();
+          }};
+}
+
+AdmissionPermit AdmissionQueue::acquire_bulk_permit(std::size_t byte_count,
+                                                    TransactionClient* client) {
+  const MonotonicTime admission_time = wait_for_admission(waiters_, byte_count, client);
   return {this, [queue = shared_from_this(), byte_count, admission_time](void*) {
             queue->release_permit(byte_count, admission_time);
           }};
@@ -96,7 +117,7 @@ void AdmissionQueue::require_reserved_disk_space(std::size_t byte_count, bool ad
 AdmissionStatistics AdmissionQueue::get_statistics() const {
   const std::scoped_lock lock(mutex_);
   AdmissionStatistics statistics = statistics_;
-  statistics.waiter_count = waiters_.size();
+  statistics.waiter_count = waiters_.size() + staged_commit_waiters_.size();
   statistics.window_size = pacer_.get_window_size();
   return statistics;
 }

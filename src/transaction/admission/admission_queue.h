@@ -42,6 +42,9 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // The same for a part of a large transaction, however small it is.
   [[nodiscard]] AdmissionPermit acquire_bulk_permit(std::size_t byte_count,
                                                     TransactionClient* client);
+  // The same for the entry that ends a staged commit. It is small, but takes a table of every
+  // node's storage until that is flushed, and the load reports show that only later.
+  [[nodiscard]] AdmissionPermit acquire_staged_commit_permit(TransactionClient* client);
   // Throws DiskFullError unless a transaction of `byte_count` bytes fits on the disks of a quorum.
   // Only one that adds no rows may use their reserve.
   void require_disk_space(std::size_t byte_count, bool adds_rows) {
@@ -58,6 +61,13 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // The log or the fragments, and the rows.
   static constexpr std::uint64_t disk_bytes_per_written_byte = 2;
 
+  // Fair queuing: the key is virtual_time_ at the arrival plus the size. Smaller write-sets pass
+  // larger ones, and none starves.
+  using WaiterQueue = std::multimap<std::uint64_t, Waiter*>;
+
+  // Returns the time of the admission.
+  MonotonicTime wait_for_admission(WaiterQueue& queue, std::size_t byte_count,
+                                   TransactionClient* client);
   void release_permit(std::size_t byte_count, MonotonicTime admission_time);
   void require_reserved_disk_space(std::size_t byte_count, bool adds_rows);
   // Requires mutex_.
@@ -69,9 +79,10 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
 
   alignas(64) mutable std::mutex mutex_;
   BulkPacer pacer_;
-  // Fair queuing: the key is virtual_time_ at the arrival plus the size. Smaller write-sets pass
-  // larger ones, and none starves.
-  std::multimap<std::uint64_t, Waiter*> waiters_;
+  WaiterQueue waiters_;
+  WaiterQueue staged_commit_waiters_;
+  // The greatest time while a staged commit awaits its outcome.
+  MonotonicTime next_staged_commit_time_;
   // The key of the last admitted waiter.
   std::uint64_t virtual_time_ = 0;
   AdmissionStatistics statistics_;
