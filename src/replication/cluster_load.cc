@@ -7,6 +7,9 @@ namespace {
 
 // Lets a node that catches up gain on bulk writes, without stopping them for hours.
 constexpr double catch_up_pressure = 0.45;
+// A node that no quorum needs slows bulk writes down to this. If it cannot absorb even that, it
+// falls behind and leaves `synced`.
+constexpr double max_minority_pressure = 0.9;
 
 void add_pressure(const std::string& node_name, const MemberLoad& member, Duration max_lag,
                   ClusterLoad& cluster) {
@@ -51,6 +54,18 @@ ClusterLoad compute_cluster_load(const View& view, const std::map<NodeId, Member
         cluster.fullest_node = node.descriptor.name;
       }
     }
+  }
+  const auto can_absorb_writes = [&](const ViewNode& node) {
+    const auto member = members.find(node.id);
+    if (member == members.end() || !member->second.is_synced) {
+      return false;
+    }
+    ClusterLoad node_load;
+    add_pressure(node.descriptor.name, member->second, max_lag, node_load);
+    return node_load.pressure <= max_minority_pressure;
+  };
+  if (cluster.pressure > max_minority_pressure && view.is_quorum(can_absorb_writes)) {
+    cluster.pressure = max_minority_pressure;
   }
   return cluster;
 }

@@ -91,31 +91,44 @@ void Flusher::run_thread(const std::stop_token& stop_token) {
 // Unavailable: compactions are behind. ResourceExhausted: the disk is full.
 absl::Status Flusher::flush_oldest_table() {
   const std::scoped_lock ingestion_lock(ingestion_mutex_);
-  const std::optional<UnflushedTable> table = layers_.get_oldest_sealed_table();
-  if (!table) {
+  // A later DROP or TRUNCATE may remove the rows for which the disk has no space.
+  const std::vector<UnflushedTable> tables = layers_.get_tables_to_flush(was_disk_full_);
+  if (tables.empty()) {
     return absl::OkStatus();
   }
-  const SequenceNumber sequence_number = table->state.position.sequence_number;
-  const ExpiryState expiry{table->expiry_history, table->state.timestamp};
-  cache_->begin_flush(sequence_number, expiry);
-  std::unique_ptr<RowIterator> rows =
-      table->rows->scan({}, ScanDirection::forward, {.through = sequence_number});
-  if (table->staged_rows != nullptr) {
-    rows = make_overlay_iterator(table->staged_rows->scan({}, ScanDirection::forward),
-                                 std::move(rows), ScanDirection::forward, std::nullopt);
+  const StorageState& state = tables.back().state;
+  const ExpiryState expiry{tables.back().expiry_history, state.timestamp};
+  cache_->begin_flush(state.position.sequence_number, expiry);
+  std::unique_ptr<RowIterator> rows;
+  const auto add_newer_rows = [&](std::unique_ptr<RowIterator> newer_rows) {
+    rows = rows == nullptr ? std::move(newer_rows)
+                           : make_overlay_iterator(std::move(newer_rows), std::move(rows),
+                                                   ScanDirection::forward, std::nullopt);
+  };
+  DiscardedRanges discarded_ranges;
+  for (const UnflushedTable& table : tables) {
+    add_newer_rows(table.rows->scan({}, ScanDirection::forward,
+                                    {.through = table.state.position.sequence_number}));
+    if (table.staged_rows != nullptr) {
+      add_newer_rows(table.staged_rows->scan({}, ScanDirection::forward));
+    }
+    discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
   }
-  rows = write_through_cache(std::move(rows), *cache_, table->discarded_ranges,
-                             /*has_stable_views=*/table->staged_rows == nullptr);
-  if (absl::Status status = database_->ingest(*rows, table->discarded_ranges, table->state);
-      !status.ok()) {
+  rows = write_through_cache(
+      std::move(rows), *cache_, discarded_ranges,
+      /*has_stable_views=*/tables.size() == 1 && tables.front().staged_rows == nullptr);
+  absl::Status status = database_->ingest(*rows, discarded_ranges, state);
+  was_disk_full_ = !status.ok() && (was_disk_full_ || absl::IsResourceExhausted(status));
+  if (!status.ok()) {
     spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,
-                "storage flush failed position={} error={}", table->state.position,
-                status.ToString());
+                "storage flush failed position={} error={}", state.position, status.ToString());
     return status;
   }
-  retired_.add(table->rows);
+  for (const UnflushedTable& table : tables) {
+    retired_.add(table.rows);
+  }
   retired_.add(std::exchange(flushed_snapshot_, database_->take_snapshot(expiry)));
-  layers_.finish_flush(flushed_snapshot_);
+  layers_.finish_flush(flushed_snapshot_, tables.size());
   return absl::OkStatus();
 }
 

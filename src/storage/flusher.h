@@ -46,6 +46,8 @@ class Flusher {
   std::mutex ingestion_mutex_;
   std::shared_ptr<RowCache> cache_;
   RowCacheLoader cache_loader_;
+  // Since the last flush that succeeded.
+  bool was_disk_full_ = false;
   std::shared_ptr<const Snapshot> flushed_snapshot_;
   // Either mutex suffices to read it.
   std::shared_ptr<Database> database_;

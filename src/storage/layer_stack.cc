@@ -16,7 +16,9 @@ using SteadyClock = std::chrono::steady_clock;
 // apply() waits while this many sealed tables are unflushed.
 constexpr std::size_t max_sealed_table_count = 2;
 // A staged commit seals its table early. More of those may wait, within the memory of the above.
-constexpr std::size_t max_staged_table_count = 8;
+// Admission stops at the first count. The second leaves room for the commits that are under way.
+constexpr std::size_t full_debt_table_count = 8;
+constexpr std::size_t max_staged_table_count = 48;
 // Later commits wait about 10 ms for the insertion of this many rows.
 constexpr std::size_t max_copied_row_count = 25'000;
 // A table has address space for one apply() of this size beyond its nominal size.
@@ -119,14 +121,25 @@ void LayerStack::seal_active_table() {
   begin_active_table(0);
 }
 
-bool LayerStack::can_seal_table() const {
+std::size_t LayerStack::sum_used_sizes() const {
   std::size_t used_size = active_.used_size;
   for (const UnflushedTable& table : sealed_) {
     used_size += table.used_size;
   }
+  return used_size;
+}
+
+bool LayerStack::can_seal_table() const {
   return sealed_.size() < max_sealed_table_count ||
          (sealed_.size() < max_staged_table_count &&
-          used_size <= max_sealed_table_count * table_size_);
+          sum_used_sizes() <= max_sealed_table_count * table_size_);
+}
+
+// Tables that were sealed early share the memory of the usual sealed ones and the active one.
+bool LayerStack::is_backlog_full(bool needs_sealed_table) const {
+  return (needs_sealed_table && sealed_.size() >= max_staged_table_count) ||
+         (sealed_.size() > max_sealed_table_count &&
+          sum_used_sizes() >= (max_sealed_table_count + 1) * table_size_);
 }
 
 void LayerStack::rebuild_layers() {
@@ -196,7 +209,7 @@ absl::Status LayerStack::apply_commits(std::span<const CommittedMutations> commi
                  active_.state.position);
   while (failure_.ok() &&
          (active_.used_size >= flush_threshold_ || !active_.rows->has_room_for(apply_size) ||
-          (staged_rows != nullptr && !can_seal_table()))) {
+          is_backlog_full(staged_rows != nullptr))) {
     if (!has_active_changes_ && !active_.rows->has_room_for(apply_size)) {
       begin_active_table(apply_size);
     } else if (can_seal_table()) {
@@ -288,21 +301,35 @@ void LayerStack::wait_for_sealed_table(Duration timeout) {
   });
 }
 
-std::optional<UnflushedTable> LayerStack::get_oldest_sealed_table() {
+std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discards) {
   const std::scoped_lock lock(mutex_);
   if (sealed_.empty()) {
-    return std::nullopt;
+    return {};
+  }
+  const auto has_discards = [](const UnflushedTable& table) {
+    return std::ranges::any_of(
+        table.discarded_ranges.get_ranges(),
+        [](const DiscardedRange& range) { return !range.begin.starts_with(fragment_key_prefix); });
+  };
+  auto end = sealed_.begin() + 1;
+  if (includes_discards) {
+    if (!is_applying_ && has_discards(active_) && sealed_.size() < max_staged_table_count) {
+      seal_active_table();
+    }
+    end = std::max(sealed_.begin() + 1,
+                   std::find_if(sealed_.rbegin(), sealed_.rend(), has_discards).base());
   }
   adjust_flush_rate();
-  return sealed_.front();
+  return {sealed_.begin(), end};
 }
 
-void LayerStack::finish_flush(std::shared_ptr<const Snapshot> base) {
+void LayerStack::finish_flush(std::shared_ptr<const Snapshot> base, std::size_t table_count) {
   const std::scoped_lock lock(mutex_);
-  flushed_position_ = sealed_.front().state.position;
   flushed_snapshot_ = std::move(base);
-  cached_discarded_ranges_.add_ranges(sealed_.front().discarded_ranges.get_ranges());
-  sealed_.pop_front();
+  for (; table_count > 0; --table_count, sealed_.pop_front()) {
+    flushed_position_ = sealed_.front().state.position;
+    cached_discarded_ranges_.add_ranges(sealed_.front().discarded_ranges.get_ranges());
+  }
   rebuild_layers();
   publish_snapshot();
   changed_.notify_all();
@@ -367,10 +394,7 @@ void LayerStack::sweep_cache() {
 
 void LayerStack::add_statistics(StorageStatistics& statistics) const {
   const std::scoped_lock lock(mutex_);
-  statistics.unflushed_byte_count = active_.used_size;
-  for (const UnflushedTable& table : sealed_) {
-    statistics.unflushed_byte_count += table.used_size;
-  }
+  statistics.unflushed_byte_count = sum_used_sizes();
   statistics.memory_byte_count +=
       statistics.unflushed_byte_count + retired_.get_memory_usage() + cache_->get_memory_usage();
   statistics.stall_duration = stall_duration_;
@@ -380,7 +404,7 @@ void LayerStack::add_statistics(StorageStatistics& statistics) const {
   const double excess_sealed_count = static_cast<double>(sealed_.size()) - 1;
   statistics.flush_debt =
       std::clamp(std::max(excess_table_count / (sealed_.size() < max_sealed_table_count ? 2 : 1),
-                          excess_sealed_count / (max_staged_table_count - 1)),
+                          excess_sealed_count / (full_debt_table_count - 1)),
                  0.0, 1.0);
   for (const UnflushedTable& table : sealed_) {
     statistics.unflushed_byte_count += table.staged_rows ? table.staged_rows->estimate_size({}) : 0;

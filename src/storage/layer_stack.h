@@ -4,8 +4,8 @@
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <random>
+#include <vector>
 
 #include "storage/layered_snapshot.h"
 #include "storage/retired_tables.h"
@@ -55,9 +55,11 @@ class LayerStack {
 
   // For the flushing thread. Returns early if a table is sealed, and after stop_flushing().
   void wait_for_sealed_table(Duration timeout);
-  [[nodiscard]] std::optional<UnflushedTable> get_oldest_sealed_table();
-  // Replaces that table and the base with `base`. Precondition: no reset() in between.
-  void finish_flush(std::shared_ptr<const Snapshot> base);
+  // Returns the oldest sealed table, if any. With includes_discards, also the later tables through
+  // the last one that discards rows, which is sealed for that purpose.
+  [[nodiscard]] std::vector<UnflushedTable> get_tables_to_flush(bool includes_discards);
+  // Replaces those tables and the base with `base`. Precondition: no reset() in between.
+  void finish_flush(std::shared_ptr<const Snapshot> base, std::size_t table_count = 1);
   // Every later apply() and wait_for_flush() returns `status`.
   void report_flush_failure(absl::Status status);
   void prepare_spare_table_if_due();
@@ -80,7 +82,9 @@ class LayerStack {
 
   // These require mutex_.
   void begin_active_table(std::size_t apply_size);
+  [[nodiscard]] std::size_t sum_used_sizes() const;
   [[nodiscard]] bool can_seal_table() const;
+  [[nodiscard]] bool is_backlog_full(bool needs_sealed_table) const;
   void seal_if_due();
   void adjust_flush_rate();
   void seal_active_table();

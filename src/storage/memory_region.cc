@@ -46,6 +46,15 @@ void MemoryRegion::populate(std::size_t size) {
   }
 }
 
+void MemoryRegion::release_unused_pages(std::size_t used_size) {
+  const auto page_size = static_cast<std::size_t>(getpagesize());
+  const std::size_t kept_size =
+      std::min(size_, (used_size + page_size - 1) / page_size * page_size);
+  const std::scoped_lock lock(population_mutex_);
+  madvise(data_ + kept_size, size_ - kept_size, MADV_DONTNEED);
+  populated_size_ = std::min(populated_size_, kept_size);
+}
+
 void MemoryRegion::collapse_to_huge_pages() {
   // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 does not define.
   constexpr int collapse_advice = 25;

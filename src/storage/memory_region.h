@@ -29,6 +29,8 @@ class MemoryRegion {
     const std::scoped_lock lock(population_mutex_);
     return populated_size_;
   }
+  // Frees the pages after the first used_size bytes, which nobody may use. They read as zero again.
+  void release_unused_pages(std::size_t used_size);
   // Backs the region with huge pages from now on, pages already touched included, where the kernel
   // can. Concurrent users are unaffected.
   void collapse_to_huge_pages();

@@ -48,7 +48,8 @@ class RecentTable {
                        WallTime pause_time = no_expiry);
   // For the inserting thread, or once inserts have ended.
   [[nodiscard]] std::size_t get_used_size() const { return used_size_; }
-  // See MemoryRegion. Precondition: inserts have ended.
+  // See MemoryRegion. Precondition for both: inserts have ended.
+  void release_unused_pages() { region_.release_unused_pages(used_size_); }
   absl::Status spill_to_file(const std::filesystem::path& directory, WritePacer& pacer) {
     return region_.spill_to_file(directory, used_size_, &pacer);
   }

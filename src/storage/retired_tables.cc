@@ -41,8 +41,14 @@ void RetiredTables::release_memory() {
   std::size_t memory_usage = 0;
   for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
     // The newest table's readers are nearly always about to finish.
-    const bool fits =
-        memory_usage == 0 || memory_usage + table->rows->get_used_size() <= memory_limit_;
+    const bool is_newest = table == tables_.rbegin();
+    // A table that was sealed early may be populated to its full size.
+    if (!is_newest && std::exchange(table->has_unused_pages, false)) {
+      table->rows->release_unused_pages();
+    }
+    const std::size_t size =
+        std::max(table->rows->get_used_size(), table->rows->get_populated_size());
+    const bool fits = is_newest || memory_usage + size <= memory_limit_;
     if (!fits && !std::exchange(table->is_spill_attempted, true)) {
       const absl::Status status = table->rows->spill_to_file(spill_directory_, spill_pacer_);
       table->is_spilled = status.ok();
@@ -50,7 +56,7 @@ void RetiredTables::release_memory() {
         spdlog::warn("old snapshot stays in memory error={}", status.ToString());
       }
     }
-    memory_usage += table->is_spilled ? 0 : table->rows->get_used_size();
+    memory_usage += table->is_spilled ? 0 : size;
   }
   memory_usage_ = memory_usage;
 }

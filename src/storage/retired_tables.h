@@ -39,6 +39,7 @@ class RetiredTables {
  private:
   struct RetiredTable {
     std::shared_ptr<RecentTable> rows;
+    bool has_unused_pages = true;
     bool is_spill_attempted = false;
     bool is_spilled = false;
   };

@@ -39,7 +39,8 @@ class WriteThroughIterator final : public RowIterator {
     constexpr std::size_t max_copied_size = 4096;
     const StoredRow* row = rows_->read_next();
     if (row != nullptr) {
-      if (discarded_ranges_.hides_row(*row)) {
+      // A failed flush may have cached a version that was written after the discard.
+      if (row->version.is_present() && discarded_ranges_.hides_row(*row)) {
         return row;
       }
       pending_rows_.push_back(*row);

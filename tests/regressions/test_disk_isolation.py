@@ -10,6 +10,7 @@ from dev_cluster import require_root
 from node_operations import (
     get_data_directory,
     get_sequencer_and_followers,
+    read_log_tail,
     signal_until_exit,
     start_node,
     wait_until_synced,
@@ -32,7 +33,15 @@ def mount_storage_volume(cluster, node, image_path):
     return path
 
 
-@pytest.mark.known_bug("a full or stalled disk blocks writes", strict=False)
+def fill_disk_of_last_node(cluster, free_mib):
+    """The other nodes get 2 GiB, so that they never refuse the import."""
+    for node in (0, 1):
+        path = get_data_directory(cluster, node)
+        subprocess.run(["mount", "-o", "remount,size=2g", path], check=True)
+    with open(get_data_directory(cluster, 2) / "other-program", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, (1024 - free_mib) * MEBIBYTE)
+
+
 @pytest.mark.parametrize("free_mib", [425, pytest.param(700, id="control_700")])
 def test_one_full_disk_does_not_block_writes_on_other_nodes(start_cluster, free_mib):
     """Node 2 has free_mib of its 1 GiB disk free. One transaction inserts 170 MiB."""
@@ -42,8 +51,7 @@ def test_one_full_disk_does_not_block_writes_on_other_nodes(start_cluster, free_
         "CREATE TABLE imports (id int PRIMARY KEY, body text)",
         "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
     )
-    with open(get_data_directory(cluster, 2) / "other-program", "wb") as file:
-        os.posix_fallocate(file.fileno(), 0, (1024 - free_mib) * MEBIBYTE)
+    fill_disk_of_last_node(cluster, free_mib)
     connection.execute("INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)")
     connection.execute("TRUNCATE imports")
 
@@ -57,7 +65,6 @@ def test_one_full_disk_does_not_block_writes_on_other_nodes(start_cluster, free_
         assert timeout_count < 6, f"states={cluster.get_states()}, {timeout_count=}"
 
 
-@pytest.mark.known_bug("a full or stalled disk blocks writes", strict=False)
 @pytest.mark.parametrize("free_mib", [425, pytest.param(280, id="control_280")])
 def test_node_with_full_disk_discards_its_data_and_rejoins(start_cluster, free_mib):
     """Node 2 has free_mib of its 1 GiB disk free, and needs a snapshot of about 10 MB."""
@@ -68,8 +75,7 @@ def test_node_with_full_disk_discards_its_data_and_rejoins(start_cluster, free_m
         "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
         "INSERT INTO parcels SELECT generate_series(1, 1000), repeat('y', 1500)",
     )
-    with open(get_data_directory(cluster, 2) / "other-program", "wb") as file:
-        os.posix_fallocate(file.fileno(), 0, (1024 - free_mib) * MEBIBYTE)
+    fill_disk_of_last_node(cluster, free_mib)
     connection.execute("INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)")
     connection.execute("TRUNCATE imports")
 
@@ -90,7 +96,6 @@ def test_node_with_full_disk_discards_its_data_and_rejoins(start_cluster, free_m
     assert poll_until(is_synced_after_restart, 140), f"states={cluster.get_states()}"
 
 
-@pytest.mark.known_bug("a full or stalled disk blocks writes", strict=False)
 @pytest.mark.parametrize("keeps_snapshot", [True, pytest.param(False, id="control")])
 def test_merges_leave_space_for_the_log(start_cluster, keeps_snapshot):
     """Half of a 450 MB table on a 1 GiB disk is updated while a read-only transaction is open."""
@@ -116,7 +121,6 @@ def test_merges_leave_space_for_the_log(start_cluster, keeps_snapshot):
         assert outcome.sqlstate == SUCCESS, f"{outcome}, states={cluster.get_states()}"
 
 
-@pytest.mark.known_bug("a full or stalled disk blocks writes", strict=False)
 @pytest.mark.parametrize("is_frozen", [True, False], ids=["stalled_flush", "control"])
 def test_stalled_flush_on_one_node_does_not_block_other_nodes(start_cluster, tmp_path, is_frozen):
     cluster = start_cluster(memory_budget_mib=256)
@@ -136,3 +140,16 @@ def test_stalled_flush_on_one_node_does_not_block_other_nodes(start_cluster, tmp
         outcome = try_execute(connection, insert.format(1))
         admission = cluster.get_status(sequencer)["admission"]
         assert outcome.sqlstate == SUCCESS, f"{outcome=}, {admission=}, {cluster.get_states()}"
+
+
+def test_node_whose_flush_has_no_space_stops_cleanly(start_cluster):
+    cluster = start_cluster(node_count=3, **SETTINGS)
+    cluster.limit_disk_size(1024)
+    connection = cluster.execute_setup("CREATE TABLE imports (id int PRIMARY KEY, body text)")
+    fill_disk_of_last_node(cluster, 425)
+    connection.execute("INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)")
+    assert poll_until(lambda: "No space left" in read_log_tail(cluster, 2, 50), 60)
+
+    signal_until_exit(cluster, 2)
+
+    assert read_log_tail(cluster, 2, 1).endswith("stopped")

@@ -16,7 +16,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("memory exceeds the budget", strict=False)
 @pytest.mark.parametrize("value_size_mib", [16, pytest.param(1, id="control_1")])
 def test_block_cache_stays_within_memory_budget(start_cluster, value_size_mib):
     """One connection reads 768 MiB of rows, one row per statement, and then stays idle."""
@@ -35,7 +34,6 @@ def test_block_cache_stays_within_memory_budget(start_cluster, value_size_mib):
     assert idle_rss_mib <= 1.25 * cluster.memory_budget_mib, f"{idle_rss_mib=:.0f}"
 
 
-@pytest.mark.known_bug("memory exceeds the budget", strict=False)
 @pytest.mark.parametrize("keeps_snapshots", [True, pytest.param(False, id="control")])
 def test_open_snapshots_stay_within_memory_budget(start_cluster, keeps_snapshots):
     """Read-only transactions start between updates of 1 MB and of 2.6 MB (staged commits)."""
@@ -59,7 +57,6 @@ def test_open_snapshots_stay_within_memory_budget(start_cluster, keeps_snapshots
     assert idle_rss_mib <= 1.25 * cluster.memory_budget_mib, f"{idle_rss_mib=:.0f}"
 
 
-@pytest.mark.known_bug("memory exceeds the budget", strict=False)
 @pytest.mark.parametrize("value_size_mib", [24, pytest.param(1, id="control_1")])
 def test_merges_stay_within_memory_budget(start_cluster, value_size_mib):
     """One connection commits a wide row and a narrow row at a time, and never reads them."""

@@ -24,7 +24,7 @@ def measure_table_files_mib(cluster, node):
         return measure_table_files_mib(cluster, node)
 
 
-@pytest.mark.known_bug("the space is never freed", strict=False)
+@pytest.mark.known_bug("a dropped column's values are never freed", cases=["drop_column"])
 @pytest.mark.parametrize(
     ("narrow_row_count", "statement"),
     [

@@ -42,6 +42,16 @@ TEST_F(ClusterLoadTest, ANodeThatIsNotSyncedNeverStopsBulkWrites) {
   EXPECT_EQ(compute_load().pressure, 0);
 }
 
+TEST_F(ClusterLoadTest, OnlyANodeThatTheQuorumNeedsStopsBulkWrites) {
+  get_member("a").load.flush_debt_percent = 100;
+  EXPECT_EQ(compute_load().pressure, 0.9);
+  EXPECT_EQ(compute_load().limiting_node, "a");
+  get_member("b").lag = 1s;
+  EXPECT_EQ(compute_load().pressure, 1);
+  members.erase(make_node_id("b"));
+  EXPECT_EQ(compute_load().pressure, 1);
+}
+
 TEST_F(ClusterLoadTest, DiskCapacityIsThatOfTheBestReachableQuorum) {
   get_member("a").load = {.new_data_capacity = 0, .log_capacity = 10};
   get_member("b").load = {.new_data_capacity = 100, .log_capacity = 110};

@@ -45,6 +45,26 @@ std::vector<std::string> read_rows(const Snapshot& snapshot, KeyRange range,
 }
 
 // The in-memory storage is the model. The tiny budget makes tables fill, flush and spill often.
+class WarningObserver {
+ public:
+  WarningObserver() {
+    sink_->set_level(spdlog::level::warn);
+    spdlog::default_logger()->sinks().push_back(sink_);
+  }
+  ~WarningObserver() { spdlog::default_logger()->sinks().pop_back(); }
+
+  [[nodiscard]] std::string wait_for_warning() const {
+    while (sink_->last_formatted().empty()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    return sink_->last_formatted()[0];
+  }
+
+ private:
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> sink_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
+};
+
 class DiskStorageTest : public testing::Test {
  protected:
   DiskStorageTest() { storage = open_storage("node"); }
@@ -707,10 +727,7 @@ TEST_F(DiskStorageTest, RejectsAManifestWithAPathAsFileName) {
 
 TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
   storage.reset();
-  const auto warnings = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
-  warnings->set_level(spdlog::level::warn);
-  spdlog::default_logger()->sinks().push_back(warnings);
-  const absl::Cleanup remove_sink = [] { spdlog::default_logger()->sinks().pop_back(); };
+  const WarningObserver warnings;
   run_with_small_disk([&](const fs::path& disk) {
     storage = open_disk_storage({disk / "node"}).value();
     std::ofstream(disk / "filler") << std::string(fs::space(disk).available - 1'500'000, 'f');
@@ -721,13 +738,40 @@ TEST_F(DiskStorageTest, FlushWaitsOutAFullDisk) {
     }
     apply({mutations});
     storage->request_flush();
-    while (warnings->last_formatted().empty()) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
-    EXPECT_THAT(warnings->last_formatted()[0], testing::HasSubstr("No space left on device"));
+    EXPECT_THAT(warnings.wait_for_warning(), testing::HasSubstr("No space left on device"));
     EXPECT_EQ(storage->get_flushed_position(), LogPosition{});
     fs::remove(disk / "filler");
     ASSERT_OK(storage->flush());
+    expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+  });
+}
+
+TEST_F(DiskStorageTest, LaterDiscardLetsAFlushFitAFullDisk) {
+  storage.reset();
+  const WarningObserver warnings;
+  run_with_small_disk([&](const fs::path& disk) {
+    storage = open_disk_storage({.directory = disk / "node", .reserved_disk_size = 0}).value();
+    std::ofstream(disk / "filler") << std::string(fs::space(disk).available - 1'500'000, 'f');
+    const auto apply_mutation = [&](const Mutation& mutation) {
+      std::string mutations;
+      append_mutation(mutations, mutation);
+      apply({mutations});
+    };
+    // The failed flush caches "a1", whose removal lies in a discarded range.
+    apply_mutation({MutationKind::discard_range, "a", "b"});
+    apply_mutation({MutationKind::put, "a1", "value"});
+    apply_mutation({MutationKind::put, "b", std::string(3'000'000, 'v')});
+    apply_mutation({MutationKind::put, "c", "value"});
+    storage->request_flush();
+    EXPECT_THAT(warnings.wait_for_warning(), testing::HasSubstr("No space left on device"));
+    apply_mutation({MutationKind::remove, "a1"});
+    apply_random_staged_commit();
+    apply_mutation({MutationKind::discard_range, "b", "c"});
+    ASSERT_OK(storage->flush());
+    EXPECT_FALSE(storage->get_snapshot()->get("a1", nullptr)->is_present());
+    expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+    storage.reset();
+    storage = open_disk_storage({.directory = disk / "node"}).value();
     expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
   });
 }

@@ -153,6 +153,50 @@ TEST_F(CostTest, ScarceFilterMemoryGoesToTheTableWhoseReadsFindNothing) {
   EXPECT_LT(initial_count, 1500U);
 }
 
+TEST_F(CostTest, FewRemovedWideRowsAmongNarrowOnesAreReclaimed) {
+  Rows rows;
+  Rows removals;
+  for (std::uint64_t index = 0; index < 20'000; ++index) {
+    rows[make_key(index)] = {std::string(index % 100 == 0 ? 20'000 : 1, 'v'), make_version()};
+    if (index % 100 == 0) {
+      removals[make_key(index)] = {};
+    }
+  }
+  ASSERT_OK(flush_rows(rows));
+  ASSERT_OK(flush_rows(removals));
+  for (int pass_count = 0; pass_count < 4; ++pass_count) {
+    store->find_hidden_rows();
+    merge_until_idle();
+  }
+  EXPECT_LT(store->get_statistics().disk_byte_count, 1'500'000U);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, MergeOfRunsWithWideRowsKeepsTheNewestVersions) {
+  for (std::uint64_t run = 0; run < 12; ++run) {
+    Rows rows;
+    for (std::uint64_t index = 0; index < 8; ++index) {
+      const std::size_t size = random.draw_percent(25) ? 1'200'000 : 10;
+      rows[make_key(random.draw_below(20))] = {std::string(size, static_cast<char>('a' + run)),
+                                               make_version()};
+    }
+    ASSERT_OK(flush_rows(rows));
+  }
+  merge_until_idle();
+  EXPECT_EQ(store->get_layout()->find_partition("a").runs.size(), 1U);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, MergeKeepsTheExpiredRowsOfAnEarlierSnapshotOfTheSameFlush) {
+  const WallTime expiry = model.state.timestamp + std::chrono::seconds(1);
+  write_rows(0, 1000, make_row(expiry));
+  const auto earlier_snapshot = take_snapshot();
+  std::ignore = store->take_snapshot({.timestamp = expiry});
+  merge_until_idle();
+  EXPECT_TRUE(store->get_layout()->get_extents().empty());
+  EXPECT_EQ(scan_rows(*earlier_snapshot).value().size(), 1000U);
+}
+
 TEST(RibbonFilterTest, EachPlaneHalvesTheFalsePositives) {
   constexpr int key_count = 200'000;
   std::vector<KeyHash> hashes;

@@ -59,6 +59,7 @@ class LruCache {
       evict_entries(shard, detached);
     }
   }
+  [[nodiscard]] std::size_t get_shard_capacity() const { return shard_capacity_; }
   [[nodiscard]] std::size_t get_memory_size() const {
     std::size_t size = 0;
     for (const Shard& shard : shards_) {

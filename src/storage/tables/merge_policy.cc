@@ -195,8 +195,12 @@ StepPlan plan_merge_step(const Layout& layout, const MergeJob& job, std::uint64_
   while (layout.measure_region(region) > 2 * max_file_size &&
          halve_region(layout, region, max_file_size / 4)) {
   }
+  const bool has_wide_rows =
+      std::ranges::any_of(layout.list_slices(region), [&](const Extent& slice) {
+        return slice.file->get_descriptor().get_data_size() > max_file_size / 2 * 3;
+      });
   return {region, choose_step_action(layout, region, job.is_forced, max_file_size / 16),
-          layout.measure_region(region)};
+          layout.measure_region(region), has_wide_rows};
 }
 
 double compute_merge_debt(const Layout& layout) {

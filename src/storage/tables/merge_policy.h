@@ -33,6 +33,8 @@ struct StepPlan {
   Region region;
   StepAction action = StepAction::skip;
   std::uint64_t input_size = 0;
+  // An input file has a row of half the file size or more, and a rewrite holds a few such rows.
+  bool has_wide_rows = false;
 };
 
 // The first step of `job`, which reads at most about twice max_file_size. May read indexes.

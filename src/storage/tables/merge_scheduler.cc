@@ -55,8 +55,12 @@ MergeStep* MergeScheduler::begin_step(const std::shared_ptr<const Layout>& layou
     max_output_size -= std::min(max_output_size, step.plan.input_size);
   }
   const std::vector<Region> locked_regions = list_locked_regions();
+  const bool is_merging_wide_rows =
+      std::ranges::any_of(steps_, [](const MergeStep& step) { return step.plan.has_wide_rows; });
   const auto can_begin = [&](const StepPlan& plan) {
-    return (plan.action != StepAction::rewrite || plan.input_size <= max_output_size) &&
+    return (plan.action != StepAction::rewrite ||
+            (plan.input_size <= max_output_size &&
+             !(plan.has_wide_rows && is_merging_wide_rows))) &&
            std::ranges::none_of(locked_regions, [&](const Region& locked) {
              return locked.overlaps_region(plan.region);
            });

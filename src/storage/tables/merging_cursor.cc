@@ -6,22 +6,35 @@ namespace quorate::tables {
 
 MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDirection direction,
                              ReadPolicy policy)
-    : is_forward_(direction == ScanDirection::forward) {
+    : is_forward_(direction == ScanDirection::forward), releases_wide_blocks_(policy.is_bulk_read) {
   cursors_.reserve(runs.size());
   absl::InlinedVector<ChunkRead, 16> reads;
+  std::size_t started_count = 0;
+  const auto start_cursors = [&] {
+    read_chunks(reads);
+    reads.clear();
+    for (; started_count < cursors_.size(); ++started_count) {
+      RunCursor& cursor = cursors_[started_count];
+      if (cursor.advance()) {
+        order_.insert(order_.begin(), &cursor);
+        restore_order(0);
+      }
+      if (releases_wide_blocks_) {
+        cursor.release_wide_block();
+      }
+    }
+  };
   for (const Run run : runs) {
     if (const auto read =
             cursors_.emplace_back(run, range, direction, policy).prepare_first_read()) {
       reads.push_back(*read);
+      if (releases_wide_blocks_ &&
+          read->chunk->get_memory_size() > RunCursor::max_retained_chunk_size) {
+        start_cursors();
+      }
     }
   }
-  read_chunks(reads);
-  for (RunCursor& cursor : cursors_) {
-    if (cursor.advance()) {
-      order_.insert(order_.begin(), &cursor);
-      restore_order(0);
-    }
-  }
+  start_cursors();
 }
 
 bool MergingCursor::has_rows(std::size_t run_index) const {
@@ -49,11 +62,16 @@ void MergingCursor::restore_order(std::size_t position) {
 }
 
 void MergingCursor::advance_cursor(std::size_t position) {
-  if (order_[position]->advance()) {
+  RunCursor& cursor = *order_[position];
+  cursor.restore_block();
+  if (cursor.advance()) {
     restore_order(position);
   } else {
     order_.erase(order_.begin() + position);
     is_first_key_unique_ = false;
+  }
+  if (releases_wide_blocks_ && (order_.empty() || order_[0] != &cursor)) {
+    cursor.release_wide_block();
   }
 }
 
@@ -65,7 +83,11 @@ const StoredRow* MergingCursor::read_next() {
     advance_cursor(0);
   }
   is_started_ = true;
-  return order_.empty() ? nullptr : &order_[0]->get_row();
+  if (order_.empty()) {
+    return nullptr;
+  }
+  order_[0]->restore_block();
+  return &order_[0]->get_row();
 }
 
 }  // namespace quorate::tables

@@ -92,6 +92,19 @@ bool RunCursor::enter_block() {
   return is_row_within_bounds();
 }
 
+void RunCursor::read_released_block() {
+  is_released_ = false;
+  if (cached_chunk_ != nullptr) {
+    return;
+  }
+  const Section block = index_->locate_block(block_index_);
+  read_chunk_ = std::make_shared<Chunk>(block);
+  read_chunks({{{file_, read_chunk_.get()}}});
+  const std::string key(get_row().key);
+  reader_.open_block(file_->verify_section(*read_chunk_, block));
+  reader_.seek_first_at_or_after(key);
+}
+
 bool RunCursor::advance_to_next_block() {
   do {
     // prepare_first_read() has chosen the first block.

@@ -35,8 +35,25 @@ class RunCursor {
   }
   // Valid until advance().
   [[nodiscard]] const StoredRow& get_row() const { return reader_.get_row(); }
+  // Frees the current block if it has a wide row. Only the key and version of the row stay valid,
+  // and restore_block() must precede any other use.
+  void release_wide_block() {
+    if (read_chunk_ != nullptr && read_chunk_->get_memory_size() > max_retained_chunk_size) {
+      read_chunk_ = nullptr;
+      is_released_ = true;
+    }
+  }
+  void restore_block() {
+    if (is_released_) [[unlikely]] {
+      read_released_block();
+    }
+  }
+
+  // Exceeds ReadPolicy::max_read_size.
+  static constexpr std::size_t max_retained_chunk_size = std::size_t{1} << 20U;
 
  private:
+  void read_released_block();
   [[nodiscard]] bool is_row_within_bounds() const {
     return block_index_ != last_block_index_ ||
            (is_forward_ ? is_key_less(get_row().key, bounds_.end)
@@ -66,6 +83,7 @@ class RunCursor {
   std::shared_ptr<const Chunk> cached_chunk_;
   std::shared_ptr<Chunk> read_chunk_;
   bool is_in_block_ = false;
+  bool is_released_ = false;
   BlockReader reader_;
 };
 

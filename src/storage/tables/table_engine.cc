@@ -143,6 +143,7 @@ class TableDatabase final : public Database {
     threads_.push_back(
         start_periodic_thread("storage-expiry", options_.reclamation_interval, [this] {
           store_->estimate_expired_shares();
+          store_->find_hidden_rows();
           // A merge meets its damaged input only once.
           if (!is_obsolete_) {
             damage_marker_.repeat_report();

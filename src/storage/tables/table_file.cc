@@ -145,7 +145,11 @@ std::shared_ptr<const Chunk> TableFile::find_cached_block(Section block) const {
 }
 
 void TableFile::cache_block(Section block, std::shared_ptr<const Chunk> chunk) const {
-  context_.block_cache.insert({descriptor_.number, block.begin}, std::move(chunk));
+  // Each shard keeps its newest block, whatever the capacity.
+  constexpr std::size_t always_cached_size = std::size_t{64} << 10U;
+  if (block.get_size() <= std::max(always_cached_size, context_.block_cache.get_shard_capacity())) {
+    context_.block_cache.insert({descriptor_.number, block.begin}, std::move(chunk));
+  }
 }
 
 std::shared_ptr<const BlockIndex> TableFile::load_index() const {

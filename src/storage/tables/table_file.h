@@ -71,6 +71,11 @@ class TableFile {
   [[nodiscard]] std::optional<RowVersion> find_row(std::string_view key, std::string* value) const;
   // The bytes of the rows in `range`, to within a block. Adjacent ranges add up.
   [[nodiscard]] std::uint64_t measure_range(KeyRange range) const;
+  // By the planes that are in memory.
+  [[nodiscard]] bool may_contain_key(KeyHash hash) const {
+    const std::shared_lock lock(context_.filter_mutex);
+    return key_filter.planes.may_contain(hash);
+  }
   // Requires TableContext::filter_mutex.
   [[nodiscard]] bool may_contain_prefix(KeyHash hash) const {
     return prefix_filter.planes.may_contain(hash) ||

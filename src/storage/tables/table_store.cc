@@ -82,8 +82,13 @@ ExpiryState TableStore::get_expiry() const {
 
 std::shared_ptr<const Snapshot> TableStore::take_snapshot(ExpiryState expiry,
                                                           const std::shared_ptr<void>& owner) {
+  const std::scoped_lock commit_lock(commit_mutex_);
   const std::scoped_lock lock(state_mutex_);
   if (expiry.timestamp >= expiry_.timestamp) {
+    // Earlier snapshots keep the present layout, whose rows later merges may drop as expired.
+    if (expiry.timestamp != expiry_.timestamp || expiry.history != expiry_.history) {
+      flushed_ = std::make_shared<FlushedState>(flushed_->get_state(), flushed_->get_layout());
+    }
     expiry_ = expiry;
   }
   return make_table_snapshot({owner, this}, flushed_, std::move(expiry));
@@ -172,8 +177,9 @@ MergeStep* TableStore::begin_merge_step() {
       scheduler_.add_garbage_job(*layout, std::move(region));
     }
     const std::uint64_t free_size = context_.file_system.get_disk_space().value().free_bytes;
-    step =
-        scheduler_.begin_step(layout, free_size - std::min(free_size, options_.reserved_disk_size));
+    const bool has_retained_files = files_.list_files().size() > layout->list_files().size();
+    const std::uint64_t reserved_size = (has_retained_files ? 2 : 1) * options_.reserved_disk_size;
+    step = scheduler_.begin_step(layout, free_size - std::min(free_size, reserved_size));
   })).IgnoreError();
   if (step != nullptr) {
     step->expiry = get_expiry();
@@ -296,6 +302,15 @@ void TableStore::run_maintenance() {
   report_error(catch_error([&] {
     filter_memory_size_ = filter_allocator_.allocate_planes(context_, files_.list_files(),
                                                             filter_budget_, max_read_size);
+  })).IgnoreError();
+}
+
+void TableStore::find_hidden_rows() {
+  const std::shared_ptr<const Layout> layout = get_layout();
+  report_error(catch_error([&] {
+    hidden_row_sampler_.sample_layout(*layout, options_.max_file_size / 64, [&](Region region) {
+      report_garbage(*get_layout(), std::move(region));
+    });
   })).IgnoreError();
 }
 

@@ -11,6 +11,7 @@
 
 #include "storage/discarded_ranges.h"
 #include "storage/tables/filter_allocator.h"
+#include "storage/tables/hidden_row_sampler.h"
 #include "storage/tables/manifest.h"
 #include "storage/tables/merge_scheduler.h"
 #include "storage/tables/run_writer.h"
@@ -26,7 +27,8 @@ struct TableStoreOptions {
   KeyPrefixRule key_prefix_rule;
   // Also bounds the memory and the disk space of a merge step.
   std::uint64_t max_file_size = std::uint64_t{64} << 20U;
-  // Merges leave this much of the disk free.
+  // Merges leave this much of the disk free, and twice as much while a snapshot retains the files
+  // that they replace.
   std::uint64_t reserved_disk_size = 0;
   // With read_only, nothing may be ingested or merged.
   AccessMode access_mode = AccessMode::read_write;
@@ -90,10 +92,11 @@ class TableStore final : public SnapshotSource {
   // Takes what indexes, filters and blocks need of cache_size bytes, and returns the rest.
   std::size_t resize_caches(std::size_t cache_size);
   void set_direct_io(bool is_enabled) { files_.set_direct_io(is_enabled); }
-  // One thread at a time calls these two. The first deletes unused files, and loads and frees
-  // filter planes. The second finds the files whose rows have expired.
+  // One thread at a time calls each of these. The first deletes unused files, and loads and frees
+  // filter planes. The others find the files whose rows have expired, or are removed or replaced.
   void run_maintenance();
   void estimate_expired_shares();
+  void find_hidden_rows();
 
  private:
   TableStore(FileSystem& file_system, TableStoreOptions options);
@@ -138,6 +141,7 @@ class TableStore final : public SnapshotSource {
   // Belong to the maintaining thread.
   FilterAllocator filter_allocator_;
   std::map<FileNumber, std::vector<RowSample>> samples_;
+  HiddenRowSampler hidden_row_sampler_;
 
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<std::size_t> filter_budget_ = 0;
