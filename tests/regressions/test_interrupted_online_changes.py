@@ -97,23 +97,6 @@ def test_cancellation_without_quorum_has_unknown_outcome(executor, start_cluster
     assert future.result(TIMEOUT_S).sqlstate == "08007"
 
 
-def test_cancelled_foreign_key_is_removed_during_rewrite_of_parent(executor, start_cluster):
-    cluster = start_cluster(node_count=1)
-    monitor = cluster.execute_setup(
-        *PRICES_SCHEMA,
-        "CREATE TABLE parcels AS SELECT g % 100000 + 1 AS price FROM generate_series(1, 100000) g",
-        *["INSERT INTO parcels TABLE parcels"] * 4,
-    )
-    client = cluster.open_connection()
-    add_key = "ALTER TABLE parcels ADD CONSTRAINT fk FOREIGN KEY (price) REFERENCES prices"
-    future = executor.submit(try_execute, client, add_key)
-    wait_for_constraint(monitor, "fk")
-    start_rewrite(executor, cluster.open_connection(), monitor)
-    client.cancel()
-    assert future.result(TIMEOUT_S).sqlstate == QUERY_CANCELED
-    assert count_constraints(monitor, "fk") == 0
-
-
 def test_restore_removes_pending_changes(executor, start_cluster):
     cluster = start_cluster(memory_budget_mib=256)
     backup_directory = cluster.directory / "backup"

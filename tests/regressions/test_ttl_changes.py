@@ -7,7 +7,7 @@ import pytest
 from node_operations import run_command
 from outcomes import SUCCESS, fetch_value, try_execute
 from release_upgrades import start_old_cluster, upgrade_nodes
-from sql_workloads import FEATURE_NOT_SUPPORTED, execute_all, read_linearizable
+from sql_workloads import FEATURE_NOT_SUPPORTED, read_linearizable
 
 RETYPE_TTL_COLUMN = "ALTER scanned_at TYPE timestamptz USING scanned_at AT TIME ZONE 'Asia/Tokyo'"
 
@@ -52,31 +52,6 @@ def test_first_ttl_keeps_row_inserted_before_commit(start_cluster, delay_s):
 
 
 @pytest.mark.parametrize(
-    "statements",
-    [
-        pytest.param(["CREATE INDEX ON scans (code)", "COMMIT"], id="same_block"),
-        pytest.param(["COMMIT", "CREATE INDEX ON scans (code)"], id="control_after_commit"),
-    ],
-)
-def test_index_entries_expire_with_their_rows_after_ttl_reset(start_cluster, statements):
-    connection = start_cluster(node_count=1).execute_setup(
-        "CREATE TABLE scans (id int PRIMARY KEY, code int, note text) WITH (ttl = '6 s')",
-        "INSERT INTO scans SELECT i, i, md5(i::text) FROM generate_series(1, 20000) i",
-    )
-    time.sleep(4)
-    execute_all(
-        connection,
-        "BEGIN",
-        "ALTER TABLE scans RESET (ttl)",
-        "ALTER TABLE scans SET (ttl = '6 s')",
-        *statements,
-    )
-    time.sleep(3)
-    assert connection.execute("SELECT code FROM scans WHERE id = 5").fetchall() == [(5,)]
-    assert connection.execute("SELECT id FROM scans WHERE code = 5").fetchall() == [(5,)]
-
-
-@pytest.mark.parametrize(
     "clauses",
     [
         pytest.param(["SET (ttl = '1 day')", "SET (ttl_column = 'delivered_at')"], id="new_column"),
@@ -100,26 +75,26 @@ def test_uncommitted_ttl_setting_deletes_no_rows(start_cluster, clauses):
     assert fetch_value(connection, "SELECT count(*) FROM parcels") == 100
 
 
-@pytest.mark.parametrize(
-    ("initial_ttl", "final_ttl"),
-    [("360 days", "10 years"), ("1 year", "1 year"), ("360 days", None)],
-    ids=["extended", "one_year", "reset"],
-)
-def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster, initial_ttl, final_ttl):
-    """The rows reach an age of 360 days after the upgrade, which is less than final_ttl."""
+def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster):
+    """The rows reach an age of 360 days after the upgrade, which is less than each final ttl."""
     cluster = start_old_cluster(start_cluster, node_count=1)
-    cluster.execute_setup(
-        "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz)"
-        f" WITH (ttl = '{initial_ttl}', ttl_column = 'scanned_at')",
-        "INSERT INTO scans SELECT generate_series(1, 100), now() - interval '360 days -10 seconds'",
-        "CREATE INDEX ON scans (scanned_at)",
-        "ALTER TABLE scans "
-        + (f"SET (ttl = '{final_ttl}')" if final_ttl else "RESET (ttl, ttl_column)"),
-    )
-    check_time = time.monotonic() + 22  # A deadline is rounded up by at most 10 s.
+    changes = {
+        "extended": ("360 days", "SET (ttl = '10 years')"),
+        "one_year": ("1 year", "SET (ttl = '1 year')"),
+        "permanent": ("360 days", "RESET (ttl, ttl_column)"),
+    }
+    for table, (initial_ttl, action) in changes.items():
+        cluster.execute_setup(
+            f"CREATE TABLE {table} (id int PRIMARY KEY, scanned_at timestamptz)"
+            f" WITH (ttl = '{initial_ttl}', ttl_column = 'scanned_at')",
+            f"CREATE INDEX ON {table} (scanned_at)",
+            f"INSERT INTO {table}"
+            " SELECT generate_series(1, 100), now() - interval '360 days -25 seconds'",
+            f"ALTER TABLE {table} {action}",
+        )
+    check_time = time.monotonic() + 37  # A deadline is rounded up by at most 10 s.
     upgrade_nodes(cluster, [0])
-    assert read_linearizable(cluster, 0, "SELECT count(*) FROM scans") == [(100,)]
     time.sleep(max(0, check_time - time.monotonic()))
-    row_count = read_linearizable(cluster, 0, "SELECT count(*) FROM scans")[0][0]
-    assert row_count == 100, f"{row_count=} at an age of 360 days, {final_ttl=}"
+    for table in changes:
+        assert read_linearizable(cluster, 0, f"SELECT count(*) FROM {table}") == [(100,)], table
     run_command(cluster, "verify")

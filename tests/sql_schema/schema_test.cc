@@ -379,10 +379,14 @@ TEST_F(TtlTest, OnlyTheCommittedTtlExpiresRows) {
   const std::string shift =
       "ALTER TABLE t ALTER seen TYPE timestamptz USING seen - interval '9 h';";
   const std::string lengthen = "ALTER TABLE t SET (ttl = '1 day');";
-  for (const std::string& statements :
-       {shorten + lengthen, shorten + "CREATE INDEX ON t (seen);" + lengthen,
-        shorten + "UPDATE t SET u = -u;" + lengthen, shift + lengthen, shorten + shift + lengthen,
-        shift + "ALTER TABLE t RESET (ttl);", shorten + "ALTER TABLE t RESET (ttl_column);"}) {
+  const std::vector<std::string> blocks = {shorten + lengthen,
+                                           shorten + "CREATE INDEX ON t (seen);" + lengthen,
+                                           shorten + "UPDATE t SET u = -u;" + lengthen,
+                                           shift + lengthen,
+                                           shorten + shift + lengthen,
+                                           shift + "ALTER TABLE t RESET (ttl);",
+                                           shorten + "ALTER TABLE t RESET (ttl_column);"};
+  for (const std::string& statements : blocks) {
     create_table(ttl_options);
     run_sql(client, fmt::format("BEGIN; {} COMMIT", statements));
     EXPECT_EQ(list_ids(), "012349") << statements;
@@ -401,6 +405,21 @@ TEST_F(TtlTest, ChangeRevivesNoExpiredRowOfItsOwnTransaction) {
           "INSERT INTO t VALUES (7, 7, '2000-01-01'), (8, 7, now());"
           "ALTER TABLE t RESET (ttl); COMMIT");
   EXPECT_EQ(list_ids(), "01234689");
+}
+
+TEST_F(TtlTest, ProvisionalIndexFollowsTheChangesOfItsBlock) {
+  create_table(
+      "WITH (ttl = '1 hour'); INSERT INTO t SELECT i, i, now() FROM generate_series(10, 29999) i");
+  advance_clock(std::chrono::minutes(40));
+  run_sql(client,
+          "BEGIN; ALTER TABLE t RESET (ttl); ALTER TABLE t SET (ttl = '1 hour'); CREATE INDEX ON t "
+          "(seen)");
+  EXPECT_THAT(other_client.run_query("SELECT count(*) FROM pg_index WHERE NOT indisvalid"),
+              HasSubstr("D(1)"));
+  run_sql(client, "COMMIT");
+  advance_clock(std::chrono::minutes(40));
+  EXPECT_EQ(query_value("SELECT count(*) FROM t"), "29996");
+  EXPECT_THAT(check_indexes(), IsEmpty());
 }
 
 TEST_F(TtlTest, CommitFailsAfterTheDeadlineOfItsRow) {
@@ -666,6 +685,21 @@ TEST_F(SchemaTest, PendingChangesKeepTheirInputs) {
     EXPECT_EQ(query_value(other_change), sqlstate);
     session.run_online_scan();
   }
+}
+
+TEST_F(SchemaTest, FailedForeignKeyIsRemovedDuringARewriteOfItsParent) {
+  run_sql(client,
+          "CREATE TABLE p (id int PRIMARY KEY, v int); INSERT INTO p VALUES (1, 1); CREATE TABLE c "
+          "AS SELECT 2 AS id");
+  ManualSession validation(node.engine.get_schema_service());
+  validation.run_statement("ALTER TABLE public.c ADD FOREIGN KEY (id) REFERENCES public.p");
+  validation.commit_statement();
+  ManualSession rewrite(node.engine.get_schema_service());
+  rewrite.run_statement("ALTER TABLE public.p ALTER v TYPE text");
+  rewrite.commit_statement();
+  EXPECT_THROW(validation.run_online_scan(), SqlError);
+  EXPECT_EQ(query_value("SELECT count(*) FROM pg_constraint WHERE contype = 'f'"), "0");
+  rewrite.run_online_scan();
 }
 
 TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
