@@ -212,9 +212,7 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   if (needs_backup && loses_any_disk_ && index == 0) {
     kind = FaultKind::wiped_disk;
   } else if (needs_backup && !backups_[index]) {
-    spdlog::info("simulator: back_up node=n{}", index);
-    const Disk& disk = node.get_disk();
-    backups_[index] = {disk.log_directory->copy_contents(), disk.storage->copy_flushed_state()};
+    back_up_disk(node);
     schedule_unless_frozen(draw_fault_duration(), [this, &node, kind] { lose_disk(node, kind); });
     return;
   }
@@ -222,8 +220,8 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   if (!has_cluster || (!loses_any_disk_ && !operator_.is_voting_quorum(~NodeSet().set(index)))) {
     return;
   }
-  if ((needs_backup && !loses_any_disk_ && !has_surviving_peer(index)) ||
-      (kind == FaultKind::rolled_back_disk && !is_rollback_detectable(index))) {
+  if (kind == FaultKind::rolled_back_disk &&
+      ((!loses_any_disk_ && !has_surviving_peer(index)) || !is_rollback_detectable(index))) {
     return;
   }
   if (kind != FaultKind::damaged_disk || random.draw_percent(70)) {
@@ -286,7 +284,8 @@ void FaultInjector::copy_all_disks() {
   }
 }
 
-// If every node of the backup's own configuration is restored, that old cluster starts again.
+// If every node of the backup's own configuration is rolled back in place, that old cluster starts
+// again.
 bool FaultInjector::has_surviving_peer(std::size_t node_index) const {
   const Backup& backup = *backups_[node_index];
   const std::optional<Batch> view_batch = inspect_log(backup.log_files).last_view_batch;
@@ -315,6 +314,29 @@ bool FaultInjector::is_rollback_detectable(std::size_t node_index) const {
                     backup_end,
                     backups_[node_index]->storage->get_applied_state().position.sequence_number));
   });
+}
+
+void FaultInjector::back_up_disk(const SimulatedNode& node) {
+  spdlog::info("simulator: back_up node=n{}", node.get_index());
+  const Disk& disk = node.get_disk();
+  backups_[node.get_index()] = {disk.log_directory->copy_contents(),
+                                disk.storage->copy_flushed_state()};
+}
+
+void FaultInjector::back_up_all_disks() {
+  for (const std::size_t index : list_node_indexes(operator_.get_provisioned_nodes())) {
+    nodes_[index]->crash(false);
+    back_up_disk(*nodes_[index]);
+  }
+}
+
+void FaultInjector::restore_all_disks(bool keeps_identity) {
+  for (const std::size_t index : list_node_indexes(operator_.get_provisioned_nodes())) {
+    nodes_[index]->crash(false);
+    restore_backup(*nodes_[index], keeps_identity);
+    // A heartbeat in flight would expose the rollback to some nodes, which then wait for the rest.
+    operator_.set_restart_time(index, environment_.scheduler.get_time() + 1s);
+  }
 }
 
 void FaultInjector::restore_backup(SimulatedNode& node, bool keeps_identity) {

@@ -24,6 +24,9 @@ class FaultInjector {
   void freeze();
   // Ends the faults of `nodes` and of the links among them.
   void repair_nodes(NodeSet nodes);
+  // Both stop every node. The second puts back what the first has copied.
+  void back_up_all_disks();
+  void restore_all_disks(bool keeps_identity);
 
  private:
   struct Backup {
@@ -48,6 +51,7 @@ class FaultInjector {
   void copy_all_disks();
   [[nodiscard]] bool has_surviving_peer(std::size_t node_index) const;
   [[nodiscard]] bool is_rollback_detectable(std::size_t node_index) const;
+  void back_up_disk(const SimulatedNode& node);
   void restore_backup(SimulatedNode& node, bool keeps_identity);
   void damage_log(SimulatedNode& node);
   void cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric, Duration duration);

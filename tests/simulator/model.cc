@@ -188,6 +188,15 @@ void Model::record_seed(LogPosition position) {
   decided_position_ = position;
 }
 
+absl::AnyInvocable<void()> Model::save_history() {
+  return [this, state = std::tuple(decided_position_, decided_timestamp_, decided_view_,
+                                   undecided_views_, applied_positions_, installed_positions_)] {
+    std::tie(decided_position_, decided_timestamp_, decided_view_, undecided_views_,
+             applied_positions_, installed_positions_) = state;
+    entries_.resize(decided_position_.sequence_number.value);
+  };
+}
+
 void Model::record_installed_checkpoint(std::size_t node_index, const Storage& storage) {
   check_snapshot(node_index, *storage.get_snapshot(), "P5");
   installed_positions_[node_index] = storage.get_applied_state().position;

@@ -86,6 +86,10 @@ class Model {
   void record_seed(LogPosition position);
   void record_installed_checkpoint(std::size_t node_index, const Storage& storage);
 
+  // Returns a function that forgets the entries decided since, when all disks are rolled back.
+  // Their positions stay taken. Precondition: no transaction commits in between.
+  [[nodiscard]] absl::AnyInvocable<void()> save_history();
+
   // Returns the transaction's identifier.
   std::uint64_t add_transaction(Transaction transaction);
   void add_expiry(std::uint64_t transaction_id, WallTime expiry);

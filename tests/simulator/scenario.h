@@ -49,6 +49,8 @@ struct Scenario {
   bool forces_snapshots = false;
   // Many transactions are staged, and many rows expire. In other scenarios, the seed decides.
   bool forces_staging_and_expiry = false;
+  // At the end, the cluster runs twice from one copy of all disks.
+  bool starts_second_history = false;
 };
 
 const std::vector<Scenario>& list_scenarios();

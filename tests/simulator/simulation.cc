@@ -93,6 +93,9 @@ class Simulation {
       check_quorum_progress();
       check_convergence();
     }
+    if (scenario_.starts_second_history) {
+      check_second_history();
+    }
     return {scheduler_.get_fingerprint(),
             scheduler_.get_event_count(),
             model_.get_commit_count(),
@@ -157,6 +160,22 @@ class Simulation {
             return snapshot->get_sequence_number() >= decided;
           });
     });
+  }
+
+  // The model reports a position that both histories use.
+  void check_second_history() {
+    const auto wait_until_synced = [&] {
+      wait_until("every node is synced", [&] {
+        return std::ranges::all_of(list_node_indexes(operator_.get_configured_nodes()),
+                                   [&](std::size_t index) { return nodes_[index]->is_synced(); });
+      });
+    };
+    fault_injector_.back_up_all_disks();
+    absl::AnyInvocable<void()> restore_history = model_.save_history();
+    wait_until_synced();
+    fault_injector_.restore_all_disks(scheduler_.get_random().draw_percent(50));
+    restore_history();
+    wait_until_synced();
   }
 
   void wait_for_commits(std::string_view goal, NodeSet nodes, bool requires_each_node) {
