@@ -7,9 +7,14 @@ Reads lines of "DEVICE_SEQUENCE PARCEL_ID" from standard input. The connection s
 several nodes, nearest first: "host=east-1,east-2,central-1 user=scanner dbname=quorate".
 """
 
+import contextlib
+import os
 import random
+import socket
 import sys
+import threading
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import psycopg
@@ -18,11 +23,30 @@ import psycopg
 CONFLICT_SQLSTATE = "40001"
 # Outside the primary component, not synced, shutting down, overloaded, or outcome unknown.
 FAILOVER_SQLSTATES = {"25006", "57P03", "57P01", "53000", "53300", "08007"}
+REPLY_TIMEOUT_SECONDS = 5
+
+
+@contextlib.contextmanager
+def limit_reply_time(connection: psycopg.Connection[Any]) -> Iterator[None]:
+    """Breaks the connection to a node that stops answering. libpq has no such timeout."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as duplicate:
+
+        def break_connection() -> None:
+            with contextlib.suppress(OSError):
+                duplicate.shutdown(socket.SHUT_RDWR)
+
+        timer = threading.Timer(REPLY_TIMEOUT_SECONDS, break_connection)
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            timer.join()
 
 
 class Scanner:
     def __init__(self, connection_string: str, device_id: int, depot_id: int) -> None:
-        self.connection_string = connection_string
+        self.parameters = psycopg.conninfo.conninfo_to_dict(connection_string)
         self.device_id = device_id
         self.depot_id = depot_id
         self.connection: psycopg.Connection[Any] | None = None
@@ -49,16 +73,17 @@ class Scanner:
                 if needs_failover:
                     print(f"reconnecting after: {error}", file=sys.stderr)
                     self._close_connection()
+                    self._rotate_hosts()
                     time.sleep(random.uniform(0.05, 0.2))
 
     def _send_scan(self, device_sequence: int, parcel_id: int) -> None:
         if self.connection is None:
-            # libpq tries the hosts in order, and skips those that are down or not synced.
+            # psycopg 3.1 takes a statement for prepared even if an error made the node skip it.
             self.connection = psycopg.connect(
-                self.connection_string, autocommit=True, connect_timeout=2, tcp_user_timeout=5000
+                autocommit=True, prepare_threshold=None, **{"connect_timeout": 2, **self.parameters}
             )
         # One round trip and one transaction. The scan's key makes a resend change nothing.
-        with self.connection.pipeline():
+        with limit_reply_time(self.connection), self.connection.pipeline():
             self.connection.execute(
                 "INSERT INTO scans VALUES (%s, %s, %s, %s)",
                 (parcel_id, self.device_id, device_sequence, self.depot_id),
@@ -67,6 +92,12 @@ class Scanner:
                 "UPDATE parcels SET depot_id = %s, scan_count = scan_count + 1 WHERE id = %s",
                 (self.depot_id, parcel_id),
             )
+
+    def _rotate_hosts(self) -> None:
+        """libpq skips a host that is down or not synced, but not one that is silent or full."""
+        for name in self.parameters.keys() & {"host", "hostaddr", "port"}:
+            first, *others = str(self.parameters[name]).split(",")
+            self.parameters[name] = ",".join([*others, first])
 
     def _close_connection(self) -> None:
         if self.connection is not None:

@@ -34,7 +34,6 @@ def format_scans(scan_count):
     return "".join(f"{sequence} {sequence}\n" for sequence in range(1, scan_count + 1))
 
 
-@pytest.mark.known_bug("the example misbehaves", strict=False)
 @pytest.mark.parametrize("resend_count", [6, 5], ids=["six_resends", "control_five_resends"])
 def test_scanner_accepts_resent_scans(start_cluster, resend_count):
     cluster = start_cluster(node_count=1)
@@ -45,7 +44,6 @@ def test_scanner_accepts_resent_scans(start_cluster, resend_count):
     assert (scanner.returncode, output.count("recorded")) == (0, 10), errors[-200:]
 
 
-@pytest.mark.known_bug("the example misbehaves", strict=False)
 @pytest.mark.parametrize("is_connected", [False, True], ids=["before_connect", "while_connected"])
 @pytest.mark.parametrize(
     "signal_number", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "control_killed"]
@@ -63,7 +61,6 @@ def test_scanner_fails_over_from_first_host(start_cluster, signal_number, is_con
     assert output == "recorded 2\n", errors[-200:]
 
 
-@pytest.mark.known_bug("the example misbehaves", strict=False)
 @pytest.mark.parametrize("connection_count", [20, 10], ids=["full", "control_not_full"])
 def test_scanner_fails_over_from_full_node(start_cluster, connection_count):
     cluster = start_cluster(max_connections=20)
@@ -74,7 +71,6 @@ def test_scanner_fails_over_from_full_node(start_cluster, connection_count):
     assert output == "recorded 1\n", errors[-200:]
 
 
-@pytest.mark.known_bug("the example misbehaves", strict=False)
 @pytest.mark.parametrize("local_node_count", [2, 1], ids=["two_nodes", "control_one_node"])
 def test_cancel_request_passes_example_proxy(start_cluster, tmp_path, local_node_count):
     cluster = start_cluster()
