@@ -72,7 +72,6 @@ def test_merges_stay_within_memory_budget(start_cluster, value_size_mib):
     cluster.assert_memory_within_budget()
 
 
-@pytest.mark.known_bug("memory exceeds the budget", strict=False)
 @pytest.mark.parametrize(
     "statement",
     [
@@ -93,7 +92,6 @@ def test_statement_stays_within_memory_budget(start_cluster, statement):
     cluster.assert_memory_within_budget()
 
 
-@pytest.mark.known_bug("memory exceeds the budget", strict=False)
 @pytest.mark.parametrize("first_line", ['1,"label', "1,label"], ids=["unmatched_quote", "control"])
 def test_copy_stays_within_memory_budget(start_cluster, first_line):
     """Four clients each send 300 MB of CSV lines. WHERE discards the rows."""
@@ -114,7 +112,6 @@ def test_copy_stays_within_memory_budget(start_cluster, first_line):
     cluster.assert_memory_within_budget()
 
 
-@pytest.mark.known_bug("memory exceeds the budget", strict=False)
 @pytest.mark.parametrize("is_chain", [True, pytest.param(False, id="control_flat")])
 def test_drop_of_dependent_views_stays_within_memory_budget(start_cluster, is_chain):
     cluster = start_cluster(node_count=1)

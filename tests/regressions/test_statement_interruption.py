@@ -1,5 +1,6 @@
 """Every statement yields to others and obeys statement_timeout."""
 
+import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
 @pytest.mark.parametrize(
     "statement",
     [
@@ -49,10 +49,32 @@ def test_long_statement_yields_to_other_clients(start_cluster, statement):
     with cluster.check_small_writes(latency_limit_s=2):
         outcome = try_execute(connection, statement)
 
-    assert outcome.duration_s < 3 and outcome.sqlstate in {QUERY_CANCELED, SUCCESS, "2201B"}
+    expected_sqlstates = (
+        {"54000"} if "PASSWORD" in statement else {QUERY_CANCELED, SUCCESS, "2201B"}
+    )
+    assert outcome.duration_s < 3 and outcome.sqlstate in expected_sqlstates
 
 
-@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
+def test_interruptible_search_finds_same_matches(start_cluster):
+    """The alternative never matches. Its size makes the search run without RE2."""
+    connection = start_cluster(node_count=1).open_connection()
+    generator = random.Random(0)
+    atoms = ["a", "b", "é", ".", "[ab]", "(a|ab)", "(b*)", "^", "$", r"\m", "(?=b)", "(?<!a)"]
+    query = "SELECT %(text)s ~ %(pattern)s, regexp_replace(%(text)s, %(pattern)s, '<\\&,\\1>', 'g')"
+    for _ in range(150):
+        parts = generator.choices(atoms, k=generator.randint(1, 4))
+        pattern = "".join(
+            part + generator.choice(["", "*", "+?", "?"] if part in atoms[:7] else [""])
+            for part in parts
+        )
+        text = "".join(generator.choices("aabbé ", k=generator.randrange(12))) + "#" * 17_000
+        results = [
+            connection.execute(query, {"text": text, "pattern": f"{pattern}|{other}"}).fetchall()
+            for other in ("z", "(?:z{250}){4}")
+        ]
+        assert results[0] == results[1], f"{pattern=}, {text=}"
+
+
 @pytest.mark.parametrize("table_count", [5000, 500], ids=["5000_tables", "control_500_tables"])
 def test_drop_schema_yields_to_other_clients(start_cluster, table_count):
     cluster = start_cluster(node_count=1, sql_thread_count=1)
@@ -70,7 +92,6 @@ def test_drop_schema_yields_to_other_clients(start_cluster, table_count):
     assert outcome.duration_s < 3 and outcome.sqlstate in {QUERY_CANCELED, SUCCESS}
 
 
-@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
 @pytest.mark.parametrize(
     "condition",
     [

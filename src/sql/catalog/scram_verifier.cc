@@ -1,21 +1,34 @@
 #include "sql/catalog/scram_verifier.h"
 
+#include <algorithm>
 #include <cstdlib>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <stringprep.h>
 
 #include "sql/catalog/scram_primitives.h"
+#include "sql/types/sql_error.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr int iteration_count = 4096;
 constexpr std::size_t salt_size = 16;
+constexpr std::size_t max_normalized_password_size = 2048;
 
 // Like libpq, uses the password unchanged if SASLprep rejects it.
 std::string normalize_password(std::string password) {
+  // SASLprep changes no ASCII password, and takes quadratic time for others.
+  if (std::ranges::all_of(password, absl::ascii_isascii)) {
+    return password;
+  }
+  if (password.size() > max_normalized_password_size) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "a password with non-ASCII characters exceeds the limit of {} bytes",
+                    max_normalized_password_size);
+  }
   char* normalized = nullptr;
   if (stringprep_profile(password.c_str(), &normalized, "SASLprep", STRINGPREP_NO_UNASSIGNED) ==
       STRINGPREP_OK) {

@@ -179,6 +179,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   std::vector<const Command*> option_commands;
   std::vector<const Command*> type_commands;
   for (const auto& [phase, command] : commands) {
+    ddl.check_limits();
     const Relation& relation = ddl.catalog.get_relation(named->oid);
     if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
       change_relation_owner(ddl, relation, *command->newowner);

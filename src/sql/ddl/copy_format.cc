@@ -5,6 +5,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -72,6 +73,11 @@ bool CopyInput::read_more(std::size_t offset) {
   while (offset >= buffer_.size() && !is_finished_) {
     const std::optional<std::string_view> chunk = read_chunk_();
     is_finished_ = !chunk;
+    // A record that lacks its closing quote takes up the rest of the input.
+    if (const std::size_t size = buffer_.size() + chunk.value_or("").size();
+        size > buffer_.capacity()) {
+      EvaluationScope::check_limits(std::max(size, 2 * buffer_.capacity()));
+    }
     buffer_.append(chunk.value_or(""));
   }
   return offset < buffer_.size();

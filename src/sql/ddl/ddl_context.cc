@@ -7,6 +7,7 @@
 #include <absl/strings/str_join.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
@@ -128,6 +129,11 @@ DdlContext::DdlContext(StatementContext& statement_context, UtilityClient& clien
       client_(client) {
   require_assumed_role(context);
   context.resolved_literals = &resolved_literals_;
+}
+
+void DdlContext::check_limits() {
+  context.check_interrupts();
+  EvaluationScope::check_limits(0);
 }
 
 void DdlContext::send_notice(std::string message, SqlState sqlstate) {

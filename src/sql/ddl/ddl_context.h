@@ -51,6 +51,8 @@ class DdlContext {
   bool allows_online_change;
 
   [[nodiscard]] UtilityClient& get_client() { return client_; }
+  // Call it for each object or action of a statement: every edit retains a descriptor.
+  void check_limits();
   void send_notice(std::string message, SqlState sqlstate = SqlState::successful_completion);
   // Throws `sqlstate`, or only sends a notice if the statement has IF [NOT] EXISTS.
   void report_unless_skipped(bool is_skipped, SqlState sqlstate, std::string message);

@@ -105,19 +105,47 @@ void ObjectDropper::drop_relations(const std::set<Oid>& relation_oids) {
   drop_dependent_definitions();
 }
 
-void ObjectDropper::drop_relation(Oid relation_oid) {
-  const Relation* relation = ddl_.catalog.find_relation(relation_oid);
-  if (relation == nullptr) {
-    return;
-  }
-  target_oids_.insert(relation_oid);
-  const std::string description = describe_relation(*relation);
-  for (const Relation* view : ddl_.list_dependent_views(relation_oid)) {
-    if (!target_oids_.contains(view->oid)) {
-      require_cascade(description, describe_relation(*view));
-      drop_relation(view->oid);
+const ObjectDropper::Dependents& ObjectDropper::get_dependents(Oid relation_oid) {
+  if (!dependents_) {
+    dependents_.emplace();
+    for (const Relation* relation : ddl_.list_user_relations()) {
+      for (const ViewDependency& dependency : relation->view_dependencies) {
+        (*dependents_)[dependency.relation_oid].view_oids.push_back(relation->oid);
+      }
+      if (relation->sequence) {
+        (*dependents_)[relation->sequence->owning_table_oid].sequence_oids.push_back(relation->oid);
+      }
     }
   }
+  return (*dependents_)[relation_oid];
+}
+
+void ObjectDropper::drop_relation(Oid relation_oid) {
+  // A chain of views can be as long as the catalog, so this does not recurse.
+  std::vector<Oid> oids = {relation_oid};
+  target_oids_.insert(relation_oid);
+  for (std::size_t index = 0; index < oids.size(); ++index) {
+    ddl_.check_limits();
+    const Relation* relation = ddl_.catalog.find_relation(oids[index]);
+    if (relation == nullptr) {
+      continue;
+    }
+    const Dependents& dependents = get_dependents(relation->oid);
+    for (const Oid view_oid : dependents.view_oids) {
+      if (target_oids_.insert(view_oid).second) {
+        require_cascade(describe_relation(*relation),
+                        describe_relation(ddl_.catalog.get_relation(view_oid)));
+        oids.push_back(view_oid);
+      }
+    }
+    oids.insert(oids.end(), dependents.sequence_oids.begin(), dependents.sequence_oids.end());
+    remove_relation(relation->oid);
+  }
+}
+
+void ObjectDropper::remove_relation(Oid relation_oid) {
+  const Relation* relation = &ddl_.catalog.get_relation(relation_oid);
+  const std::string description = describe_relation(*relation);
   record_dropped_object(relation_oid, relation->name, description);
   for (const Index& index : relation->indexes) {
     if (index.oid != 0) {
@@ -134,9 +162,6 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
     if (constraint.kind == ConstraintKind::foreign_key) {
       erase_constraint(ddl_.editor, relation_oid, constraint.oid);
     }
-  }
-  for (const Relation* sequence : ddl_.list_owned_sequences(relation_oid)) {
-    drop_relation(sequence->oid);
   }
   ddl_.editor.remove_descriptor(relation_oid);
 }
@@ -276,6 +301,7 @@ void ObjectDropper::drop_column(Oid table_oid, ColumnIndex column) {
 }
 
 void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
+  ddl_.check_limits();
   const Relation& table = ddl_.catalog.get_relation(table_oid);
   const std::string description = describe_column(table, column);
   if (table.expiry && table.expiry->column == column) {
@@ -316,6 +342,7 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
 void ObjectDropper::drop_enum(const EnumDescriptor& enumeration) {
   const std::string description = "type " + enumeration.name;
   for (const Relation* listed : ddl_.list_user_relations()) {
+    ddl_.context.check_interrupts();
     for (const ColumnIndex column : list_all_columns(*listed)) {
       const Relation* relation = ddl_.catalog.find_relation(listed->oid);
       const Oid type_oid = relation != nullptr ? relation->columns[column].type.oid : 0;

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/ddl/ddl_context.h"
 #include "sql/ddl/dependent_definitions.h"
@@ -31,7 +33,14 @@ class ObjectDropper {
   void drop_schema(const Schema& schema);
 
  private:
+  struct Dependents {
+    std::vector<Oid> view_oids;
+    std::vector<Oid> sequence_oids;
+  };
+
+  [[nodiscard]] const Dependents& get_dependents(Oid relation_oid);
   void drop_relation(Oid relation_oid);
+  void remove_relation(Oid relation_oid);
   void remove_constraint(Oid table_oid, Oid constraint_oid);
   void remove_column(Oid table_oid, ColumnIndex column);
   void record_dropped_object(Oid oid, std::string_view name, std::string_view description);
@@ -48,6 +57,8 @@ class ObjectDropper {
   std::set<Oid> target_oids_;
   std::map<Oid, std::string> dropped_descriptions_;
   NameFilter dropped_names_;
+  // By relation, as of the first one that was dropped.
+  std::optional<std::map<Oid, Dependents>> dependents_;
 };
 
 }  // namespace quorate::sql

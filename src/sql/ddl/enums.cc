@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "sql/ddl/statements.h"
 #include "sql/parser/tokens.h"
@@ -100,8 +101,10 @@ void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement) {
       .schema_oid = schema.oid,
       .name = std::string(name.name),
       .access = {.owner = ddl.catalog.resolve_role(ddl.context.role_oid).oid}};
+  std::set<std::string> names;
   for (const std::string& label : get_strings(QUORATE_NODES(statement, vals))) {
-    if (std::ranges::count(enumeration.labels, label, &EnumLabel::name) != 0) {
+    ddl.context.check_interrupts();
+    if (!names.insert(label).second) {
       throw_sql_error(SqlState::unique_violation, "enum label \"{}\" used more than once", label);
     }
     insert_label(enumeration.labels, enumeration.labels.end(), label);

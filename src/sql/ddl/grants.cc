@@ -34,6 +34,7 @@ std::uint16_t parse_privileges(const PgQuery__GrantStmt& statement,
 void apply_grants(DdlContext& ddl, const PgQuery__GrantStmt& statement, AccessControl& access,
                   std::uint16_t privileges) {
   for (const Node* node : QUORATE_NODES(statement, grantees)) {
+    ddl.check_limits();
     const Oid grantee = ddl.resolve_role(*node->role_spec, true);
     if (grantee == access.owner) {
       if (statement.is_grant == 0 && !is_superuser(ddl.catalog, grantee)) {
@@ -50,6 +51,7 @@ std::vector<const Relation*> resolve_relations(DdlContext& ddl,
   const bool is_sequence = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
   std::vector<const Relation*> relations;
   for (const Node* object : QUORATE_NODES(statement, objects)) {
+    ddl.check_limits();
     if (statement.targtype != PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
       relations.push_back(
           &ddl.catalog.resolve_relation(get_name(*object->range_var), ddl.context.search_path));

@@ -39,6 +39,7 @@ void require_available_role_name(const DdlContext& ddl, std::string_view name) {
 }
 
 void set_membership(DdlContext& ddl, Oid role_oid, Oid member_oid, bool is_granted) {
+  ddl.check_limits();
   const Role& role = *ddl.catalog.find_role(role_oid);
   require_role_administration(ddl, role, "grant");
   Role member = *ddl.catalog.find_role(member_oid);

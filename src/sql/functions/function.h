@@ -12,6 +12,7 @@
 
 #include "sql/types/cast.h"
 #include "sql/types/evaluation_context.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
@@ -130,11 +131,13 @@ struct ResolvedFunction {
 
   // Calls a scalar function or operator, applying strictness.
   [[nodiscard]] Value evaluate(std::span<const Value> arguments, EvaluationContext& context) const {
-    if (definition->options.is_strict) {
-      for (const Value& argument : arguments) {
-        if (argument.is_null()) {
-          return {};
-        }
+    for (const Value& argument : arguments) {
+      if (argument.is_null() && definition->options.is_strict) {
+        return {};
+      }
+      // One row can make any number of calls, whose small results cause no check.
+      if (argument.get_heap_size() >= EvaluationScope::large_value_size) [[unlikely]] {
+        EvaluationScope::check_interrupts();
       }
     }
     const FunctionCall call{arguments, *this, context};

@@ -190,6 +190,55 @@ bool RegexSimulator::test_constraint(RegexConstraint constraint, std::size_t off
 }
 
 template <bool is_backward>
+void RegexSimulator::follow_empty_edges(StateIndex final_state, std::size_t offset) {
+  while (!pending_states_.empty()) {
+    const StateIndex state = pending_states_.back();
+    pending_states_.pop_back();
+    ++unchecked_work_;
+    if (std::exchange(visit_steps_[state], step_) == step_ || state == final_state) {
+      continue;
+    }
+    for (const RegexAutomaton::Edge& edge : automaton_.states_[state].edges[is_backward]) {
+      if (edge.label_index == RegexAutomaton::no_label) {
+        pending_states_.push_back(edge.target);
+      } else if (const auto& label = automaton_.labels_[edge.label_index];
+                 !label.constraint && !label.lookaround) {
+        character_edges_.push_back(edge);
+      } else if (label.constraint ? test_constraint(*label.constraint, offset)
+                                  : test_lookaround(*label.lookaround, offset)) {
+        pending_states_.push_back(edge.target);
+      }
+    }
+  }
+}
+
+template <bool is_backward>
+std::size_t RegexSimulator::consume_next_character(std::size_t offset, auto visit_edge) {
+  if (unchecked_work_ > interrupt_check_work) {
+    unchecked_work_ = 0;
+    check_interrupts_();
+  }
+  std::size_t character_offset = is_backward ? offset - 1 : offset;
+  while (is_continuation_byte(text_[character_offset])) {
+    --character_offset;
+  }
+  const std::size_t size = get_character_size(text_[character_offset]);
+  const char32_t code_point = size == 1 ? static_cast<char32_t>(text_[character_offset])
+                                        : decode_code_point(text_.substr(character_offset, size));
+  for (std::size_t index = 0; index < character_edges_.size(); ++index) {
+    const RegexAutomaton::Label& label = automaton_.labels_[character_edges_[index].label_index];
+    const auto range = size == 1 ? label.ranges.end()
+                                 : std::ranges::lower_bound(label.ranges, code_point, {},
+                                                            &CodePointRanges::value_type::second);
+    if (size == 1 ? label.ascii_members[code_point]
+                  : range != label.ranges.end() && range->first <= code_point) {
+      visit_edge(index);
+    }
+  }
+  return is_backward ? character_offset : offset + size;
+}
+
+template <bool is_backward>
 void RegexSimulator::run_fragment(Fragment fragment, std::size_t start, std::size_t limit,
                                   auto visit_offset) {
   const StateIndex final_state = is_backward ? fragment.entry : fragment.exit;
@@ -197,51 +246,53 @@ void RegexSimulator::run_fragment(Fragment fragment, std::size_t start, std::siz
   for (std::size_t offset = start; !pending_states_.empty();) {
     ++step_;
     character_edges_.resize(0);
-    while (!pending_states_.empty()) {
-      const StateIndex state = pending_states_.back();
-      pending_states_.pop_back();
-      ++unchecked_work_;
-      if (std::exchange(visit_steps_[state], step_) == step_ || state == final_state) {
-        continue;
-      }
-      for (const RegexAutomaton::Edge& edge : automaton_.states_[state].edges[is_backward]) {
-        if (edge.label_index == RegexAutomaton::no_label) {
-          pending_states_.push_back(edge.target);
-        } else if (const auto& label = automaton_.labels_[edge.label_index];
-                   !label.constraint && !label.lookaround) {
-          character_edges_.push_back(edge);
-        } else if (label.constraint ? test_constraint(*label.constraint, offset)
-                                    : test_lookaround(*label.lookaround, offset)) {
-          pending_states_.push_back(edge.target);
-        }
-      }
-    }
+    follow_empty_edges<is_backward>(final_state, offset);
     if ((visit_steps_[final_state] == step_ && !visit_offset(offset)) || offset == limit) {
       return;
     }
-    if (unchecked_work_ > interrupt_check_work) {
-      unchecked_work_ = 0;
-      check_interrupts_();
+    offset = consume_next_character<is_backward>(offset, [&](std::size_t index) {
+      pending_states_.push_back(character_edges_[index].target);
+    });
+  }
+}
+
+std::optional<std::size_t> RegexSimulator::find_match_start(std::size_t offset) {
+  const Fragment fragment = automaton_.root_.fragment;
+  // Each state with the start of its match, in ascending order. The earliest to reach a state keeps
+  // it.
+  std::vector<std::pair<StateIndex, std::size_t>> candidates;
+  std::vector<std::size_t> edge_starts;
+  std::optional<std::size_t> match_start;
+  while (offset < text_.size() && is_continuation_byte(text_[offset])) {
+    ++offset;
+  }
+  while (offset <= text_.size() && (!match_start || !candidates.empty())) {
+    if (!match_start) {
+      candidates.emplace_back(fragment.entry, offset);
     }
-    std::size_t character_offset = is_backward ? offset - 1 : offset;
-    while (is_continuation_byte(text_[character_offset])) {
-      --character_offset;
-    }
-    const std::size_t size = get_character_size(text_[character_offset]);
-    const char32_t code_point = size == 1 ? static_cast<char32_t>(text_[character_offset])
-                                          : decode_code_point(text_.substr(character_offset, size));
-    offset = is_backward ? character_offset : offset + size;
-    for (const RegexAutomaton::Edge& edge : character_edges_) {
-      const RegexAutomaton::Label& label = automaton_.labels_[edge.label_index];
-      const auto range = size == 1 ? label.ranges.end()
-                                   : std::ranges::lower_bound(label.ranges, code_point, {},
-                                                              &CodePointRanges::value_type::second);
-      if (size == 1 ? label.ascii_members[code_point]
-                    : range != label.ranges.end() && range->first <= code_point) {
-        pending_states_.push_back(edge.target);
+    ++step_;
+    character_edges_.resize(0);
+    edge_starts.clear();
+    for (const auto& [state, start] : candidates) {
+      pending_states_.assign(1, state);
+      follow_empty_edges<false>(fragment.exit, offset);
+      edge_starts.resize(character_edges_.size(), start);
+      if (visit_steps_[fragment.exit] == step_) {
+        match_start = start;
+        break;
       }
     }
+    if (offset == text_.size()) {
+      break;
+    }
+    candidates.clear();
+    offset = consume_next_character<false>(offset, [&](std::size_t index) {
+      if (edge_starts[index] < match_start.value_or(SIZE_MAX)) {
+        candidates.emplace_back(character_edges_[index].target, edge_starts[index]);
+      }
+    });
   }
+  return match_start;
 }
 
 bool RegexSimulator::test_lookaround(const RegexAutomaton::Lookaround& lookaround,

@@ -88,6 +88,8 @@ class RegexSimulator {
   RegexSimulator(const RegexAutomaton& automaton, std::string_view text,
                  absl::FunctionRef<void()> check_interrupts);
 
+  // The start of the first match from `offset` on.
+  [[nodiscard]] std::optional<std::size_t> find_match_start(std::size_t offset);
   // The end of the preferred match that starts at `begin`.
   [[nodiscard]] std::optional<std::size_t> find_match_end(std::size_t begin);
   // Sets groups[n] for each group n that takes part. Precondition: [begin, end) is a match.
@@ -100,6 +102,12 @@ class RegexSimulator {
   // Bit n stands for the offset n bytes before the end of a range.
   using OffsetSet = std::vector<bool>;
 
+  // Empties pending_states_, and appends the character edges that they lead to.
+  template <bool is_backward>
+  void follow_empty_edges(StateIndex final_state, std::size_t offset);
+  // Passes the index of each character edge that accepts the character, and returns the new offset.
+  template <bool is_backward>
+  std::size_t consume_next_character(std::size_t offset, auto visit_edge);
   // Runs `fragment` from the offset `start` towards `limit`, and passes each offset at which it
   // matches to `visit_offset`, until that returns false.
   template <bool is_backward>

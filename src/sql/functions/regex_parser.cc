@@ -279,7 +279,7 @@ class RegexParser {
   }
 
   RegexNode parse_atom(int depth) {
-    if (input_.find_first_of("*+?") == 0 || consume_bound_start()) {
+    if (input_.substr(0, 1).find_first_of("*+?") == 0 || consume_bound_start()) {
       throw_invalid_regex("quantifier operand invalid");
     }
     if (const std::optional<RegexConstraint> constraint = consume_constraint()) {

@@ -17,6 +17,10 @@ constexpr std::size_t cache_capacity = 16;
 // RE2's limit on the product of nested repetition counts.
 constexpr int max_nested_repetition_count = 1000;
 constexpr std::int64_t max_program_memory = 2 << 20;
+// RE2 cannot be interrupted, and takes at worst 7 ns per instruction and byte. Above this product
+// of both, the automaton searches instead.
+constexpr std::size_t max_search_work = std::size_t{16} << 20U;
+constexpr std::size_t max_unchecked_search_work = std::size_t{128} << 10U;
 
 std::string_view consume_one_character(std::string_view& input) {
   const std::string_view character = input.substr(0, get_character_size(input[0]));
@@ -32,11 +36,12 @@ struct CacheEntry {
 
 }  // namespace
 
-RegularExpression::RegularExpression(const ParsedRegex& parsed)
+RegularExpression::RegularExpression(ParsedRegex parsed)
     : capture_count_(parsed.capture_count),
-      prefers_shortest_(parsed.root.traits.preference == MatchPreference::shortest) {
+      prefers_shortest_(parsed.root.traits.preference == MatchPreference::shortest),
+      root_(std::move(parsed.root)) {
   std::string pattern = "(?m)";
-  append_search_pattern(pattern, parsed.root, max_nested_repetition_count);
+  append_search_pattern(pattern, root_, max_nested_repetition_count);
   re2::RE2::Options options;
   options.set_log_errors(false);
   options.set_max_mem(max_program_memory);
@@ -46,7 +51,7 @@ RegularExpression::RegularExpression(const ParsedRegex& parsed)
     throw_invalid_regex("regular expression is too complex");
   }
   if (capture_count_ > 0 || prefers_shortest_ || is_search_approximate_) {
-    automaton_.emplace(parsed.root);
+    automaton_.emplace(root_);
   }
 }
 
@@ -97,8 +102,25 @@ void RegularExpression::append_search_pattern(std::string& output, const RegexNo
   }
 }
 
+bool RegularExpression::prepare_search(std::size_t byte_count,
+                                       absl::FunctionRef<void()> check_interrupts) const {
+  const std::size_t work = byte_count * search_->ProgramSize();
+  if (work > max_unchecked_search_work) {
+    check_interrupts();
+  }
+  if (work > max_search_work && !automaton_) {
+    automaton_.emplace(root_);
+  }
+  return work <= max_search_work;
+}
+
 bool RegularExpression::has_match(std::string_view text,
                                   absl::FunctionRef<void()> check_interrupts) const {
+  if (!prepare_search(text.size(), check_interrupts)) {
+    return RegexSimulator(automaton_.value(), text, check_interrupts)
+        .find_match_start(0)
+        .has_value();
+  }
   std::string_view match;
   return is_search_approximate_ ? find_match(text, 0, {&match, 1}, check_interrupts)
                                 : re2::RE2::PartialMatch(text, *search_);
@@ -107,6 +129,21 @@ bool RegularExpression::has_match(std::string_view text,
 bool RegularExpression::find_match(std::string_view text, std::size_t offset,
                                    std::span<std::string_view> groups,
                                    absl::FunctionRef<void()> check_interrupts) const {
+  const auto set_groups = [&](RegexSimulator& simulator, std::size_t begin, std::size_t end) {
+    std::ranges::fill(groups, std::string_view());
+    groups[0] = text.substr(begin, end - begin);
+    if (groups.size() > 1) {
+      simulator.find_captures(begin, end, groups);
+    }
+  };
+  if (!prepare_search(text.size() - std::min(offset, text.size()), check_interrupts)) {
+    RegexSimulator simulator(automaton_.value(), text, check_interrupts);
+    const std::optional<std::size_t> begin = simulator.find_match_start(offset);
+    if (begin) {
+      set_groups(simulator, *begin, simulator.find_match_end(*begin).value());
+    }
+    return begin.has_value();
+  }
   const bool is_end_known = !prefers_shortest_ && !is_search_approximate_;
   re2::StringPiece candidate;
   while (offset <= text.size() &&
@@ -123,11 +160,7 @@ bool RegularExpression::find_match(std::string_view text, std::size_t offset,
     RegexSimulator simulator(automaton_.value(), text, check_interrupts);
     if (const std::optional<std::size_t> end =
             is_end_known ? begin + candidate.size() : simulator.find_match_end(begin)) {
-      std::ranges::fill(groups, std::string_view());
-      groups[0] = text.substr(begin, *end - begin);
-      if (groups.size() > 1) {
-        simulator.find_captures(begin, *end, groups);
-      }
+      set_groups(simulator, begin, *end);
       return true;
     }
     check_interrupts();

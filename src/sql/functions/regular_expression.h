@@ -1,7 +1,7 @@
 #pragma once
 
 // PostgreSQL's regular expressions. RE2 finds where a match starts; a RegexAutomaton makes the
-// choices in which RE2's rules differ from PostgreSQL's.
+// choices in which RE2's rules differ from PostgreSQL's, and the searches that could take long.
 
 #include <memory>
 #include <optional>
@@ -17,10 +17,10 @@ class RE2;
 
 namespace quorate::sql {
 
-// Immutable.
+// Not thread-safe.
 class RegularExpression {
  public:
-  explicit RegularExpression(const ParsedRegex& parsed);
+  explicit RegularExpression(ParsedRegex parsed);
   ~RegularExpression();
 
   [[nodiscard]] std::size_t get_capture_count() const { return capture_count_; }
@@ -33,14 +33,18 @@ class RegularExpression {
                                 absl::FunctionRef<void()> check_interrupts) const;
 
  private:
+  // Returns whether RE2 may search that many bytes. Otherwise automaton_ exists.
+  [[nodiscard]] bool prepare_search(std::size_t byte_count,
+                                    absl::FunctionRef<void()> check_interrupts) const;
   void append_search_pattern(std::string& output, const RegexNode& node, int max_count);
 
   std::size_t capture_count_;
   bool prefers_shortest_;
+  RegexNode root_;
   // The search pattern also matches texts that the expression does not.
   bool is_search_approximate_ = false;
   std::unique_ptr<const re2::RE2> search_;
-  std::optional<RegexAutomaton> automaton_;
+  mutable std::optional<RegexAutomaton> automaton_;
 };
 
 // Recent patterns are cached per thread. See parse_regex() for `flags` and the errors.

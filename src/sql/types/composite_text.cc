@@ -143,6 +143,9 @@ Value parse_array_text(std::string_view text, Type array_type, const EvaluationC
   std::vector<Value> elements;
   if (is_vector_type(array_type)) {
     for (consume_while(text, is_whitespace); !text.empty(); consume_while(text, is_whitespace)) {
+      if (elements.size() == elements.capacity()) {
+        check_value_size(2 * elements.size() * sizeof(Value));
+      }
       elements.push_back(
           parse_text_value(consume_while(text, std::not_fn(is_whitespace)), element_type, context));
     }
