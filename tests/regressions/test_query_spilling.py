@@ -4,7 +4,6 @@ import pytest
 from sql_workloads import fetch_rows
 
 
-@pytest.mark.known_bug("the query gets 53200")
 @pytest.mark.parametrize(
     ("query", "row_count", "expected_value"),
     [
@@ -31,3 +30,23 @@ def test_large_query_spills_to_temporary_files(start_cluster, query, row_count, 
     connection = start_cluster(node_count=1, memory_budget_mib=512).open_connection()
     source = query.format(f"generate_series(1, {row_count}) g")
     assert fetch_rows(connection, f"SELECT max(n) FROM ({source}) s (n)") == [(expected_value,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT g % 500, string_agg(g::text, ','), count(DISTINCT g / 1500), sum(g) FROM {} GROUP BY 1",
+        "SELECT g / 7 % 300, array_agg(g ORDER BY g DESC) FILTER (WHERE g % 5 > 0) FROM {} GROUP BY 1",
+        "SELECT g % 20, g % 31, count(DISTINCT g / 3) FROM {} GROUP BY CUBE (1, 2)",
+        "SELECT g % 50, percentile_cont(ARRAY[0, 0.37, NULL, 1]) WITHIN GROUP"
+        " (ORDER BY nullif(g % 977, 3)) FROM {} GROUP BY 1",
+        "SELECT g, rank() OVER (ORDER BY g / 2), count(*) OVER (ORDER BY g / 2 GROUPS 1 PRECEDING) FROM {}",
+    ],
+    ids=["input_order", "ordered", "grouping_sets", "percentiles", "peer_groups"],
+)
+def test_spilled_result_equals_result_in_memory(start_cluster, query):
+    connection = start_cluster(node_count=1).open_connection()
+    statement = query.format("generate_series(1, 200000) g") + " ORDER BY 1, 2"
+    expected_rows = fetch_rows(connection, statement)
+    connection.execute("SET quorate.statement_memory_limit = '2MB'")
+    assert fetch_rows(connection, statement) == expected_rows

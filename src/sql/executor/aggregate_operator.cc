@@ -1,5 +1,6 @@
 // Grouping. Groups whose rows are adjacent are streamed. Others are hashed while memory lasts; the
-// rows of the groups that did not fit are sorted, and then streamed.
+// rows of the groups that did not fit are sorted, and then streamed. So are the later rows of
+// hashed groups whose states grow, which are suspended until then.
 
 #include "sql/executor/aggregate_state.h"
 #include "sql/executor/plan_instance.h"
@@ -40,7 +41,8 @@ class AggregateOperator final : public Operator {
         current_group_(layout_.group_width),
         groups_(plan_instance, layout_.key_width, layout_.group_width),
         overflow_(plan_instance),
-        charge_(plan_instance.memory) {
+        charge_(plan_instance.memory),
+        suspended_charge_(plan_instance.memory) {
     for (const Assignment& key : aggregate_.keys) {
       group_slots_.push_back(key.slot);
     }
@@ -70,6 +72,9 @@ class AggregateOperator final : public Operator {
       return true;
     }
     if (phase_ == Phase::emitting) {
+      while (next_group_index_ < is_suspended_.size() && is_suspended_[next_group_index_]) {
+        ++next_group_index_;
+      }
       if (next_group_index_ < groups_.get_row_count()) {
         instance.get_context().check_interrupts();
         emit_group(groups_.get_row(next_group_index_), next_group_index_);
@@ -79,7 +84,13 @@ class AggregateOperator final : public Operator {
       if (!has_overflow_) {
         return false;
       }
-      groups_.clear();
+      if (is_suspended_.empty()) {
+        groups_.clear();
+        charge_.clear();
+      } else {
+        suspended_states_.swap(states_);
+        suspended_charge_.take_bytes(charge_);
+      }
       overflow_.sort();
       phase_ = Phase::streaming;
     }
@@ -95,6 +106,10 @@ class AggregateOperator final : public Operator {
     overflow_.clear();
     has_overflow_ = false;
     charge_.clear();
+    state_growth_ = 0;
+    is_suspended_ = std::vector<bool>();
+    suspended_states_ = std::vector<AggregateState>();
+    suspended_charge_.clear();
     std::ranges::fill(row_, Value());
     std::ranges::fill(current_group_, Value());
     key_values_.clear();
@@ -104,6 +119,8 @@ class AggregateOperator final : public Operator {
   enum class Phase : std::uint8_t { hashing, emitting, streaming };
 
   static constexpr std::size_t max_retained_state_count = 256;
+  // So few states spill well by themselves.
+  static constexpr std::size_t max_unsuspended_group_count = 8;
 
   [[nodiscard]] std::span<const Value> get_group() const {
     return std::span(row_).first(layout_.group_width);
@@ -156,10 +173,19 @@ class AggregateOperator final : public Operator {
 
   // Returns true if the row starts a group.
   bool hash_row() {
-    has_overflow_ = has_overflow_ || charge_.should_spill();
+    const bool suspends_groups =
+        !is_suspended_.empty() || (groups_.get_row_count() > max_unsuspended_group_count &&
+                                   instance.memory.should_spill(state_growth_));
+    has_overflow_ = has_overflow_ || suspends_groups || charge_.should_spill();
     const auto [index, is_new] = has_overflow_ ? std::pair(groups_.find_row(row_), false)
                                                : groups_.insert_unique_row(get_group());
-    if (index == RowHashTable::no_row) {
+    if (suspends_groups) {
+      is_suspended_.resize(groups_.get_row_count());
+      if (index != RowHashTable::no_row) {
+        is_suspended_[index] = true;
+      }
+    }
+    if (index == RowHashTable::no_row || suspends_groups) {
       encoded_key_.clear();
       for (const Value& value : std::span(row_).first(layout_.key_width)) {
         append_key(encoded_key_, value);
@@ -170,7 +196,9 @@ class AggregateOperator final : public Operator {
     if (is_new) {
       add_states();
     }
+    const std::size_t previous_size = instance.memory.get_used_byte_count();
     accumulate(index);
+    state_growth_ += std::max(instance.memory.get_used_byte_count(), previous_size) - previous_size;
     return is_new;
   }
 
@@ -228,7 +256,16 @@ class AggregateOperator final : public Operator {
     }
     states_.clear();
     charge_.clear();
-    add_states();
+    const std::size_t suspended_index =
+        is_suspended_.empty() ? RowHashTable::no_row : groups_.find_row(row_);
+    if (suspended_index == RowHashTable::no_row) {
+      add_states();
+    } else {
+      const std::size_t call_count = aggregate_.calls.size();
+      std::ranges::move(
+          std::span(suspended_states_).subspan(suspended_index * call_count, call_count),
+          std::back_inserter(states_));
+    }
     std::ranges::copy(get_group(), current_group_.begin());
     const auto current_key = std::span(current_group_).first(layout_.key_width);
     while (has_pending_row_) {
@@ -281,6 +318,13 @@ class AggregateOperator final : public Operator {
   Sorter overflow_;
   std::string encoded_key_;
   MemoryCharge charge_;
+
+  // The bytes that rows have added to the states of hashed groups.
+  std::size_t state_growth_ = 0;
+  // By group. Empty until memory is short.
+  std::vector<bool> is_suspended_;
+  std::vector<AggregateState> suspended_states_;
+  MemoryCharge suspended_charge_;
 };
 
 }  // namespace

@@ -39,6 +39,9 @@ void AggregateState::add_row(const AggregateCall& call, std::span<const Value> i
     accumulate_row(*accumulator_, call.function, arguments, *instance.frame.evaluation, charge);
     return;
   }
+  if (call.function.definition->options.is_strict && contains_null(arguments)) {
+    return;
+  }
   OrderedInput& input = *ordered_input_;
   input.key.clear();
   for (std::size_t index = 0; index < call.order_keys.size(); ++index) {
@@ -69,6 +72,10 @@ void AggregateState::add_row(const AggregateCall& call, std::span<const Value> i
 Value AggregateState::finish(const AggregateCall& call, PlanInstance& instance,
                              MemoryCharge& charge) {
   if (ordered_input_ != nullptr) {
+    if (call.function.definition->options.has_direct_argument) {
+      accumulator_->set_direct_argument(evaluate_expression(*call.arguments[0], instance.frame),
+                                        ordered_input_->row_count);
+    }
     Sorter& sorter = ordered_input_->sorter;
     std::string& previous_key = ordered_input_->key;
     previous_key.clear();
@@ -81,9 +88,6 @@ Value AggregateState::finish(const AggregateCall& call, PlanInstance& instance,
       }
     }
     ordered_input_.reset();
-  }
-  if (call.function.definition->options.has_direct_argument) {
-    accumulator_->set_direct_argument(evaluate_expression(*call.arguments[0], instance.frame));
   }
   return std::exchange(accumulator_, nullptr)->get_result();
 }

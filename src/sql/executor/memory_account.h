@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <utility>
 
 #include "sql/executor/statement_context.h"
 
@@ -27,6 +28,7 @@ class MemoryAccount {
     }
   }
   void remove_bytes(std::size_t byte_count) { used_byte_count_ -= byte_count; }
+  [[nodiscard]] std::size_t get_used_byte_count() const { return used_byte_count_; }
 
   [[nodiscard]] bool is_scarce() const {
     return used_byte_count_ > std::min(spill_threshold_, limit_ / 2);
@@ -70,6 +72,8 @@ class MemoryCharge {
     account_.remove_bytes(byte_count_);
     byte_count_ = 0;
   }
+  // Precondition: both belong to one account.
+  void take_bytes(MemoryCharge& other) { byte_count_ += std::exchange(other.byte_count_, 0); }
   [[nodiscard]] bool should_spill() const { return account_.should_spill(byte_count_); }
 
  private:

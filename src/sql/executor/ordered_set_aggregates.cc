@@ -1,6 +1,7 @@
 #include "sql/executor/ordered_set_aggregates.h"
 
 #include <cmath>
+#include <map>
 
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
@@ -14,15 +15,29 @@ class PercentileAccumulator final : public Accumulator {
   explicit PercentileAccumulator(bool interpolates) : interpolates_(interpolates) {}
 
   void add_row(const FunctionCall& call) override {
-    values_.push_back(call[1]);
-    heap_size_ += sizeof(Value) + call[1].get_heap_size();
+    if (const auto selected = values_.find(next_index_++); selected != values_.end()) {
+      selected->second = call[1];
+      heap_size_ += sizeof(Value) + call[1].get_heap_size();
+    }
   }
-  void set_direct_argument(const Value& fractions) override { fractions_ = fractions; }
+  void set_direct_argument(const Value& fractions, std::size_t row_count) override {
+    fractions_ = fractions;
+    row_count_ = row_count;
+    for (const Value& fraction : fractions.get_kind() == ValueKind::array
+                                     ? fractions.get_elements()
+                                     : std::span(&fractions, 1)) {
+      if (!fraction.is_null() && row_count > 0) {
+        const double position = get_position(fraction.get_double());
+        values_.try_emplace(static_cast<std::size_t>(position));
+        values_.try_emplace(static_cast<std::size_t>(std::ceil(position)));
+      }
+    }
+  }
   [[nodiscard]] Value get_result() const override {
     if (fractions_.get_kind() != ValueKind::array) {
       return find_percentile(fractions_);
     }
-    if (values_.empty()) {
+    if (row_count_ == 0) {
       return {};
     }
     std::vector<Value> results;
@@ -34,25 +49,26 @@ class PercentileAccumulator final : public Accumulator {
   [[nodiscard]] std::size_t get_heap_size() const override { return heap_size_; }
 
  private:
-  [[nodiscard]] Value find_percentile(const Value& fraction_value) const {
-    if (fraction_value.is_null()) {
-      return {};
-    }
-    const double fraction = fraction_value.get_double();
+  // A zero-based index into the sorted rows, which may lie between two.
+  [[nodiscard]] double get_position(double fraction) const {
     if (std::isnan(fraction) || fraction < 0 || fraction > 1) {
       throw_sql_error(SqlState::numeric_value_out_of_range,
                       "percentile value {:g} is not between 0 and 1", fraction);
     }
-    if (values_.empty()) {
+    const auto size = static_cast<double>(row_count_);
+    return interpolates_ ? fraction * (size - 1) : std::max(std::ceil(fraction * size), 1.0) - 1;
+  }
+
+  [[nodiscard]] Value find_percentile(const Value& fraction) const {
+    if (fraction.is_null()) {
       return {};
     }
-    const auto size = static_cast<double>(values_.size());
-    if (!interpolates_) {
-      return values_[static_cast<std::size_t>(std::max(std::ceil(fraction * size), 1.0)) - 1];
+    const double position = get_position(fraction.get_double());
+    if (row_count_ == 0) {
+      return {};
     }
-    const double position = fraction * (size - 1);
-    const Value& lower = values_[static_cast<std::size_t>(position)];
-    const Value& upper = values_[static_cast<std::size_t>(std::ceil(position))];
+    const Value& lower = values_.at(static_cast<std::size_t>(position));
+    const Value& upper = values_.at(static_cast<std::size_t>(std::ceil(position)));
     const double weight = position - std::floor(position);
     if (weight == 0) {
       return lower;
@@ -69,7 +85,10 @@ class PercentileAccumulator final : public Accumulator {
 
   bool interpolates_;
   Value fractions_;
-  std::vector<Value> values_;
+  std::size_t row_count_ = 0;
+  std::size_t next_index_ = 0;
+  // By index: only the rows that a fraction selects.
+  std::map<std::size_t, Value> values_;
   std::size_t heap_size_ = 0;
 };
 

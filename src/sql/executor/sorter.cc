@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t run_read_size = std::size_t{32} << 10U;
 constexpr std::size_t min_bounded_entry_count = 128;
+constexpr std::size_t max_merged_run_count = 128;
 constexpr std::size_t max_retained_byte_count = std::size_t{16} << 10U;
 constexpr std::size_t record_header_size = 2 * sizeof(std::uint32_t);
 
@@ -77,6 +78,27 @@ struct Sorter::Merger {
       heap.push_back(run);
       std::ranges::push_heap(heap, comes_later);
     }
+  }
+  // Null at the end.
+  const RunReader* read_next_record() {
+    if (current_run != nullptr) {
+      advance_run(std::exchange(current_run, nullptr));
+    }
+    if (!heap.empty()) {
+      std::ranges::pop_heap(heap, comes_later);
+      current_run = heap.back();
+      heap.pop_back();
+    }
+    return current_run;
+  }
+  void append_record(std::string_view key, std::string_view row) {
+    std::string header;
+    Encoder encoder(header);
+    encoder.write_fixed(static_cast<std::uint32_t>(key.size()));
+    encoder.write_fixed(static_cast<std::uint32_t>(row.size()));
+    file.append(header);
+    file.append(key);
+    file.append(row);
   }
 
   SpillFile file;
@@ -149,20 +171,35 @@ void Sorter::write_run() {
   }
   SpillFile& file = merger_->file;
   const std::uint64_t begin = file.get_size();
-  std::string header;
   for (const Entry& entry : entries_) {
     instance_.get_context().check_interrupts();
-    header.clear();
-    Encoder encoder(header);
-    encoder.write_fixed(entry.key_size);
-    encoder.write_fixed(entry.row_size);
-    file.append(header);
-    file.append({bytes_.data() + entry.offset, std::size_t{entry.key_size} + entry.row_size});
+    merger_->append_record(get_entry_key(entry),
+                           {bytes_.data() + entry.offset + entry.key_size, entry.row_size});
   }
   merger_->runs.emplace_back(begin, file.get_size());
   bytes_.clear();
   entries_.clear();
   charge_.clear();
+}
+
+void Sorter::merge_runs(std::size_t fan_in) {
+  auto output = std::make_unique<Merger>(instance_.get_context());
+  for (std::size_t first = 0; first < merger_->runs.size(); first += fan_in) {
+    const std::span<const RunReader> remaining = std::span(merger_->runs).subspan(first);
+    // Copies, so that their buffers are released after this step.
+    std::vector<RunReader> inputs(remaining.begin(),
+                                  remaining.first(std::min(fan_in, remaining.size())).end());
+    for (RunReader& run : inputs) {
+      merger_->advance_run(&run);
+    }
+    const std::uint64_t begin = output->file.get_size();
+    while (const RunReader* run = merger_->read_next_record()) {
+      instance_.get_context().check_interrupts();
+      output->append_record(run->key, run->row);
+    }
+    output->runs.emplace_back(begin, output->file.get_size());
+  }
+  merger_ = std::move(output);
 }
 
 void Sorter::sort() {
@@ -173,7 +210,12 @@ void Sorter::sort() {
   write_run();
   std::string().swap(bytes_);
   entries_ = decltype(entries_)();
-  charge_.add_bytes(merger_->runs.size() * run_read_size);
+  const std::size_t fan_in = std::clamp(instance_.get_context().memory_limit / 8 / run_read_size,
+                                        std::size_t{2}, max_merged_run_count);
+  charge_.add_bytes(std::min(merger_->runs.size(), fan_in) * run_read_size);
+  while (merger_->runs.size() > fan_in) {
+    merge_runs(fan_in);
+  }
   for (RunReader& run : merger_->runs) {
     merger_->advance_run(&run);
   }
@@ -194,17 +236,12 @@ bool Sorter::next() {
     row_ = {key_.data() + key_.size(), entry.row_size};
     return true;
   }
-  if (merger_->current_run != nullptr) {
-    merger_->advance_run(std::exchange(merger_->current_run, nullptr));
-  }
-  if (merger_->heap.empty()) {
+  const RunReader* run = merger_->read_next_record();
+  if (run == nullptr) {
     return false;
   }
-  std::ranges::pop_heap(merger_->heap, Merger::comes_later);
-  merger_->current_run = merger_->heap.back();
-  merger_->heap.pop_back();
-  key_ = merger_->current_run->key;
-  row_ = merger_->current_run->row;
+  key_ = run->key;
+  row_ = run->row;
   return true;
 }
 

@@ -55,6 +55,8 @@ class Sorter {
   void sort_entries();
   void drop_rows_past_bound();
   void write_run();
+  // Replaces every `fan_in` consecutive runs by one, in a new file.
+  void merge_runs(std::size_t fan_in);
 
   PlanInstance& instance_;
   MemoryCharge charge_;

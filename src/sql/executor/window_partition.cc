@@ -13,7 +13,7 @@ WindowPartition::WindowPartition(const WindowNode& window, ExpressionList column
       input_(input),
       frame_(instance.frame),
       rows_(instance, columns_.size() + window.saved_slots.size()),
-      charge_(instance.memory),
+      group_starts_(instance),
       input_row_(columns_.size() + window.saved_slots.size()) {
   std::ranges::transform(window.order_keys, std::back_inserter(keys_), &SortKey::expression);
   key_values_.resize(keys_.size());
@@ -32,7 +32,7 @@ bool WindowPartition::advance() {
     clear_rows();
     return buffer_next_row();
   }
-  if (group_index + 1 < std::ssize(group_starts_) && group_starts_[group_index + 1] == position) {
+  if (group_index + 1 < get_group_count() && group_starts_[group_index + 1] == position) {
     ++group_index;
   }
   return true;
@@ -40,18 +40,15 @@ bool WindowPartition::advance() {
 
 void WindowPartition::reset() {
   clear_rows();
-  group_starts_.shrink_to_fit();
   for (std::vector<Value>* values : {&input_row_, &key_values_, &previous_key_values_}) {
     std::ranges::fill(*values, Value());
   }
 }
 
 Position WindowPartition::find_group_start(Position index) {
-  while (index >= std::ssize(group_starts_) && buffer_next_row()) {
+  while (index >= get_group_count() && buffer_next_row()) {
   }
-  return index <= 0                          ? 0
-         : index < std::ssize(group_starts_) ? group_starts_[index]
-                                             : get_buffered_count();
+  return index <= 0 ? 0 : index < get_group_count() ? group_starts_[index] : get_buffered_count();
 }
 
 bool WindowPartition::buffer_next_row() {
@@ -63,8 +60,7 @@ bool WindowPartition::buffer_next_row() {
     return false;
   }
   if (is_first || !are_rows_equal(key_values_, previous_key_values_)) {
-    group_starts_.push_back(get_buffered_count());
-    charge_.add_bytes(sizeof(Position));
+    group_starts_.append_element(get_buffered_count());
   }
   rows_.append_row(input_row_);
   has_pending_row_ = false;
@@ -97,7 +93,6 @@ bool WindowPartition::read_input_row() {
 void WindowPartition::clear_rows() {
   rows_.clear();
   group_starts_.clear();
-  charge_.clear();
   position = group_index = 0;
 }
 

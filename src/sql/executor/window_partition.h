@@ -5,6 +5,7 @@
 
 #include "sql/executor/operator.h"
 #include "sql/executor/row_store.h"
+#include "sql/executor/spillable_array.h"
 
 namespace quorate::sql {
 
@@ -63,6 +64,9 @@ class WindowPartition {
   [[nodiscard]] Position get_buffered_count() const {
     return static_cast<Position>(rows_.get_row_count());
   }
+  [[nodiscard]] Position get_group_count() const {
+    return static_cast<Position>(group_starts_.get_size());
+  }
   // Returns false at the end of the partition.
   bool buffer_next_row();
   bool read_input_row();
@@ -75,8 +79,7 @@ class WindowPartition {
   Operator& input_;
   Frame& frame_;
   RowStore rows_;
-  std::vector<Position> group_starts_;
-  MemoryCharge charge_;
+  SpillableArray<Position> group_starts_;
   // The row that was read last, and whether it is still to be buffered.
   std::vector<Value> input_row_;
   bool has_pending_row_ = false;

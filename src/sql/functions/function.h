@@ -46,8 +46,9 @@ class Accumulator {
   virtual void add_row(const FunctionCall& call) = 0;
   // Undoes add_row() for a sliding window frame. Returns false, changing nothing, if it cannot.
   virtual bool remove_row(const FunctionCall& /*call*/) { return false; }
-  // Called once before get_result(), even without rows, if FunctionOptions::has_direct_argument.
-  virtual void set_direct_argument(const Value& /*argument*/) {}
+  // Called once before the `row_count` rows, even if there are none, if
+  // FunctionOptions::has_direct_argument.
+  virtual void set_direct_argument(const Value& /*argument*/, std::size_t /*row_count*/) {}
   // May be called between rows, as window frames need.
   [[nodiscard]] virtual Value get_result() const = 0;
   // Bytes that grow with the input, for memory accounting.
