@@ -5,6 +5,6 @@
 - **Cause.** RE2 and SASLprep cannot be interrupted. The others were loops without checks, several of them quadratic.
 - **Fix.** RE2 runs only where its worst case is short; the project's own automaton, which checks for interrupts, searches otherwise. A call with a large argument checks first. `DROP` uses an index of dependents and no recursion. DDL checks its limits per object, and the two buffers before they grow.
 - **Wrong guess.** The slow compilation was blamed on RE2. The pattern parser searched the whole remaining pattern for a quantifier at each atom.
-- **Cost.** A search is slower once the text's size times the pattern's exceeds 16 million. A non-ASCII password over 2,048 bytes is refused.
-- **Left.** One call of a linear function on a very large value still cannot be interrupted.
+- **Cost.** A search is slower once the text's size times the pattern's exceeds 16 million: 4.4 s instead of 0.75 s for a simple pattern over 100 MB. A non-ASCII password over 2,048 bytes is refused.
+- **Left.** One call of a linear function on a very large value still cannot be interrupted. Nor can RE2's compilation, which took 2.5 s for 40,000 optional atoms.
 - **Tests.** `tests/regressions/test_statement_interruption.py`, `tests/regressions/test_memory_budget.py`.

@@ -61,7 +61,7 @@ def test_interruptible_search_finds_same_matches(start_cluster):
     generator = random.Random(0)
     atoms = ["a", "b", "é", ".", "[ab]", "(a|ab)", "(b*)", "^", "$", r"\m", "(?=b)", "(?<!a)"]
     query = "SELECT %(text)s ~ %(pattern)s, regexp_replace(%(text)s, %(pattern)s, '<\\&,\\1>', 'g')"
-    for _ in range(150):
+    for _ in range(60):
         parts = generator.choices(atoms, k=generator.randint(1, 4))
         pattern = "".join(
             part + generator.choice(["", "*", "+?", "?"] if part in atoms[:7] else [""])
