@@ -54,7 +54,8 @@ def test_prepared_select_into_infers_parameter_type(start_cluster):
     [
         ("SELECT DISTINCT ON ({0}) id FROM parcels p ORDER BY {0}", [(10,), (20,)]),
         (
-            "SELECT {0} || '!', max({0}) FROM parcels p WHERE {0} > '' GROUP BY {0} HAVING {0} < 's'",
+            "SELECT {0} || '!', max({0}) FROM parcels p WHERE {0} > ''"
+            " GROUP BY {0} HAVING {0} < 's'",
             [("north!", "north")],
         ),
         ("SELECT {0}, {0} FROM parcels p GROUP BY depot_id HAVING {0} > 's'", [("south", "south")]),

@@ -66,7 +66,8 @@ def test_referential_action_cannot_regain_role_of_caller(start_cluster, default)
         "GRANT REFERENCES ON depots TO clerk",
     )
     clerk.execute(
-        f"""CREATE TABLE notes (depot_id int DEFAULT {default} REFERENCES depots ON DELETE SET DEFAULT);
+        f"""CREATE TABLE notes (depot_id int DEFAULT {default}
+              REFERENCES depots ON DELETE SET DEFAULT);
             INSERT INTO notes VALUES (1)"""
     )
 
