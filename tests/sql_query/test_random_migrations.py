@@ -290,3 +290,36 @@ def test_constants_follow_named_objects(connections, migration):
         servers.compare_statement(f"INSERT INTO s1.t VALUES ({value}) RETURNING t::text")
     servers.compare_statement(LIST_RELATIONS)
     compare_views(servers)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "extract(year FROM d) > 2000 AND b = 't' AND b <> 'no'::boolean",
+        "substring(s FROM 2 FOR 1) <> 'x' AND substring(s SIMILAR '#\"a#\"%' ESCAPE '#') = 'a'",
+        "trim(BOTH 'x' FROM s) <> '' AND position('b' IN s) > 0",
+        "overlay(s PLACING 'z' FROM 1 FOR 1) LIKE 'z%' ESCAPE '!' AND s SIMILAR TO 'a%'",
+        "d::timestamp AT TIME ZONE 'UTC' > '2020-01-01 00:00+00' AND d + interval '1' day > d",
+        "s = ANY ('{ab,c}') AND s <> ALL (ARRAY['x', 'y']) AND s COLLATE \"C\" > 'a'",
+        "nullif(s, 'x') IS DISTINCT FROM 'y' AND greatest(n, 1.5, '2') > -1 AND -n < 0",
+        "(ARRAY[n, 2])['1'] = n AND s::char(2) = 'ab' AND s <> char 'x' AND s <> N'x'",
+        "'{\"a\": 1}'::jsonb ->> 'a' <> s AND n NOT BETWEEN SYMMETRIC '9' AND 8",
+    ],
+)
+def test_special_syntax_survives_migrations(connections, expression):
+    servers = Servers(*connections)
+    servers.compare_statement(RESET_SCHEMAS)
+    columns = f"b bool DEFAULT 'true', d date, n int, s varchar(9), CHECK ({expression})"
+    for statement in (
+        f"CREATE TABLE s0.t ({columns})",
+        "ALTER TABLE s0.t DROP b, DROP d, DROP n, DROP s, ADD b bool DEFAULT 't'::boolean,"
+        f" ADD d date, ADD n int, ADD s varchar(9), ADD CHECK ({expression})",
+        f"CREATE TABLE s0.u AS TABLE s0.t; CREATE VIEW s0.v AS SELECT {expression} x FROM s0.u",
+        "ALTER TABLE s0.t ALTER s TYPE char(2), ALTER n TYPE smallint, ALTER d TYPE timestamp",
+        "ALTER TABLE s0.t ADD other int",
+        "ALTER TABLE s0.t RENAME s TO name; ALTER TABLE s0.u RENAME s TO name",
+        "INSERT INTO s0.t VALUES (DEFAULT, '2026-01-01', 1, 'ab') RETURNING b",
+        "INSERT INTO s0.t VALUES (false, '1999-01-01', 8, 'x')",
+    ):
+        servers.compare_statement(statement)
+    compare_views(servers)

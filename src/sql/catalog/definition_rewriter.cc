@@ -231,6 +231,15 @@ class DefinitionRewriter {
   FromItemRewriter from_items_;
 };
 
+// Returns `text`, from which `bound` was parsed, if nothing needs rewriting.
+std::string rewrite_text(BoundDefinition& bound, std::string_view text, const Catalog& old_catalog,
+                         StatementContext& context, bool is_portable) {
+  const std::string old_tree = pack_without_locations(bound.tree.get_root());
+  DefinitionRewriter(bound, old_catalog, context, is_portable).rewrite_tree();
+  return pack_without_locations(bound.tree.get_root()) == old_tree ? std::string(text)
+                                                                   : bound.tree.print_text();
+}
+
 bool have_same_bindings(const BoundDefinition& left, const BoundDefinition& right) {
   const auto have_same_type = [](const ScopeColumn& first, const ScopeColumn& second) {
     return first.expression->type == second.expression->type;
@@ -259,9 +268,8 @@ std::string translate_definition(const StoredDefinition& definition, const Catal
   if (bound == nullptr) {
     return std::string(definition.text);
   }
-  const std::string old_text = bound->tree.print_text();
-  DefinitionRewriter(*bound, old_catalog, context, /*is_portable=*/false).rewrite_tree();
-  std::string text = bound->tree.print_text();
+  std::string text =
+      rewrite_text(*bound, definition.text, old_catalog, context, /*is_portable=*/false);
   const Relation& relation = context.catalog->get_relation(definition.relation->oid);
   const std::unique_ptr<BoundDefinition> rebound =
       try_bind_definition({&relation, text, definition.target_type}, context);
@@ -269,7 +277,7 @@ std::string translate_definition(const StoredDefinition& definition, const Catal
     throw_unsupported(fmt::format("a change that alters the meaning of a definition in {} \"{}\"",
                                   relation.get_kind_name(), relation.name));
   }
-  return text != old_text ? text : std::string(definition.text);
+  return text;
 }
 
 std::string make_portable_view_query(const Relation& view, StatementContext& context) {
@@ -293,8 +301,8 @@ std::string make_portable_view_query(const Relation& view, StatementContext& con
   const bool has_later_columns =
       std::ranges::any_of(bound->bindings.from_items,
                           [](const auto& item) { return !item.second.later_columns.empty(); });
-  DefinitionRewriter(*bound, *context.catalog, context, has_later_columns).rewrite_tree();
-  const std::string text = bound->tree.print_text();
+  const std::string text =
+      rewrite_text(*bound, view.view_query, *context.catalog, context, has_later_columns);
   return std::ranges::equal(bound->results, view.columns, {}, &ScopeColumn::name, &Column::name)
              ? text
              : wrap_view_query(text, view);

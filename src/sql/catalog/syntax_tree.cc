@@ -71,7 +71,10 @@ bool needs_parentheses(const Node& node) {
 // Deparses each operator expression by itself, and puts a placeholder column in its position.
 class ParenthesizingPrinter {
  public:
-  explicit ParenthesizingPrinter(const Node& root) : tree_(root) {}
+  // The deparser gives some calls and casts a special syntax, which does not suit every argument:
+  // it prints 'f'::boolean as false. `avoids_special_syntax` prevents that.
+  ParenthesizingPrinter(const Node& root, bool avoids_special_syntax)
+      : tree_(root), avoids_special_syntax_(avoids_special_syntax) {}
 
   std::string print_tree() {
     Node& root = tree_.get_root();
@@ -79,6 +82,9 @@ class ParenthesizingPrinter {
       Node* node = cast_message<Node>(message, pg_query__node__descriptor);
       if (node == nullptr) {
         return;
+      }
+      if (avoids_special_syntax_) {
+        remove_special_syntax(*node);
       }
       if (needs_parentheses(*node)) {
         replace_with_placeholder(*node, fmt::format("({})", deparse_expression(*node)));
@@ -95,6 +101,18 @@ class ParenthesizingPrinter {
   }
 
  private:
+  void remove_special_syntax(Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+      node.func_call->funcformat = PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
+    } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+      Node& operand = *node.type_cast->arg;
+      const std::string text = deparse_expression(operand);
+      const bool is_string = operand.node_case == PG_QUERY__NODE__NODE_A_CONST &&
+                             operand.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
+      replace_with_placeholder(operand, is_string ? text : fmt::format("({})", text));
+    }
+  }
+
   void replace_with_placeholder(Node& node, std::string text) {
     node = *tree_.make_expression(fmt::format("{}{}", placeholder_prefix_, texts_.size()));
     texts_.push_back(std::move(text));
@@ -113,6 +131,7 @@ class ParenthesizingPrinter {
   }
 
   SyntaxTree tree_;
+  bool avoids_special_syntax_;
   const std::string placeholder_prefix_ = fmt::format("p{:x}_", generate_random_id());
   std::vector<std::string> texts_;
 };
@@ -233,12 +252,15 @@ std::string SyntaxTree::print_compact_text() const {
 }
 
 std::string SyntaxTree::print_text() const {
-  std::string text = ParenthesizingPrinter(*root_).print_tree();
-  if (!parses_to_tree(text)) {
-    throw make_unsupported_error("storing this syntax in the catalog")
-        .with_detail(fmt::format("It is printed as {}, which is not equivalent.", text));
+  std::string text;
+  for (const bool avoids_special_syntax : {false, true}) {
+    text = ParenthesizingPrinter(*root_, avoids_special_syntax).print_tree();
+    if (parses_to_tree(text)) {
+      return text;
+    }
   }
-  return text;
+  throw make_unsupported_error("storing this syntax in the catalog")
+      .with_detail(fmt::format("It is printed as {}, which is not equivalent.", text));
 }
 
 }  // namespace quorate::sql

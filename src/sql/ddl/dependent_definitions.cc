@@ -1,6 +1,7 @@
 #include "sql/ddl/dependent_definitions.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include <absl/strings/ascii.h>
 
@@ -131,9 +132,9 @@ void translate_relation(DdlContext& ddl, const Relation& relation, const NameFil
   const bool has_other_columns = relation.kind == RelationKind::table &&
                                  !std::ranges::equal(old_relation->columns, relation.columns, {},
                                                      &Column::name, &Column::name);
-  std::set<std::pair<std::string, Oid>> affected_texts;
+  std::set<std::tuple<DefinitionSite::Kind, Oid, std::string>> affected_texts;
   const auto make_key = [](const std::string& text, const DefinitionSite& site) {
-    return std::pair(text, site.target_type.value_or(Type{}).oid);
+    return std::tuple(site.kind, site.element, text);
   };
   visit_definitions(*old_relation, [&](const std::string& text, const DefinitionSite& site) {
     if (has_other_columns || names.matches_text(text)) {
@@ -196,6 +197,15 @@ const Relation& pin_expression_types(DdlContext& ddl, const Relation& table,
     const std::optional<Type> new_target_type = site.kind == DefinitionSite::Kind::column
                                                     ? new_columns[site.element].type
                                                     : site.target_type;
+    const auto bound = try_bind_definition({&table, text, site.target_type}, ddl.context);
+    const auto is_retyped = [&](Slot column) {
+      return table.columns[column].type != new_columns[column].type;
+    };
+    if (bound == nullptr ||
+        (new_target_type == site.target_type &&
+         std::ranges::none_of(bound->results[0].expression->slots, is_retyped))) {
+      return text;
+    }
     const std::string explicit_text =
         make_casts_explicit({&table, text, site.target_type}, ddl.context);
     // An operand that is converted to two types, as BETWEEN can do, has no explicit form.
