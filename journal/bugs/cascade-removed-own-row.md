@@ -6,7 +6,9 @@
 
 **Cause.** No check was queued for a child whose parent existed when it was written. Parent keys were compared by value.
 
-**Fix.** The check is always queued if the statement can update or delete rows of the parent table. Parent keys are compared by representation.
+**Fix.** A new or changed reference is always queued for a check if the statement or its cascades can update or delete rows of the parent table, and all events of a statement run in the order of its row changes. Parent keys are compared by representation.
+
+**Wrong guesses and failed attempts.** Independent testing of the first fix (a model) showed that it missed cascades from a grandparent and inserts inside `WITH`, and gave a false 23503 when a self-referencing table was renumbered.
 
 **Cost.** One more read per written child in such statements.
 

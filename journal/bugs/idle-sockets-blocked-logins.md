@@ -6,8 +6,10 @@
 
 **Cause.** Both servers counted any socket, and refused the newest.
 
-**Fix.** `max_connections` counts authenticated sessions. When the sockets exceed it by 128, each new one closes the oldest that has not authenticated. The HTTP server closes its oldest connection.
+**Fix.** `max_connections` counts authenticated sessions. While the sockets exceed it, one that has sent nothing for 1 s, or has not authenticated in 10 s, is closed. The HTTP server closes its oldest connection.
 
-**Cost.** A login beyond the limit is refused after its password exchange, not before. Enough new sockets during one login can still close it.
+**Wrong guesses and failed attempts.** The first fix let each new socket close the oldest handshake. Independent testing of that change (a model) showed 1,500 reconnecting clients closing each other's handshakes, with no login in 8 s.
+
+**Cost.** A host that opens hundreds of new sockets every second can still delay logins.
 
 **Test.** `tests/regressions/test_unauthenticated_connections.py`.

@@ -18,6 +18,8 @@ using sql::SqlState;
 
 // A client may send its last statements and close without reading the replies.
 constexpr Duration disconnected_statement_timeout = std::chrono::seconds(1);
+constexpr Duration handshake_check_interval = std::chrono::seconds(1);
+constexpr Duration max_contended_handshake_duration = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -30,6 +32,25 @@ Connection::Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, C
                                              std::move(origin))),
       id_(id) {
   set_deadline(loop.get_context().options.authentication_timeout);
+  schedule_handshake_check(handshake_check_interval);
+}
+
+// While sockets are scarce, one that does not authenticate must give way to those that do. A login
+// that progresses is left alone, or reconnecting clients would close each other's handshakes.
+void Connection::schedule_handshake_check(Duration age) {
+  loop_.get_executor().post_after(handshake_check_interval, [&loop = loop_, id = id_, age] {
+    Connection* connection = loop.find_connection(id);
+    if (connection == nullptr || !connection->handshake_) {
+      return;
+    }
+    const ServerContext& context = loop.get_context();
+    if (context.open_connection_count > context.max_session_count &&
+        (!connection->has_received_input_ || age >= max_contended_handshake_duration)) {
+      connection->terminate(make_connection_limit_error());
+    } else {
+      connection->schedule_handshake_check(age + handshake_check_interval);
+    }
+  });
 }
 
 void Connection::handle_events(std::uint32_t events) {
@@ -40,6 +61,7 @@ void Connection::handle_events(std::uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0 && session_) {
     session_->abandon_statement(disconnected_statement_timeout);
   }
+  has_received_input_ |= (events & EPOLLIN) != 0;
   stream_.handle_events(events);
   if (has_fiber_ || is_closed_ || !stream_.is_readable()) {
     return;
@@ -104,7 +126,6 @@ bool Connection::process_handshake() {
   if (result != HandshakeResult::authenticated) {
     return result == HandshakeResult::incomplete;
   }
-  loop_.finish_handshake(id_);
   loop_.get_context().admit_session();
   is_admitted_ = true;
   ++loop_.get_context().accepted_connection_count;

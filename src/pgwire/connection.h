@@ -27,6 +27,8 @@ class Connection final : public DescriptorHandler {
   void terminate(sql::SqlError error);
 
  private:
+  // `age` is that of the connection at the check.
+  void schedule_handshake_check(Duration age);
   void continue_handshake();
   void start_fiber();
   void process_input();
@@ -44,6 +46,7 @@ class Connection final : public DescriptorHandler {
   bool has_fiber_ = false;
   bool is_closed_ = false;
   bool is_handshake_queued_ = false;
+  bool has_received_input_ = false;
   // It counts against max_connections.
   bool is_admitted_ = false;
   SocketStream stream_;

@@ -59,7 +59,6 @@ ConnectionLoop::~ConnectionLoop() {
 void ConnectionLoop::add_connection(int descriptor, ClientOrigin origin) {
   loop_.post([this, descriptor, origin = std::move(origin)]() mutable {
     const std::uint64_t id = next_connection_id_++;
-    unauthenticated_ids_.insert(id);
     Connection& connection = *(
         connections_[id] = std::make_unique<Connection>(*this, id, descriptor, std::move(origin)));
     if (!loop_.watch_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
@@ -74,15 +73,6 @@ void ConnectionLoop::terminate_connection(std::uint64_t id) {
   loop_.post([this, id] {
     if (Connection* connection = find_connection(id)) {
       connection->terminate(make_shutdown_error());
-    }
-  });
-}
-
-void ConnectionLoop::terminate_oldest_handshake() {
-  loop_.post([this] {
-    if (!unauthenticated_ids_.empty()) {
-      const std::uint64_t id = unauthenticated_ids_.extract(unauthenticated_ids_.begin()).value();
-      connections_.at(id)->terminate(make_connection_limit_error());
     }
   });
 }
@@ -110,7 +100,6 @@ Connection* ConnectionLoop::find_connection(std::uint64_t id) {
 }
 
 void ConnectionLoop::remove_connection(std::uint64_t id) {
-  finish_handshake(id);
   loop_.post([this, id] {
     connections_.erase(id);
     context_.record_closed_connection();

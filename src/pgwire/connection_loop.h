@@ -6,7 +6,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 
 #include <absl/container/flat_hash_map.h>
@@ -52,18 +51,14 @@ class ConnectionLoop {
   // Precondition: every connection has closed.
   ~ConnectionLoop();
 
-  // These five are thread-safe.
+  // These four are thread-safe.
   void add_connection(int descriptor, ClientOrigin origin);
   void terminate_connection(std::uint64_t id);
-  // Frees the socket of the connection that has been unauthenticated for longest.
-  void terminate_oldest_handshake();
   void close_connections_when_idle();
   void terminate_connections();
 
   // Null once the connection has been destroyed.
   [[nodiscard]] Connection* find_connection(std::uint64_t id);
-  // Call when the connection has authenticated or closed.
-  void finish_handshake(std::uint64_t id) { unauthenticated_ids_.erase(id); }
   // Destroys the connection in a later task.
   void remove_connection(std::uint64_t id);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
@@ -74,7 +69,6 @@ class ConnectionLoop {
  private:
   ServerContext& context_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
-  std::set<std::uint64_t> unauthenticated_ids_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
   // A TLS handshake computes for milliseconds, and cannot yield.

@@ -137,25 +137,18 @@ struct SqlServer::State final : DescriptorHandler {
     origin.is_same_host =
         origin.is_same_host || origin.address == describe_local_address(descriptor).address;
     const std::uint64_t open_count = context.open_connection_count;
-    const std::uint64_t refusing_count =
-        std::min(max_refusing_connection_count, descriptor_reserve.count / 16);
-    const auto exceeds_limits_by = [&](std::uint64_t count) {
-      return open_count >= context.max_session_count + count ||
-             descriptor_reserve.is_nearly_exhausted(
-                 std::max(descriptor - static_cast<int>(count), 0));
-    };
-    if (exceeds_limits_by(refusing_count)) {
+    const auto refusing_count =
+        static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
+    if (open_count >= context.max_session_count + refusing_count ||
+        descriptor_reserve.is_nearly_exhausted(std::max(descriptor - refusing_count, 0))) {
       ++context.refused_connection_count;
       close(descriptor);
       return;
     }
-    origin.exceeds_connection_limit = descriptor_reserve.is_nearly_exhausted(descriptor);
-    pgwire::ConnectionLoop& loop = *loops[next_loop_index++ % loops.size()];
-    if (exceeds_limits_by(refusing_count / 2)) {
-      loop.terminate_oldest_handshake();
-    }
+    origin.exceeds_connection_limit = context.session_count >= context.max_session_count ||
+                                      descriptor_reserve.is_nearly_exhausted(descriptor);
     ++context.open_connection_count;
-    loop.add_connection(descriptor, std::move(origin));
+    loops[next_loop_index++ % loops.size()]->add_connection(descriptor, std::move(origin));
   }
 
   pgwire::ServerContext context;

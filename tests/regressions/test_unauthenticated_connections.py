@@ -11,7 +11,7 @@ import pytest
 from node_operations import (
     restart_until_synced,
 )
-from outcomes import SUCCESS
+from outcomes import SUCCESS, poll_until
 
 
 def open_socket(cluster, node, port_name):
@@ -55,9 +55,8 @@ def test_unauthenticated_connections_do_not_block_login(start_cluster, socket_co
     cluster = start_cluster(node_count=1, max_connections=50)
     for _ in range(socket_count):
         open_socket(cluster, 0, "port")
-    time.sleep(2)
-    outcome = cluster.try_execute(0, "SELECT 1")
-    assert outcome.sqlstate == SUCCESS, outcome
+    # The idle sockets' own authentication timeout is 30 s.
+    assert poll_until(lambda: cluster.try_execute(0, "SELECT 1").sqlstate == SUCCESS, 15)
 
 
 @pytest.mark.parametrize("socket_count", [256, 10], ids=["connection_limit", "control"])

@@ -11,8 +11,8 @@ bool yields_each_row_once(const PlanNode& node) {
          (node.find_details<FilterNode>() != nullptr && yields_each_row_once(*node.children[0]));
 }
 
-// The tables whose existing rows a statement may update or delete, apart from cascades.
-std::vector<Oid> list_changed_tables(const PlanBody& body) {
+// The tables whose existing rows a statement may update or delete, also by cascades.
+std::vector<Oid> list_changed_tables(const PlanBody& body, const Catalog& catalog) {
   std::vector<Oid> table_oids;
   const auto add_target = [&](const PlanNodePtr& root) {
     const auto* modify = root != nullptr ? root->find_details<ModifyNode>() : nullptr;
@@ -23,6 +23,13 @@ std::vector<Oid> list_changed_tables(const PlanBody& body) {
   add_target(body.root);
   for (const auto& table : body.common_tables) {
     add_target(table->root);
+  }
+  for (std::size_t index = 0; index < table_oids.size(); ++index) {
+    for (const Oid child_oid : catalog.get_relation(table_oids[index]).referencing_table_oids) {
+      if (std::ranges::count(table_oids, child_oid) == 0) {
+        table_oids.push_back(child_oid);
+      }
+    }
   }
   return table_oids;
 }
@@ -38,8 +45,7 @@ class ModifyOperator final : public Operator {
         is_top_level_(&node == plan_instance.get_body().root.get()),
         has_writing_common_table_(
             std::ranges::any_of(plan_instance.get_body().common_tables, &CommonTable::is_writing)),
-        may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])),
-        changed_table_oids_(list_changed_tables(plan_instance.get_body())) {
+        may_repeat_rows_(has_writing_common_table_ || !yields_each_row_once(*node.children[0])) {
     if (modify_.command == CommandKind::update || modify_.command == CommandKind::remove) {
       instance.target_slots.push_back(modify_.old_row_slot);
     }
@@ -47,7 +53,13 @@ class ModifyOperator final : public Operator {
 
   void open() override {
     instance.add_row_writer(writer_.emplace(*modify_.write_plan, instance.get_context()));
-    writer_->set_changed_tables(changed_table_oids_);
+    writer_->share_event_queue(instance.get_first_row_writer());
+    if (std::ranges::count(modify_.table->constraints, ConstraintKind::foreign_key,
+                           &Constraint::kind) > 0) {
+      changed_table_oids_ =
+          list_changed_tables(instance.get_body(), *instance.get_context().catalog);
+      writer_->set_changed_tables(changed_table_oids_);
+    }
     has_changed_row_ = false;
     input_.open();
   }

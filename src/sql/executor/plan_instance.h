@@ -78,6 +78,7 @@ class PlanInstance {
                                                 std::span<const Value> elements);
   // Its foreign keys are checked when all of the statement's writes are done.
   void add_row_writer(RowWriter& writer) { row_writers_.push_back(&writer); }
+  [[nodiscard]] RowWriter& get_first_row_writer() const { return *row_writers_.front(); }
   // Throws StatementRestart unless the snapshot includes every commit from before the statement.
   void require_current_snapshot() const;
 

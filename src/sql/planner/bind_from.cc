@@ -234,7 +234,8 @@ void Binder::convert_view_columns(std::vector<ScopeColumn>& columns, const Relat
   }
 }
 
-Binder::FromItem Binder::make_derived_table(BoundQuery query, std::string_view alias) {
+Binder::FromItem Binder::make_derived_table(BoundQuery query, std::string_view alias,
+                                            bool is_lateral) {
   ProjectNode projection;
   absl::flat_hash_set<Slot> used_slots;
   for (ScopeColumn& column : query.columns) {
@@ -247,9 +248,14 @@ Binder::FromItem Binder::make_derived_table(BoundQuery query, std::string_view a
                                              fmt::format("{}.{}", alias, column.name));
     }
   }
-  return {
-      projection.assignments.empty() ? query.root : make_node(std::move(projection), {query.root}),
-      {RangeEntry{.alias = std::string(alias), .columns = std::move(query.columns)}}};
+  PlanNodePtr root =
+      projection.assignments.empty() ? query.root : make_node(projection, {query.root});
+  if (root->is_volatile && root->free_slots.empty() && !is_lateral) {
+    projection.runs_once = true;
+    root = make_node(std::move(projection), {query.root});
+  }
+  return {std::move(root),
+          {RangeEntry{.alias = std::string(alias), .columns = std::move(query.columns)}}};
 }
 
 Binder::FromItem Binder::bind_from_subquery(const PgQuery__RangeSubselect& range) {
@@ -257,7 +263,7 @@ Binder::FromItem Binder::bind_from_subquery(const PgQuery__RangeSubselect& range
   const ScopedAssignment hidden(scope_->hides_entries, range.lateral == 0);
   FromItem item = make_derived_table(
       bind_query(*range.subquery->select_stmt, {.inherited_lock = scope_->find_lock_clause(alias)}),
-      alias);
+      alias, range.lateral != 0);
   item.entries[0].is_subquery = true;
   apply_alias(item.entries[0], range.alias);
   return item;

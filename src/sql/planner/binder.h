@@ -256,7 +256,7 @@ class Binder {
   BoundIndex bind_index(const Index& index, const RangeEntry& entry);
   FromItem bind_view(const Relation& view, std::string_view alias);
   void convert_view_columns(std::vector<ScopeColumn>& columns, const Relation& view);
-  FromItem make_derived_table(BoundQuery query, std::string_view alias);
+  FromItem make_derived_table(BoundQuery query, std::string_view alias, bool is_lateral = false);
   FromItem bind_from_subquery(const PgQuery__RangeSubselect& range);
   FromItem bind_from_function(const PgQuery__RangeFunction& range);
   FromItem bind_json_records(const Node& call, const PgQuery__RangeFunction& range);

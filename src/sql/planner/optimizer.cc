@@ -82,7 +82,9 @@ PlannedNode Optimizer::optimize(const PlanNodePtr& node, ExpressionList conditio
   check_stack_space();
   context_.check_interrupts();
   ++step_count_;
-  if (node->is_volatile && !node->free_slots.is_subset_of(request.correlation_slots)) {
+  // A filter may hold the conditions of an outer join, which do not correlate its input.
+  if (node->is_volatile && node->find_details<FilterNode>() == nullptr &&
+      !node->free_slots.is_subset_of(request.correlation_slots)) {
     Request correlated_request = request;
     correlated_request.correlation_slots.insert_all(node->free_slots);
     return optimize(node, std::move(conditions), correlated_request);
@@ -148,7 +150,10 @@ PlannedNode Optimizer::optimize_node(const PlanNodePtr& node, ExpressionList con
 
 PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, ExpressionList conditions,
                                               const Request& request) {
-  const SlotSet& input_slots = node->is_volatile ? request.correlation_slots : node->free_slots;
+  const auto* projection = node->find_details<ProjectNode>();
+  const bool follows_correlation =
+      node->is_volatile && (projection == nullptr || !projection->runs_once);
+  const SlotSet& input_slots = follows_correlation ? request.correlation_slots : node->free_slots;
   if (input_slots.intersects(request.varying_slots) ||
       node->find_details<SingleRowNode>() != nullptr) {
     return optimize_node(node, std::move(conditions), request);
@@ -165,7 +170,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
     return key && find_invariant_operand(local_conditions, *key->inner) != nullptr;
   });
   const bool is_correlated = !residual_conditions.empty();
-  LookupNode lookup{.rebuild_slots = node->is_volatile ? request.correlation_slots : SlotSet()};
+  LookupNode lookup{.rebuild_slots = follows_correlation ? request.correlation_slots : SlotSet()};
   std::erase_if(residual_conditions, [&](const ExpressionPtr& condition) {
     const std::optional<HashKey> key = match_hash_key(*condition, node->produced_slots);
     if (key) {

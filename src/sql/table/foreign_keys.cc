@@ -326,13 +326,14 @@ void throw_missing_parent(const ForeignKey& foreign_key, std::span<const Value> 
        .constraint_name = constraint.name});
 }
 
-void record_child_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
-                         std::span<const Value> new_row, std::string_view row_key,
-                         bool may_remove_parent, Transaction& transaction,
+bool has_reference_changed(const ForeignKey& foreign_key, std::span<const Value> old_row,
+                           std::span<const Value> new_row) {
+  return !are_columns_equal(old_row, new_row, foreign_key.constraint->columns);
+}
+
+void record_child_change(const ForeignKey& foreign_key, std::span<const Value> new_row,
+                         std::string_view row_key, bool may_remove_parent, Transaction& transaction,
                          std::vector<ForeignKeyEvent>& events) {
-  if (!old_row.empty() && are_columns_equal(old_row, new_row, foreign_key.constraint->columns)) {
-    return;
-  }
   // The action for a later removal would delete or change this row, so the check must precede it.
   if (may_remove_parent ||
       !is_reference_satisfied(foreign_key, new_row, transaction, ReadIntent::existence)) {

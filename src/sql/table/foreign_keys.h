@@ -51,11 +51,13 @@ struct ForeignKeyEvent {
 [[noreturn]] void throw_missing_parent(const ForeignKey& foreign_key,
                                        std::span<const Value> child_row, StatementContext& context);
 
-// `old_row` is empty for an insert. `may_remove_parent` is true if the same statement can still
-// delete the referenced row or change its key.
-void record_child_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
-                         std::span<const Value> new_row, std::string_view row_key,
-                         bool may_remove_parent, Transaction& transaction,
+[[nodiscard]] bool has_reference_changed(const ForeignKey& foreign_key,
+                                         std::span<const Value> old_row,
+                                         std::span<const Value> new_row);
+// `may_remove_parent` is true if the same statement can still delete the referenced row or change
+// its key.
+void record_child_change(const ForeignKey& foreign_key, std::span<const Value> new_row,
+                         std::string_view row_key, bool may_remove_parent, Transaction& transaction,
                          std::vector<ForeignKeyEvent>& events);
 // `new_row` is empty for a delete.
 void record_parent_change(const ForeignKey& foreign_key, std::span<const Value> old_row,

@@ -198,7 +198,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
     put_mirrored_row(new_row, expiry);
   }
   for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
-    record_parent_change(foreign_key, old_row, new_row, foreign_key_events_);
+    record_parent_change(foreign_key, old_row, new_row, get_event_queue());
   }
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
     // A queued check finds its row by key, and an online validation may have passed the new key.
@@ -207,9 +207,12 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
         was_written ||
         (is_moved && (foreign_key.constraint->is_validated ||
                       foreign_key.constraint->pending_validation != PendingValidation::none));
-    record_child_change(foreign_key, is_checked_as_new ? std::span<const Value>() : old_row,
-                        new_row, row_key_, can_remove_parent(foreign_key), *context_->transaction,
-                        foreign_key_events_);
+    if (const bool is_changed = has_reference_changed(foreign_key, old_row, new_row);
+        is_changed || is_checked_as_new) {
+      record_child_change(foreign_key, new_row, row_key_,
+                          is_changed && can_remove_parent(foreign_key), *context_->transaction,
+                          get_event_queue());
+    }
   }
 }
 
@@ -223,7 +226,7 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
     plan_->mirror->remove_row(old_row, *context_);
   }
   for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
-    record_parent_change(foreign_key, old_row, {}, foreign_key_events_);
+    record_parent_change(foreign_key, old_row, {}, get_event_queue());
   }
 }
 
@@ -321,8 +324,8 @@ void RowWriter::write_new_row(std::span<const Value> row,
     put_mirrored_row(row, expiry);
   }
   for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
-    record_child_change(foreign_key, {}, row, row_key_, can_remove_parent(foreign_key),
-                        *context_->transaction, foreign_key_events_);
+    record_child_change(foreign_key, row, row_key_, can_remove_parent(foreign_key),
+                        *context_->transaction, get_event_queue());
   }
 }
 

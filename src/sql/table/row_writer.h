@@ -37,6 +37,10 @@ class RowWriter {
   // writer's use.
   void set_changed_tables(std::span<const Oid> table_oids) { changed_table_oids_ = table_oids; }
 
+  // Queues this writer's foreign-key events in `writer`, so that those of one statement run in the
+  // order of its row changes. `writer` must not move or end before this one.
+  void share_event_queue(RowWriter& writer) { event_queue_owner_ = &writer; }
+
   // Assigns the row identifier, if the table has one.
   void insert_row(std::span<Value> row);
   // Leaves unchanged index entries alone. `new_row` carries the old row identifier.
@@ -59,6 +63,10 @@ class RowWriter {
 
  private:
   [[nodiscard]] bool can_remove_parent(const ForeignKey& foreign_key) const;
+  [[nodiscard]] std::vector<ForeignKeyEvent>& get_event_queue() {
+    return event_queue_owner_ != nullptr ? event_queue_owner_->foreign_key_events_
+                                         : foreign_key_events_;
+  }
   void check_row(std::span<const Value> row);
   void find_unused_key_ranges();
   void prepare_insert(std::span<Value> row);
@@ -75,6 +83,7 @@ class RowWriter {
   const WritePlan* plan_;
   StatementContext* context_;
   std::span<const Oid> changed_table_oids_;
+  RowWriter* event_queue_owner_ = nullptr;
   std::size_t insert_count_ = 0;
   std::string row_key_;
   std::string old_row_key_;

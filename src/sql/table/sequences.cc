@@ -77,6 +77,8 @@ void check_interrupts_now(StatementContext& context) {
 void commit_separately(TransactionManager& transaction_manager, const Relation& sequence,
                        StatementContext& context, absl::FunctionRef<void(Transaction&)> update) {
   const std::string descriptor_key = make_descriptor_key(sequence.oid);
+  // A change that was rolled back to a savepoint may have read the counter.
+  context.transaction->uncertify_key(make_sequence_counter_key(*sequence.sequence));
   const SequenceNumber expected_version =
       context.transaction->read_committed_version(descriptor_key);
   while (true) {
@@ -265,13 +267,17 @@ void isolate_sequence_counter(Relation& sequence, const SequenceOptions& old_opt
   // This transaction's own reservations are newer than its snapshot, and cannot be certified.
   const bool has_used_sequence = session.sequence_reset_counts.contains(options.counter_id);
   const bool is_reversed = (options.increment > 0) != (old_options.increment > 0);
-  if (!is_reversed && (!options.is_cyclic || old_options.is_cyclic || has_used_sequence)) {
+  const auto get_cycle = [](const SequenceOptions& sequence) {
+    return std::tie(sequence.is_cyclic, sequence.minimum, sequence.maximum, sequence.increment);
+  };
+  if (!is_reversed && (!options.is_cyclic || get_cycle(options) == get_cycle(old_options))) {
     return;
   }
   const SequencePosition position = has_used_sequence
                                         ? read_sequence_position(options, context)
                                         : read_position(*context.transaction, options);
   restart_sequence(options, position.value);
+  session.sequence_reset_counts[options.counter_id] = 0;
   if (position.is_used) {
     commit_separately(session.get_service().get_transaction_manager(), sequence, context,
                       [&](Transaction& transaction) {

@@ -1,0 +1,104 @@
+"""More clients than max_connections reconnect at once, and max_connections of them log in."""
+
+import asyncio
+import base64
+import collections
+import contextlib
+import ctypes
+import functools
+import hashlib
+import hmac
+import itertools
+import os
+import struct
+import time
+
+import pytest
+from outcomes import poll_until
+
+MAX_CONNECTION_COUNT = 100
+RETRY_DELAY_S = 0.05
+TIMEOUT_S = 30
+
+
+@contextlib.contextmanager
+def enter_network_namespace(pid):
+    """Connections from the node's own host need no TLS, which keeps the client's CPU time low."""
+    set_namespace = ctypes.CDLL(None).setns
+    with open("/proc/thread-self/ns/net") as original, open(f"/proc/{pid}/ns/net") as target:
+        assert set_namespace(target.fileno(), 0) == 0
+        try:
+            yield
+        finally:
+            set_namespace(original.fileno(), 0)
+
+
+@functools.cache
+def derive_client_key(password, salt, iteration_count):
+    salted = hashlib.pbkdf2_hmac(
+        "sha256", password.encode(), base64.b64decode(salt), iteration_count
+    )
+    return hmac.digest(salted, b"Client Key", "sha256")
+
+
+async def log_in(reader, writer, password):
+    def send_message(message_type, body):
+        writer.write(message_type + struct.pack("!i", len(body) + 4) + body)
+
+    async def read_message():
+        message_type, size = struct.unpack("!ci", await reader.readexactly(5))
+        body = await reader.readexactly(size - 4)
+        if message_type == b"E":
+            raise ConnectionError(next(field for field in body.split(b"\0") if field[:1] == b"C"))
+        return message_type, body
+
+    send_message(b"", struct.pack("!i", 196608) + b"user\0admin\0database\0quorate\0\0")
+    await read_message()
+    first = b"n=,r=" + base64.b64encode(os.urandom(18))
+    send_message(b"p", b"SCRAM-SHA-256\0" + struct.pack("!i", len(first) + 3) + b"n,," + first)
+    challenge = (await read_message())[1][4:]
+    fields = {field[:1]: field[2:] for field in challenge.split(b",")}
+    key = derive_client_key(password, fields[b"s"], int(fields[b"i"]))
+    final = b"c=biws,r=" + fields[b"r"]
+    signature = hmac.digest(
+        hashlib.sha256(key).digest(), b",".join([first, challenge, final]), "sha256"
+    )
+    proof = bytes(left ^ right for left, right in zip(key, signature, strict=True))
+    send_message(b"p", final + b",p=" + base64.b64encode(proof))
+    while (await read_message())[0] != b"Z":
+        pass
+
+
+@pytest.mark.parametrize("client_count", [1500, pytest.param(200, id="control_200")])
+def test_reconnecting_clients_fill_max_connections(start_cluster, client_count):
+    cluster = start_cluster(emulate_network=True, max_connections=MAX_CONNECTION_COUNT)
+    node = cluster.nodes[2]
+    cluster.set_network("--site", node["site"], "--round-trip-ms", "100")
+    assert poll_until(lambda: set(cluster.get_states()) == {"synced"}, 30)
+    login_times_s, error_counts, writers = [], collections.Counter(), []
+    start_time = time.monotonic()
+
+    async def connect_with_retry():
+        while True:
+            reader, writer = await asyncio.open_connection(node["host"], node["port"])
+            try:
+                await log_in(reader, writer, cluster.password)
+                login_times_s.append(round(time.monotonic() - start_time, 1))
+                writers.append(writer)
+                return
+            except (OSError, asyncio.IncompleteReadError) as error:
+                error_counts[str(error)[:12]] += 1
+                writer.close()
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def run_clients():
+        tasks = [asyncio.create_task(connect_with_retry()) for _ in range(client_count)]
+        for task in itertools.islice(
+            asyncio.as_completed(tasks, timeout=TIMEOUT_S), MAX_CONNECTION_COUNT
+        ):
+            await task
+
+    with enter_network_namespace(cluster.get_pid(2)):
+        asyncio.run(run_clients())
+    summary = f"login_count={len(login_times_s)}, last_s={login_times_s[-1:]}, {dict(error_counts)}"
+    assert len(login_times_s) == MAX_CONNECTION_COUNT, summary
