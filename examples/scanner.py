@@ -46,7 +46,8 @@ def limit_reply_time(connection: psycopg.Connection[Any]) -> Iterator[None]:
 
 class Scanner:
     def __init__(self, connection_string: str, device_id: int, depot_id: int) -> None:
-        self.parameters = psycopg.conninfo.conninfo_to_dict(connection_string)
+        self.parameters: dict[str, Any] = psycopg.conninfo.conninfo_to_dict(connection_string)
+        self.parameters.setdefault("connect_timeout", 2)
         self.device_id = device_id
         self.depot_id = depot_id
         self.connection: psycopg.Connection[Any] | None = None
@@ -80,7 +81,7 @@ class Scanner:
         if self.connection is None:
             # psycopg 3.1 takes a statement for prepared even if an error made the node skip it.
             self.connection = psycopg.connect(
-                autocommit=True, prepare_threshold=None, **{"connect_timeout": 2, **self.parameters}
+                autocommit=True, prepare_threshold=None, **self.parameters
             )
         # One round trip and one transaction. The scan's key makes a resend change nothing.
         with limit_reply_time(self.connection), self.connection.pipeline():

@@ -152,11 +152,11 @@ def test_verify_finds_damage_in_a_cached_block(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.execute_setup(
         "CREATE TABLE t (id int PRIMARY KEY, label text)",
-        "INSERT INTO t SELECT id, md5(id::text) FROM generate_series(1, 2000) id",
+        "INSERT INTO t SELECT id, md5(id::text) FROM generate_series(1, 50000) id",
     )
     restart_node(cluster, 0)  # The shutdown flushes the rows to a table file.
     run_command(cluster, "verify")
-    invert_table_file_byte(cluster, 0)
+    invert_table_file_byte(cluster, 0, fraction=0.1)  # A scan caches its first 128 blocks.
     result = run_command(cluster, "verify", check=False)
     assert result.returncode == 1 and "wrong checksum" in result.stdout
 
