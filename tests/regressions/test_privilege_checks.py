@@ -114,8 +114,9 @@ def test_search_path_skips_schema_without_usage(start_cluster, search_path):
         "INSERT INTO t SELECT length(set_config('role', 'none', true))",
         "CREATE TABLE u (); SET LOCAL ROLE NONE",
         "SELECT setval('numbers', 5)",
+        "BEGIN; TRUNCATE t; COMMIT",
     ],
-    ids=["within_statement", "schema_change", "setval"],
+    ids=["within_statement", "schema_change", "setval", "truncate"],
 )
 def test_former_member_cannot_write_in_other_ways(start_cluster, statement):
     cluster = start_cluster(node_count=1)

@@ -302,6 +302,7 @@ def test_constants_follow_named_objects(connections, migration):
         "d::timestamp AT TIME ZONE 'UTC' > '2020-01-01 00:00+00' AND d + interval '1' day > d",
         "s = ANY ('{ab,c}') AND s <> ALL (ARRAY['x', 'y']) AND s COLLATE \"C\" > 'a'",
         "nullif(s, 'x') IS DISTINCT FROM 'y' AND greatest(n, 1.5, '2') > -1 AND -n < 0",
+        "((ARRAY[n, 2])[1:2])[1:1] = ARRAY[n] AND (ARRAY[s])[1] > ''",
         "(ARRAY[n, 2])['1'] = n AND s::char(2) = 'ab' AND s <> char 'x' AND s <> N'x'",
         "'{\"a\": 1}'::jsonb ->> 'a' <> s AND n NOT BETWEEN SYMMETRIC '9' AND 8",
     ],

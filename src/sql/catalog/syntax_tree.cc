@@ -89,7 +89,8 @@ class ParenthesizingPrinter {
       if (needs_parentheses(*node)) {
         replace_with_placeholder(*node, fmt::format("({})", deparse_expression(*node)));
       } else if (node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION &&
-                 node->a_indirection->arg->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) {
+                 (avoids_special_syntax_ ||
+                  node->a_indirection->arg->node_case != PG_QUERY__NODE__NODE_COLUMN_REF)) {
         Node& argument = *node->a_indirection->arg;
         replace_with_placeholder(argument, fmt::format("({})", deparse_expression(argument)));
         replace_with_placeholder(*node, deparse_expression(*node));

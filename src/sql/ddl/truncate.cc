@@ -41,6 +41,7 @@ bool try_truncate_empty_table(StatementContext& context, const PgQuery__Truncate
     return false;
   }
   transaction.require_certification();
+  require_assumed_role(context);
   lock_table(transaction, table, LockMode::share_row_exclusive);
   return is_empty_table(transaction, table, ReadIntent::certified);
 }
