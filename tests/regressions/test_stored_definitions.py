@@ -412,3 +412,17 @@ def test_definition_waits_until_every_node_can_bind_it(start_cluster):
     upgrade_nodes(cluster, [1, 2, 0])
 
     cluster.execute_setup(*statements)
+
+
+@pytest.mark.known_bug("the text that an earlier release stored is ambiguous")
+@pytest.mark.parametrize("name", ["pg_tables", "depot.parcels"], ids=["system_view", "unqualified"])
+def test_regclass_default_of_earlier_release_names_same_relation(start_cluster, name):
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cast = "::regclass" if name == "pg_tables" else ""
+    cluster.execute_setup(
+        "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE parcels ()",
+        f"CREATE TABLE public.revisions (source regclass DEFAULT '{name}'{cast})",
+    )
+    upgrade_nodes(cluster, [0])
+    statement = "INSERT INTO revisions DEFAULT VALUES RETURNING source::text"
+    assert try_execute(cluster.open_connection(), statement).rows == [(name,)]
