@@ -55,6 +55,11 @@ void Transaction::certify_deadline(WallTime deadline) {
   certify_expiry(*state_->snapshot, deadline, &state_->reads);
 }
 
+void Transaction::certify_written_deadlines(std::string_view prefix) {
+  visit_written_rows(state_->writes, {prefix, get_prefix_end(prefix)},
+                     [&](const StoredRow& row) { certify_deadline(row.version.expiry); });
+}
+
 void Transaction::defer_expiry() {
   State& state = *state_;
   if (state.expiry_deferral_position) {

@@ -30,24 +30,31 @@ def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, d
     assert connection.execute(duplicates).rowcount == 0
 
 
-@pytest.mark.parametrize(
-    "zone_name", ["America/Regina", "America/Edmonton"], ids=["different_tzdata", "control"]
-)
-def test_unique_index_holds_with_different_tzdata(start_cluster, tmp_path, zone_name):
+@pytest.fixture(params=["America/Regina", "America/Edmonton"], ids=["different_tzdata", "control"])
+def zone_name(request):
+    return request.param
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path, zone_name):
     """Node 2 has a tzdata version in which America/Edmonton has the transitions of zone_name."""
     cluster = start_cluster()
     zone_directory = tmp_path / "zoneinfo"
     (zone_directory / "America").mkdir(parents=True)
     shutil.copy(Path("/usr/share/zoneinfo") / zone_name, zone_directory / "America/Edmonton")
+    signal_until_exit(cluster, 2)
+    start_node(cluster, 2, environment={"TZDIR": str(zone_directory)})
+    assert wait_until_synced(cluster, [2])
+    return cluster
+
+
+def test_unique_index_holds_with_different_tzdata(cluster, zone_name):
     key = "(scanned_at AT TIME ZONE 'America/Edmonton')"
     cluster.execute_setup(
         "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz)",
         f"CREATE UNIQUE INDEX ON scans ({key})",
         "INSERT INTO scans VALUES (1, '2027-01-04 12:00Z')",
     )
-    signal_until_exit(cluster, 2)
-    start_node(cluster, 2, environment={"TZDIR": str(zone_directory)})
-    assert wait_until_synced(cluster, [2])
     insert = cluster.try_execute(2, "INSERT INTO scans VALUES (2, '2027-01-04 12:00Z')")
     rows = read_linearizable(cluster, 0, f"SELECT id, {key}::text FROM scans")
     assert (insert.sqlstate, len(rows)) == ("23505", 1)
@@ -64,4 +71,54 @@ def test_unique_index_holds_with_different_tzdata(start_cluster, tmp_path, zone_
     plan = str(connection.execute(f"EXPLAIN {query}").fetchall())
     assert ("scans_timezone_idx" in plan) == (zone_name == "America/Edmonton")
     connection.execute("DELETE FROM scans WHERE id = 1")
+    run_command(cluster, "verify")
+
+
+def test_constant_of_predicate_follows_stored_rules(cluster):
+    limit = "timestamp '2027-01-04 06:00' AT TIME ZONE 'America/Edmonton'"
+    cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, code text, scanned_at timestamptz)",
+        f"CREATE UNIQUE INDEX ON scans (code) WHERE scanned_at < ({limit})",
+        "INSERT INTO scans VALUES (1, 'a', '2027-01-04 12:30Z')",
+    )
+
+    insert = cluster.try_execute(2, "INSERT INTO scans VALUES (2, 'a', '2027-01-04 12:30Z')")
+
+    rows = read_linearizable(cluster, 0, "SELECT id FROM scans")
+    assert (insert.sqlstate, len(rows)) == ("23505", 1)
+
+
+def test_plan_from_before_first_entry_finds_row(cluster):
+    key = "(scanned_at AT TIME ZONE 'America/Edmonton')"
+    writer = cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz)",
+        f"CREATE INDEX ON scans ({key})",
+    )
+    reader = cluster.open_connection(2)
+    reader.execute("SET quorate.read_consistency = 'linearizable'")
+    query = f"SELECT id FROM scans WHERE {key} = %s"
+    assert reader.execute(query, ["2027-01-04 00:00"]).fetchall() == []
+    writer.execute("INSERT INTO scans VALUES (1, '2027-01-04 12:00Z')")
+    (local_time,) = reader.execute(f"SELECT {key}::text FROM scans").fetchone()
+
+    assert reader.execute(query, [local_time]).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("row_count", [100, 50000])
+@pytest.mark.parametrize("zone", ["'America/Edmonton'", "zone"], ids=["constant", "column"])
+def test_first_writers_conflict_only_with_other_rules(cluster, zone_name, zone, row_count):
+    cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz, zone text)",
+        f"CREATE INDEX ON scans ((scanned_at AT TIME ZONE {zone}))",
+        "TRUNCATE scans",
+    )
+    connections = [cluster.open_connection(node) for node in range(3)]
+    for node, connection in enumerate(connections):
+        connection.execute(
+            f"BEGIN; INSERT INTO scans SELECT {node * row_count} + n, '2027-01-04 12:00Z',"
+            f" 'America/Edmonton' FROM generate_series(1, {row_count}) n"
+        )
+    has_other_rules = zone == "zone" and zone_name != "America/Edmonton"
+    sqlstates = [try_execute(connection, "COMMIT").sqlstate for connection in connections]
+    assert sqlstates == [SUCCESS, SUCCESS, "40001" if has_other_rules else SUCCESS]
     run_command(cluster, "verify")

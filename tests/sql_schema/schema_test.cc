@@ -429,6 +429,16 @@ TEST_F(TtlTest, CommitFailsAfterTheDeadlineOfItsRow) {
   EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
 }
 
+TEST_F(TtlTest, CommitFailsAfterTheChangedDeadlineOfItsRow) {
+  for (const char* options : {"", "WITH (ttl = '1 year')"}) {
+    create_table(options);
+    run_sql(client, "BEGIN; INSERT INTO t VALUES (5, 5, NULL); ALTER TABLE t SET (ttl = '1 hour')");
+    node.database.advance_clock(std::chrono::hours(2));
+    EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+    run_sql(client, "DROP TABLE t");
+  }
+}
+
 TEST_F(TtlTest, ChangeInAStagedCommitApplies) {
   create_table(ttl_options);
   run_sql(client,

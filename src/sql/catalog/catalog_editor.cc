@@ -79,6 +79,19 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
   }
 }
 
+void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
+                              const Relation* old_table) {
+  for (const Index& index : table.indexes) {
+    for (const StorageId storage_id : {index.storage_id, index.next_storage_id}) {
+      if (storage_id && index.has_expressions() &&
+          (old_table == nullptr ||
+           std::ranges::count(list_storage_ids(*old_table), storage_id) == 0)) {
+        pin_constant_zones(context, table, index, storage_id);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 CatalogEditor::CatalogEditor(StatementContext& context)
@@ -175,6 +188,9 @@ void CatalogEditor::finish() {
       transaction.put(make_descriptor_key(oid), *value);
     } else {
       transaction.remove(make_descriptor_key(oid));
+    }
+    if (const Relation* relation = catalog_->find_relation(oid)) {
+      pin_zones_of_new_storage(context_, *relation, old_catalog_.find_relation(oid));
     }
     const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
     for (const CatalogName& name : catalog_->list_names(oid)) {

@@ -165,6 +165,10 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
     }
     return;
   }
+  if (expiry && !expiry->column) {
+    ddl.context.transaction->certify_written_deadlines(
+        make_storage_prefix(table.get_clustered_index().storage_id));
+  }
   ddl.editor.put_descriptor(std::move(new_table));
 }
 

@@ -5,6 +5,7 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/row_expiry.h"
 #include "transaction/transaction_manager.h"
@@ -194,6 +195,9 @@ bool repair_table(StatementContext& context, const Relation& table, RepairPositi
   if (position.table_oid != table.oid || position.table_storage_id != storage_id) {
     position = {
         .table_oid = table.oid, .table_storage_id = storage_id, .index_oid = first_user_oid};
+    for (const Index& index : table.indexes) {
+      pin_constant_zones(context, table, index, index.storage_id);
+    }
   }
   return TableRepair(context, table).advance_position(position);
 }

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/planner/expression.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/comparison.h"
@@ -17,6 +18,13 @@ namespace quorate::sql {
 IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
                                      StatementContext& context)
     : table_(&table), index_(&index), has_expressions_(index.has_expressions()) {
+  // A call that fails is not folded, which would use this host's rules.
+  context.evaluation->pin_zone_rules = [](const TimeZone& zone) {
+    if (zone.find_rules() != nullptr) {
+      throw_unsupported("a named time zone in a constant of an index");
+    }
+  };
+  const absl::Cleanup allow_folding = [&] { context.evaluation->pin_zone_rules = nullptr; };
   const auto bind_expression = [&](const std::string& text, std::optional<Type> target_type) {
     StandaloneExpression expression = bind_table_expression(text, context, table, target_type);
     columns_.insert(columns_.end(), expression.column_positions.begin(),
@@ -43,8 +51,8 @@ EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value>
                                         EvaluationContext& context) const {
   if (has_expressions_) {
     context.pin_zone_rules = [this, &context](TimeZone& zone) {
-      pin_index_zone(*context.get_service<SchemaSession>().get_context().transaction, *index_,
-                     zone);
+      pin_index_zone(*context.get_service<SchemaSession>().get_context().transaction,
+                     index_->storage_id, zone);
     };
   }
   const absl::Cleanup use_host_rules = [&] { context.pin_zone_rules = nullptr; };
@@ -64,6 +72,30 @@ EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value>
   }
   key.append(clustered_key);
   return EntryKind::non_unique;
+}
+
+std::vector<TimeZone> IndexEntryEncoder::list_constant_zones() const {
+  std::vector<TimeZone> zones;
+  const auto add_zone = [&](const Expression& part) {
+    if (part.kind != ExpressionKind::function || part.function.definition->name != "timezone" ||
+        part.arguments[0]->type.is(types::interval) || !part.arguments[0]->is_constant() ||
+        part.arguments[0]->value.is_null()) {
+      return;
+    }
+    if (std::optional<TimeZone> zone =
+            TimeZone::find_by_name(part.arguments[0]->value.get_string())) {
+      zones.push_back(std::move(*zone));
+    }
+  };
+  for (const StandaloneExpression& expression : key_expressions_) {
+    if (expression.root != nullptr) {
+      visit_expression(*expression.root, add_zone);
+    }
+  }
+  if (predicate_) {
+    visit_expression(*predicate_->root, add_zone);
+  }
+  return zones;
 }
 
 bool IndexEntryEncoder::is_affected(std::span<const Value> old_row,

@@ -35,6 +35,7 @@ class IndexEntryEncoder {
   // Assigns the entry's key to `key`, unless the entry is absent.
   EntryKind encode_key(std::string& key, std::span<const Value> row, std::string_view clustered_key,
                        EvaluationContext& context) const;
+  [[nodiscard]] std::vector<TimeZone> list_constant_zones() const;
   // False if both rows certainly have the same entry, given the same clustered key.
   [[nodiscard]] bool is_affected(std::span<const Value> old_row,
                                  std::span<const Value> new_row) const;
