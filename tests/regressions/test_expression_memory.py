@@ -19,10 +19,11 @@ OUT_OF_MEMORY = "53200"
 LARGE_EXPRESSION = f"num_nulls({', '.join(['repeat(body, 150000000)'] * 8)})"
 
 
-def kill_nodes_above_limit(cluster, rss_limit_mib, future):
-    """Emulates the kernel's out-of-memory killer until future is done. Returns the killed nodes."""
+def kill_nodes_above_limit(cluster, rss_limit_mib, duration_s):
+    """Emulates the kernel's out-of-memory killer for duration_s. Returns the killed nodes."""
     killed_nodes = set()
-    while not future.done():
+    deadline = time.monotonic() + duration_s
+    while time.monotonic() < deadline:
         for node in range(len(cluster.nodes)):
             if cluster.get_rss_mib(node) > rss_limit_mib:
                 cluster.send_signal(node, signal.SIGKILL)
@@ -49,9 +50,11 @@ def test_check_validation_stays_within_memory_budget(start_cluster, template):
 
     with ThreadPoolExecutor(1) as executor:
         outcome = executor.submit(try_execute, owner, statement)
-        killed_nodes = kill_nodes_above_limit(cluster, rss_limit_mib=1536, future=outcome)
+        killed_nodes = kill_nodes_above_limit(cluster, rss_limit_mib=1536, duration_s=25)
+    cluster.run_dev("up")
+    killed_after_restart = kill_nodes_above_limit(cluster, rss_limit_mib=1536, duration_s=25)
 
-    assert not killed_nodes
+    assert not killed_nodes | killed_after_restart, f"{killed_nodes=}, {killed_after_restart=}"
     assert outcome.result().sqlstate == OUT_OF_MEMORY
     # Nothing is left for another node, or a restarted one, to resume.
     assert count_constraints(owner, "notes_body_check") == 0

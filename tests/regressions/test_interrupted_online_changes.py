@@ -42,8 +42,8 @@ def close_socket(connection):
         client_socket.shutdown(socket.SHUT_RDWR)
 
 
-def is_being_rewritten(connection):
-    outcome = try_execute(connection, "BEGIN; COMMENT ON TABLE prices IS 'probe'")
+def is_being_rewritten(connection, table="prices"):
+    outcome = try_execute(connection, f"BEGIN; COMMENT ON TABLE {table} IS 'probe'")
     connection.execute("ROLLBACK")
     return outcome.sqlstate == "55P03"
 
@@ -86,6 +86,34 @@ def test_interrupted_online_rewrite_is_not_applied(executor, start_cluster, trig
     assert fetch_value(observer, "SELECT min(amount) FROM prices") == 7
 
 
+def test_interrupted_rewrites_are_not_completed_later(executor, start_cluster):
+    """Each rewrite would end within seconds, if a node resumed it."""
+    cluster = start_cluster(drain_timeout="100ms")
+    tables = ["terminated", "disconnected", "drained"]
+    observer = cluster.execute_setup(
+        *[
+            f"CREATE TABLE {t} AS SELECT id, 1 AS amount FROM generate_series(1, 20000) id"
+            for t in tables
+        ]
+    )
+    for table in tables:
+        connection, operator = cluster.open_connection(1), cluster.open_connection(1)
+        backend_pid = connection.info.backend_pid
+        rewrite = f"""ALTER TABLE {table} ALTER amount TYPE numeric
+            USING amount * 100 + length(md5(repeat(id::text, 40000))) - 32"""
+        future = executor.submit(try_execute, connection, rewrite)
+        assert poll_until(lambda name=table: is_being_rewritten(observer, name), TIMEOUT_S)
+        if table == "terminated":
+            operator.execute(f"SELECT pg_terminate_backend({backend_pid})")
+        elif table == "disconnected":
+            close_socket(connection)
+        else:
+            cluster.send_signal(1, signal.SIGTERM)
+        assert future.result(TIMEOUT_S).sqlstate in ("57P01", CONNECTION_FAILURE)
+    query = " UNION ".join(f"SELECT max(amount) FROM {table}" for table in tables)
+    assert not poll_until(lambda: observer.execute(query).fetchall() != [(1,)], 30)
+
+
 def test_cancellation_without_quorum_has_unknown_outcome(executor, start_cluster):
     cluster = start_cluster()
     observer = cluster.execute_setup(*PRICES_SCHEMA)
@@ -119,7 +147,7 @@ def test_restore_removes_pending_changes(executor, start_cluster):
 
     restore_backup(cluster, backup_directory, "--time", target_time.isoformat())
     observer = cluster.open_connection()
-    assert poll_until(lambda: not is_being_rewritten(observer), TIMEOUT_S)
+    assert poll_until(lambda: not is_being_rewritten(observer), 30)
     assert fetch_value(observer, "SELECT min(amount) FROM prices") == 7
     assert not fetch_value(
         observer, "SELECT convalidated FROM pg_constraint WHERE conname = 'kept'"
@@ -135,12 +163,12 @@ def test_slow_change_is_taken_over_only_after_its_node_fails(executor, start_clu
     wait_for_constraint(monitor, "slow")
     time.sleep(10)  # The limit of a takeover's delay.
     assert count_takeovers(cluster) == 0
-    check = "ALTER TABLE scans ADD CONSTRAINT k CHECK (md5(repeat('x', amount * 3000)) <> '')"
+    check = "ALTER TABLE scans ADD CONSTRAINT k CHECK (md5(repeat('x', amount * 1000)) <> '')"
     executor.submit(try_execute, cluster.open_connection(2), check)
     wait_for_constraint(monitor, "k")
     signal_until_exit(cluster, 2, signal.SIGKILL)
     query = "SELECT convalidated FROM pg_constraint WHERE conname = 'k'"
-    assert poll_until(lambda: try_execute(monitor, query).rows == [(True,)], TIMEOUT_S)
+    assert poll_until(lambda: try_execute(monitor, query).rows == [(True,)], 25)
     assert count_constraints(monitor, "slow") == 1
 
 
