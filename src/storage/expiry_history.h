@@ -34,6 +34,8 @@ struct TtlChange {
   std::optional<WallTime> common_deadline;
   Duration old_ttl{};
   Duration new_ttl{};
+  // Not stored. The commit must precede the new deadline of each row that its transaction wrote.
+  bool requires_live_writes = false;
 
   [[nodiscard]] WallTime convert_deadline(WallTime deadline) const;
   void serialize(auto& archive) { archive(common_deadline, old_ttl, new_ttl); }

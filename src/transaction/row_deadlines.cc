@@ -55,11 +55,6 @@ void Transaction::certify_deadline(WallTime deadline) {
   certify_expiry(*state_->snapshot, deadline, &state_->reads);
 }
 
-void Transaction::certify_written_deadlines(std::string_view prefix) {
-  visit_written_rows(state_->writes, {prefix, get_prefix_end(prefix)},
-                     [&](const StoredRow& row) { certify_deadline(row.version.expiry); });
-}
-
 void Transaction::defer_expiry() {
   State& state = *state_;
   if (state.expiry_deferral_position) {
@@ -79,7 +74,11 @@ void Transaction::change_ttl(std::string_view prefix, const TtlChange& change) {
   defer_expiry();
   // Storage converts only the rows of earlier commits.
   visit_written_rows(state.writes, {prefix, get_prefix_end(prefix)}, [&](const StoredRow& row) {
-    put(row.key, row.value, change.convert_deadline(row.version.expiry));
+    const WallTime deadline = change.convert_deadline(row.version.expiry);
+    put(row.key, row.value, deadline);
+    if (change.requires_live_writes) {
+      certify_deadline(deadline);
+    }
   });
   const bool is_continuation =
       std::ranges::count(state.ttl_changes, prefix, &State::UncommittedTtlChange::prefix) != 0;

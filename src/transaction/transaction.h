@@ -112,8 +112,6 @@ class Transaction {
   void defer_expiry();
   // The commit conflicts unless it precedes `deadline`.
   void certify_deadline(WallTime deadline);
-  // The same for each row that this transaction has written under `prefix`.
-  void certify_written_deadlines(std::string_view prefix);
 
   // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
   // TransactionLocks::restart_statement() undoes only what follows the last call.

@@ -166,9 +166,11 @@ const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Rel
   return catalog_->get_relation(oid);
 }
 
-void CatalogEditor::change_ttl(const Relation& table, const TtlChange& change) {
+void CatalogEditor::change_ttl(const Relation& table, TtlChange change) {
   for (const StorageId storage_id : list_storage_ids(table)) {
     context_.transaction->change_ttl(make_storage_prefix(storage_id), change);
+    // The rows come first. A new index also has entries for those of other transactions.
+    change.requires_live_writes = false;
   }
 }
 

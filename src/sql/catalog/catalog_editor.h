@@ -33,7 +33,7 @@ class CatalogEditor {
   const Relation& edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit);
 
   // Applies `change` to the rows and index entries of the table, whose descriptor the caller edits.
-  void change_ttl(const Relation& table, const TtlChange& change);
+  void change_ttl(const Relation& table, TtlChange change);
 
   // Writes each changed descriptor once, and publishes the catalog to later statements. Call it
   // last.

@@ -150,24 +150,23 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
   }
   const bool had_ttl = table.expiry && table.expiry->is_enabled();
   if (expiry && had_ttl && expiry->column == table.expiry->column) {
-    ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration, .new_ttl = expiry->duration});
+    ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration,
+                                  .new_ttl = expiry->duration,
+                                  .requires_live_writes = !expiry->column});
   } else if (!expiry) {
     ddl.editor.change_ttl(table, {.common_deadline = no_expiry});
   } else if (!expiry->column) {
     // A row that another transaction wrote from here to the commit would get this deadline too.
     lock_table(*ddl.context.transaction, table, LockMode::share_row_exclusive);
     ddl.editor.change_ttl(table, {.common_deadline = compute_deadline_from(
-                                      SystemClock().get_wall_time(), *expiry, ddl.context)});
+                                      SystemClock().get_wall_time(), *expiry, ddl.context),
+                                  .requires_live_writes = true});
   } else {
     // The start times are in the rows, and index entries lack them.
     if (table.expiry || !try_set_deadlines_online(ddl, table, {*expiry, new_table.options})) {
       rewrite_table(ddl.editor, ddl.context, table, std::move(new_table));
     }
     return;
-  }
-  if (expiry && !expiry->column) {
-    ddl.context.transaction->certify_written_deadlines(
-        make_storage_prefix(table.get_clustered_index().storage_id));
   }
   ddl.editor.put_descriptor(std::move(new_table));
 }
