@@ -309,5 +309,22 @@ TEST_F(ReadCommittedTest, IsolationLevelCanBeRaisedAfterLockTable) {
   EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
 }
 
+TEST_F(StaleTypesTest, BinaryCopyIsRefusedAfterAnOutdatedDescription) {
+  const std::string copy =
+      make_query("COPY other FROM STDIN (FORMAT binary)") + make_message('f', std::string(1, '\0'));
+  for (const auto& [name, error] :
+       {std::pair("", "E(40001) Z(I)"), std::pair("s", "E(0A000) Z(I)")}) {
+    commit_change("ALTER TABLE other ALTER v TYPE int");
+    client.run_query("BEGIN; SELECT 1");
+    commit_change("ALTER TABLE other ALTER v TYPE real");
+    client.exchange(make_parse(name, "SELECT * FROM other LIMIT 1") +
+                    make_message('D', fmt::format("S{}{}", name, '\0')) + sync_message);
+    EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
+    EXPECT_EQ(client.exchange(copy), error);
+    client.run_query("DEALLOCATE ALL");
+    EXPECT_EQ(client.exchange(copy), "G E(57014) Z(I)");
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -98,3 +98,27 @@ def test_statement_prepared_after_schema_change_executes(start_cluster, delay_s)
     column_count = client.describe_prepared(b"insert_job").nfields
     result = client.exec_prepared(b"insert_job", [])
     assert result.status == pq.ExecStatus.TUPLES_OK, f"{column_count=}, {result.error_message}"
+
+
+def test_binary_copy_on_lagging_node_uses_new_column_types(start_cluster):
+    asyncpg = pytest.importorskip("asyncpg")
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE TABLE parcels (weight bigint, price real)")
+    delay_lagging_node(cluster)
+
+    async def copy_after_type_change():
+        url = "postgresql://admin@{host}:{port}/quorate".format(**cluster.nodes[LAGGING_NODE])
+        client = await asyncpg.connect(url, password=cluster.password)
+        admin.execute("ALTER TABLE parcels ALTER weight TYPE float8, ALTER price TYPE int")
+        await client.copy_records_to_table("parcels", records=[(1500, 12)])
+        return [tuple(row) for row in await client.fetch("TABLE parcels")]
+
+    assert asyncio.run(copy_after_type_change()) == [(1500, 12)]
+
+
+def test_regclass_parameter_names_sequence_created_through_other_node(start_cluster):
+    cluster = start_cluster(emulate_network=True)
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE)
+    cluster.open_connection().execute("CREATE SEQUENCE labels")
+    assert try_execute(client, "SELECT nextval(%s)", ["labels"]).rows == [(1,)]

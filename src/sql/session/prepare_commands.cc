@@ -52,6 +52,7 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
   session.prepared_statements.replace_statement(
       command.name,
       PreparedStatement{.statement = std::move(statement),
+                        .is_used = true,
                         .is_from_sql = true,
                         .preparation_time = environment.get_evaluation().statement_time});
   return "PREPARE";

@@ -20,6 +20,10 @@ struct PreparedStatement {
   bool has_fixed_types = true;
   // Set for an unnamed write whose types come from a snapshot that may lag.
   bool has_unconfirmed_types = false;
+  // It has been described or bound.
+  bool is_used = false;
+  // It selects only columns of tables, and has been described but never bound.
+  bool is_table_description = false;
   bool is_from_sql = false;
   WallTime preparation_time;
   // Its part of the size of its PreparedStatementSet.

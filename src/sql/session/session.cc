@@ -249,7 +249,12 @@ void Session::bind_portal(const BindRequest& request) {
   if (portal.statement->plan) {
     portal.has_failed = true;
     const EvaluationScope scope(session.environment.get_evaluation());
-    decode_parameters(session, request, portal);
+    if (std::ranges::any_of(portal.statement->plan->parameter_types, depends_on_catalog)) {
+      run_with_snapshot(session, portal.statement->is_writing,
+                        [&] { decode_parameters(session, request, portal); });
+    } else {
+      decode_parameters(session, request, portal);
+    }
     if (portal.statement->kind == StatementKind::query) {
       static_cast<void>(make_row_format(*portal.statement->plan, portal.result_formats));
     }

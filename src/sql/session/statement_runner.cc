@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/ddl/ddl_context.h"
 #include "sql/ddl/utility.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/parser/nodes.h"
@@ -20,8 +21,8 @@ namespace {
 
 class SessionUtilityClient final : public UtilityClient {
  public:
-  explicit SessionUtilityClient(SessionState& session, bool sends_notices = true)
-      : session_(session), sends_notices_(sends_notices) {}
+  SessionUtilityClient(SessionState& session, const Node& statement, bool sends_notices = true)
+      : session_(session), statement_(statement), sends_notices_(sends_notices) {}
 
   void send_notice(const SqlError& notice) override {
     if (sends_notices_) {
@@ -29,6 +30,12 @@ class SessionUtilityClient final : public UtilityClient {
     }
   }
   void begin_copy_in(std::size_t column_count, bool is_binary) override {
+    if (is_binary) {
+      const StatementContext& context = session_.environment.get_context();
+      check_table_descriptions(
+          session_, context.catalog->resolve_relation(get_name(*statement_.copy_stmt->relation),
+                                                      context.search_path));
+    }
     session_.forbid_rerun();
     session_.channel.begin_copy_in(column_count,
                                    is_binary ? ValueFormat::binary : ValueFormat::text);
@@ -51,6 +58,7 @@ class SessionUtilityClient final : public UtilityClient {
 
  private:
   SessionState& session_;
+  const Node& statement_;
   bool sends_notices_;
 };
 
@@ -175,7 +183,7 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     if (portal.statement->plan) {
       revalidate_portal(session, portal);
     }
-    SessionUtilityClient client(session);
+    SessionUtilityClient client(session, *portal.statement->parsed.node);
     session.send_command_complete(execute_utility_statement(
         portal.statement->parsed, environment.get_context(), client,
         {.is_only_statement = is_first && !session.is_in_statement_group(),
@@ -371,7 +379,7 @@ void complete_online_change(SessionState& session) {
   try {
     run_with_snapshot(session, true, [&] {
       session.transaction.mark_snapshot_used();
-      SessionUtilityClient client(session, /*sends_notices=*/false);
+      SessionUtilityClient client(session, node, /*sends_notices=*/false);
       std::ignore =
           execute_utility_statement(parsed, session.environment.get_context(), client, {});
     });

@@ -1,12 +1,19 @@
 #include "sql/session/statement_types.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/planner/plan_body.h"
 #include "sql/session/statement_runner.h"
 
 namespace quorate::sql {
 namespace {
+
+[[noreturn]] void throw_schema_conflict(SessionState& session) {
+  throw ConflictError(
+      std::string(1, catalog_key_prefix), {},
+      session.environment.get_context().transaction->get_snapshot_sequence_number());
+}
 
 void fix_types(SessionState& session, std::string_view name, PreparedStatement& prepared,
                bool are_confirmed) {
@@ -21,6 +28,35 @@ void fix_current_types(SessionState& session, std::string_view name, PreparedSta
   infer_types(session, prepared.statement, must_be_current,
               [&] { session.environment.plan_statement(prepared.statement); });
   fix_types(session, name, prepared, /*are_confirmed=*/true);
+}
+
+bool selects_only_table_columns(const CompiledStatement& statement) {
+  return !statement.is_writing && statement.plan->parameter_types.empty() &&
+         std::ranges::all_of(statement.plan->columns, &ResultColumn::table_oid);
+}
+
+bool has_outdated_columns(const Plan& plan, const Relation& table) {
+  return std::ranges::any_of(plan.columns, [&table](const ResultColumn& column) {
+    const auto index = static_cast<std::size_t>(column.column_number - 1);
+    return column.table_oid == table.oid &&
+           (index >= table.columns.size() || table.columns[index].is_dropped ||
+            table.columns[index].type.oid != column.type.oid);
+  });
+}
+
+// A transaction that has its snapshot keeps the description of that, because it may only read.
+void refresh_table_description(SessionState& session, PreparedStatement& prepared) {
+  if (session.transaction.find_attempt() != nullptr) {
+    return;
+  }
+  try {
+    infer_types(session, prepared.statement, /*must_be_current=*/true,
+                [&] { session.environment.plan_named_statement(prepared.statement); });
+  } catch (const NotSyncedError&) {
+    if (!session.environment.get_settings().allows_stale_reads) {
+      throw;
+    }
+  }
 }
 
 }  // namespace
@@ -47,6 +83,10 @@ void infer_types(SessionState& session, const StatementPointer& statement, bool 
 }
 
 void plan_for_describe(SessionState& session, std::string_view name, PreparedStatement& prepared) {
+  if (!name.empty() && !prepared.is_used && selects_only_table_columns(*prepared.statement) &&
+      !session.environment.get_settings().is_linearizable) {
+    refresh_table_description(session, prepared);
+  }
   if (prepared.has_fixed_types) {
     run_with_catalog(session, {.is_for_write = prepared.statement->is_writing},
                      [&] { session.environment.revalidate_statement(prepared.statement); });
@@ -55,10 +95,22 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
                       has_inferred_write_types(*prepared.statement) ||
                           session.environment.get_settings().is_linearizable);
   }
+  if (!std::exchange(prepared.is_used, true) && selects_only_table_columns(*prepared.statement)) {
+    if (name.empty()) {
+      session.unnamed_table_description = prepared.statement->plan;
+    } else {
+      prepared.is_table_description = true;
+    }
+  }
 }
 
 // The unnamed statement usually runs once, so the certification of its transaction suffices.
 void plan_for_bind(SessionState& session, std::string_view name, PreparedStatement& prepared) {
+  prepared.is_used = true;
+  prepared.is_table_description = false;
+  if (name.empty()) {
+    session.unnamed_table_description = nullptr;
+  }
   if (!prepared.has_fixed_types && !name.empty() && has_inferred_write_types(*prepared.statement)) {
     fix_current_types(session, name, prepared, /*must_be_current=*/true);
   }
@@ -81,11 +133,28 @@ void revalidate_portal(SessionState& session, Portal& portal) {
     environment.plan_statement(current);
     if (current->plan->parameter_types != portal.statement->plan->parameter_types) {
       session.restart_point.require_repeated_binds();
-      throw ConflictError(std::string(1, catalog_key_prefix), {},
-                          attempt.get_snapshot_sequence_number());
+      throw_schema_conflict(session);
     }
   }
   environment.revalidate_statement(portal.statement);
+}
+
+void check_table_descriptions(SessionState& session, const Relation& table) {
+  for (const auto& [name, prepared] : session.prepared_statements.get_statements()) {
+    if (prepared.is_table_description && has_outdated_columns(*prepared.statement->plan, table)) {
+      throw SqlError(SqlState::feature_not_supported,
+                     fmt::format("the column types of \"{}\" have changed since prepared statement "
+                                 "\"{}\" described them",
+                                 table.name, name))
+          .with_hint(
+              "Binary COPY data may have the old types. Close that statement, or reconnect.");
+    }
+  }
+  if (const auto plan = std::move(session.unnamed_table_description);
+      plan && has_outdated_columns(*plan, table)) {
+    session.forbid_rerun();
+    throw_schema_conflict(session);
+  }
 }
 
 void release_unconfirmed_types(SessionState& session) {

@@ -26,6 +26,10 @@ void plan_for_bind(SessionState& session, std::string_view name, PreparedStateme
 // that a newer snapshot does not infer. Needs an attached transaction.
 void revalidate_portal(SessionState& session, Portal& portal);
 
+// Drivers encode a binary COPY from the description of a query that they never execute. Throws if
+// such a description has other types than `table`.
+void check_table_descriptions(SessionState& session, const Relation& table);
+
 // Call after an error: no commit has certified the types of the unnamed statement.
 void release_unconfirmed_types(SessionState& session);
 
