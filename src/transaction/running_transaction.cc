@@ -31,7 +31,7 @@ SequenceNumber RunningTransaction::wait_for_barrier() const {
   return outcome.sequence_number;
 }
 
-bool RunningTransaction::try_advance_snapshot(AdvancePoint point, SequenceNumber ignored_entry) {
+bool RunningTransaction::try_advance_snapshot(AdvancePoint point) {
   std::shared_ptr<const Snapshot> latest = services.storage.get_snapshot();
   if (latest->get_sequence_number() < snapshot->get_sequence_number()) {
     throw NotSyncedError();
@@ -47,7 +47,7 @@ bool RunningTransaction::try_advance_snapshot(AdvancePoint point, SequenceNumber
   if (latest->get_timestamp() >= all_reads.get_earliest_expiry()) {
     throw ConflictError({}, {}, snapshot->get_sequence_number());
   }
-  SnapshotComparison(*snapshot, *latest, ignored_entry).validate_transaction(all_reads, writes);
+  SnapshotComparison(*snapshot, *latest, own_entries).validate_transaction(all_reads, writes);
   detach_snapshot();
   snapshot = std::move(latest);
   return true;

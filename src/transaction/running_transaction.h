@@ -26,8 +26,7 @@ struct RunningTransaction : Workspace {
   // Moves to this node's latest snapshot, on which the transaction might as well have started.
   // Throws ConflictError if anything that it has read or written differs there, at every isolation
   // level. Returns false, without an effect, if the catalog prevents it.
-  // The writes of `ignored_entry` count as unchanged.
-  [[nodiscard]] bool try_advance_snapshot(AdvancePoint point, SequenceNumber ignored_entry = {});
+  [[nodiscard]] bool try_advance_snapshot(AdvancePoint point);
   // Whether the row differs between `snapshot` and this node's latest one.
   [[nodiscard]] bool has_row_changed(std::string_view key) const;
 

@@ -94,6 +94,25 @@ void add_write(Transaction::State& state, const Mutation& mutation) {
   }
 }
 
+void validate_after_barrier(Transaction::State& state,
+                            absl::FunctionRef<void(Revalidator&)> validate) {
+  // A forwarded transaction's outcome is certified and ordered even when it is an error.
+  if (state.is_replay) {
+    return;
+  }
+  const SequenceNumber barrier_sequence_number = state.wait_for_barrier();
+  state.record_cursor_ranges();
+  try {
+    ++state.services.counters.revalidation_count;
+    Revalidator revalidator(state, state.services.storage, *state.services.channel, state.client);
+    validate(revalidator);
+  } catch (ConflictError& conflict) {
+    conflict.barrier_sequence_number = barrier_sequence_number;
+    state.locks.get_implicit_locks().record_conflict(conflict);
+    throw;
+  }
+}
+
 }  // namespace
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -216,6 +235,14 @@ void Transaction::uncertify_key(std::string_view key) {
   state_->reads.remove_key(key);
 }
 
+void Transaction::ignore_own_commit(SequenceNumber entry) {
+  state_->own_entries.push_back(entry);
+}
+
+bool Transaction::has_own_commits() const {
+  return !state_->own_entries.empty();
+}
+
 void Transaction::put(std::string_view key, std::string_view value, WallTime expiry) {
   add_write(*state_, {MutationKind::put, key, value, expiry});
 }
@@ -276,9 +303,8 @@ void Transaction::begin_command() {
 }
 
 void Transaction::advance_past_own_commit(SequenceNumber entry) {
-  if (!state_->try_advance_snapshot(AdvancePoint::between_commands, entry)) {
-    throw ConflictError({}, entry, get_snapshot_sequence_number());
-  }
+  ignore_own_commit(entry);
+  std::ignore = state_->try_advance_snapshot(AdvancePoint::between_commands);
 }
 
 bool Transaction::has_used_range(KeyRange range) const {
@@ -327,41 +353,32 @@ void Transaction::waive_certification() {
 }
 
 void Transaction::confirm_reads() {
-  // A forwarded transaction's outcome is certified and ordered even when it is an error.
-  if (state_->is_replay) {
-    return;
-  }
-  const SequenceNumber barrier_sequence_number = state_->wait_for_barrier();
-  state_->record_cursor_ranges();
-  try {
-    ++state_->services.counters.revalidation_count;
-    Revalidator revalidator(*state_, state_->services.storage, *state_->services.channel,
-                            state_->client);
+  validate_after_barrier(*state_, [this](Revalidator& revalidator) {
     if (state_->confirmation_scope == ConfirmationScope::last_command &&
         state_->trace.is_enabled()) {
       std::ignore = revalidator.validate_reads(state_->encode_last_command_dependencies());
     } else {
       revalidator.advance_snapshot();
     }
-  } catch (ConflictError& conflict) {
-    conflict.barrier_sequence_number = barrier_sequence_number;
-    state_->locks.get_implicit_locks().record_conflict(conflict);
-    throw;
-  }
+  });
+}
+
+void Transaction::confirm_all_reads() {
+  validate_after_barrier(*state_, [this](Revalidator& revalidator) {
+    revalidator.advance_snapshot();
+    std::string reads;
+    state_->query_reads.visit_recorded_reads(
+        [&reads](const CertifiedRead& read) { append_read(reads, read); });
+    std::ignore = revalidator.validate_reads(reads);
+  });
 }
 
 void Transaction::confirm_catalog_reads() {
-  const SequenceNumber barrier_sequence_number = state_->wait_for_barrier();
-  std::string reads;
-  state_->reads.append_untraced_reads(reads);
-  try {
-    std::ignore =
-        Revalidator(*state_, state_->services.storage, *state_->services.channel, state_->client)
-            .validate_reads(reads);
-  } catch (ConflictError& conflict) {
-    conflict.barrier_sequence_number = barrier_sequence_number;
-    throw;
-  }
+  validate_after_barrier(*state_, [this](const Revalidator& revalidator) {
+    std::string reads;
+    state_->reads.append_untraced_reads(reads);
+    std::ignore = revalidator.validate_reads(reads);
+  });
 }
 
 CommitResult Transaction::commit(const CommitOptions& options) {

@@ -91,6 +91,10 @@ class Transaction {
   void certify_range(KeyRange range);
   // Forgets the reads of `key`, before the caller changes it in a transaction of its own.
   void uncertify_key(std::string_view key);
+  // The caller has committed `entry` separately. The single keys that it has put do not conflict
+  // with this transaction's reads, unless a later commit changes them.
+  void ignore_own_commit(SequenceNumber entry);
+  [[nodiscard]] bool has_own_commits() const;
 
   // Written keys are certified at every level. Copies the arguments, then waits
   // if large transactions have used up the memory for writes.
@@ -146,6 +150,8 @@ class Transaction {
   // Waits. Call before reporting an error or a missing row to a write. Throws ConflictError if a
   // certified read is stale, which makes that answer doubtful.
   void confirm_reads();
+  // As confirm_reads(), for every read at every level, whatever the ConfirmationScope.
+  void confirm_all_reads();
   // As confirm_reads(), but ignores the rows.
   void confirm_catalog_reads();
   // Waits until the commit is stable and visible on this node, and returns its sequence number.

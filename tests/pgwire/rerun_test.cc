@@ -345,5 +345,35 @@ TEST_F(RerunTest, ClusterOfVersionOneKeepsTheWritesOfACopy) {
   EXPECT_EQ(read_counter(), "T D(3) C(SELECT 1) Z(I)");
 }
 
+TEST_F(RerunTest, SetvalThatAStaleSnapshotSkipsRunsAgain) {
+  const std::string text = "SELECT setval('events_id_seq', max(id)) FROM events";
+  TestClient block{node.engine};
+  block.run_query("BEGIN; SELECT 1");
+  client.exchange(make_parse("", text) + make_bind("", {}));
+  commit_winner("INSERT INTO events VALUES (7)");
+  EXPECT_EQ(client.exchange(make_execute() + sync_message), "1 2 D(7) C(SELECT 1) Z(I)");
+  EXPECT_EQ(block.run_query(text), "T D(NULL) E(40001) Z(E)");
+}
+
+TEST_F(RerunTest, OwnSetvalIsNoConflictButHidesNoOther) {
+  const std::string insert = "INSERT INTO events DEFAULT VALUES;";
+  const std::string set_value = "SELECT setval('events_id_seq', max(id) + 9) FROM events;";
+  const std::string replies =
+      client.run_query("BEGIN;" + insert + set_value + insert + set_value + insert +
+                       "INSERT INTO events SELECT generate_series(-3000, -1); COMMIT");
+  EXPECT_TRUE(replies.ends_with("C(COMMIT) Z(I)")) << replies;
+  client.run_query("BEGIN;" + insert);
+  commit_winner("SELECT setval('events_id_seq', 1)");
+  EXPECT_EQ(client.run_query(set_value), "T E(40001) Z(E)");
+}
+
+TEST_F(RerunTest, OlderSnapshotReadsThePositionOfARestartedSequence) {
+  commit_winner("INSERT INTO events DEFAULT VALUES");
+  client.run_query("BEGIN READ ONLY; SELECT 1");
+  commit_winner("TRUNCATE events RESTART IDENTITY");
+  EXPECT_EQ(client.run_query("SELECT is_called, s.last_value FROM events_id_seq, pg_sequences s"),
+            "T D(t,1) C(SELECT 1) Z(T)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -8,7 +8,6 @@ from outcomes import SUCCESS, try_execute
 from sql_workloads import LAGGING_NODE
 
 
-@pytest.mark.known_bug("setval skips confirmations")
 @pytest.mark.parametrize(
     "first_statement",
     [pytest.param("SELECT setval('q', 100)", id="setval"), pytest.param("SELECT 1", id="control")],
@@ -25,7 +24,6 @@ def test_nextval_from_before_concurrent_setval_does_not_commit(start_cluster, fi
     assert try_execute(connection, "COMMIT").sqlstate == "40001"
 
 
-@pytest.mark.known_bug("setval skips confirmations", strict=False)
 @pytest.mark.parametrize("delay_s", [pytest.param(0, id="lag"), pytest.param(1, id="control")])
 def test_setval_on_lagging_node_uses_new_maximum(start_cluster, delay_s):
     cluster = start_cluster(emulate_network=True)
@@ -37,7 +35,6 @@ def test_setval_on_lagging_node_uses_new_maximum(start_cluster, delay_s):
     assert try_execute(client, "SELECT setval('ids', 500)").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("setval skips confirmations")
 @pytest.mark.parametrize(
     "level",
     [

@@ -114,7 +114,8 @@ void PlanInstance::start(std::span<const Value> parameters, StatementContext& co
 }
 
 bool PlanInstance::next() {
-  if (state_ == State::not_started && is_writing_) {
+  const bool may_set_sequence = body_.has_setval_call && !body_.explain && !context_->is_read_only;
+  if (state_ == State::not_started && (is_writing_ || may_set_sequence)) {
     // A cursor runs in a later command than start(), and must not undo the statements in between.
     context_->transaction->begin_statement();
     context_->transaction->require_certification();
@@ -141,7 +142,11 @@ bool PlanInstance::next() {
   } else if (state_ == State::buffered && returned_row_count_ < buffered_rows_.get_row_count()) {
     row_ = buffered_rows_.get_row(returned_row_count_);
   } else {
-    state_ = State::finished;
+    if (std::exchange(state_, State::finished) != State::finished && may_set_sequence) {
+      // NULL arguments or missing rows may have prevented the call, and so its own confirmation.
+      context_->has_unconfirmed_answer = true;
+      confirm_answer_in_block();
+    }
     return false;
   }
   ++returned_row_count_;
@@ -176,9 +181,13 @@ void PlanInstance::run_to_completion() {
     modified_row_count = 0;
   }
   locks.release_unused_locks();
+  confirm_answer_in_block();
+}
+
+void PlanInstance::confirm_answer_in_block() {
   if (context_->is_in_block && std::exchange(context_->has_unconfirmed_answer, false) &&
       !context_->is_snapshot_current) {
-    transaction.confirm_reads();
+    context_->transaction->confirm_reads();
   }
 }
 

@@ -102,6 +102,7 @@ class PlanInstance {
   // Runs the plan to its end, and buffers the result unless it is being explained.
   void run_to_completion();
   void run_once();
+  void confirm_answer_in_block();
   void reset_operators();
   void buffer_explanation();
 

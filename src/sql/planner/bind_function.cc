@@ -190,6 +190,7 @@ ResolvedFunction Binder::resolve_call(std::string_view name, ExpressionList& arg
 }
 
 ExpressionPtr Binder::make_call(ResolvedFunction function, ExpressionList arguments) {
+  body_.has_setval_call |= function.definition->name == "setval";
   const std::optional<Comparison> comparison = function.definition->comparison;
   const Type type = function.result_type;
   return finish_expression(

@@ -51,6 +51,8 @@ struct PlanBody {
   std::uint32_t work_table_count = 0;
   // The statement's own command, also under EXPLAIN.
   CommandKind command = CommandKind::select;
+  // It contains setval(), so it is a write even if its rows never lead to that call.
+  bool has_setval_call = false;
   std::vector<RequiredPrivilege> required_privileges;
   // The current role needs USAGE on these too.
   std::set<Oid> used_schema_oids;

@@ -131,7 +131,7 @@ void Session::State::begin_irreversible_effect() {
       transaction.forget_searches();
       throw ConflictError({}, {}, attempt.get_snapshot_sequence_number());
     }
-    attempt.confirm_reads();
+    attempt.confirm_all_reads();
   }
   forbid_rerun();
 }

@@ -34,18 +34,20 @@ struct SequenceReset {
   void serialize(auto& archive) { archive(count, position); }
 };
 
-SequenceReset read_reset(Transaction& transaction, const SequenceOptions& sequence) {
+SequenceReset read_reset(Transaction& transaction, const SequenceOptions& sequence,
+                         ReadIntent intent = ReadIntent::certified) {
   std::string value;
-  return transaction.get(make_sequence_reset_key(sequence), value, {ReadIntent::certified})
+  return transaction.get(make_sequence_reset_key(sequence), value, {intent})
              ? decode<SequenceReset>(value)
              : SequenceReset{.position = {sequence.initial_value}};
 }
 
-SequencePosition read_position(Transaction& transaction, const SequenceOptions& sequence) {
+SequencePosition read_position(Transaction& transaction, const SequenceOptions& sequence,
+                               ReadIntent intent = ReadIntent::certified) {
   std::string value;
-  return transaction.get(make_sequence_counter_key(sequence), value, {ReadIntent::certified})
+  return transaction.get(make_sequence_counter_key(sequence), value, {intent})
              ? SequencePosition{decode<std::int64_t>(value), true}
-             : read_reset(transaction, sequence).position;
+             : read_reset(transaction, sequence, intent).position;
 }
 
 std::int64_t compute_next_value(const Relation& sequence, SequencePosition position) {
@@ -74,8 +76,9 @@ void check_interrupts_now(StatementContext& context) {
 // Commits `update` apart from the caller's transaction, which a rollback therefore does not undo.
 // Throws ConflictError if `sequence` has changed since the caller's snapshot: a restart removes the
 // counter that the old definition names, which would then count from its start again.
-void commit_separately(TransactionManager& transaction_manager, const Relation& sequence,
-                       StatementContext& context, absl::FunctionRef<void(Transaction&)> update) {
+SequenceNumber commit_separately(TransactionManager& transaction_manager, const Relation& sequence,
+                                 StatementContext& context,
+                                 absl::FunctionRef<void(Transaction&)> update) {
   const std::string descriptor_key = make_descriptor_key(sequence.oid);
   // A change that was rolled back to a savepoint may have read the counter.
   context.transaction->uncertify_key(make_sequence_counter_key(*sequence.sequence));
@@ -91,8 +94,7 @@ void commit_separately(TransactionManager& transaction_manager, const Relation& 
     }
     update(transaction);
     try {
-      transaction.commit();
-      return;
+      return transaction.commit();
     } catch (const ConflictError&) {
       check_interrupts_now(context);
     } catch (const CommitOutcomeUnknownError&) {
@@ -108,6 +110,15 @@ void require_local_execution(const StatementContext& context) {
   }
 }
 
+// A restart or drop discards the keys of the old definition, which the caller's snapshot still has.
+SequencePosition read_position_or_discarded(Transaction& latest, const SequenceOptions& sequence,
+                                            StatementContext& context) {
+  const bool is_stored = latest.contains(make_sequence_counter_key(sequence)) ||
+                         latest.contains(make_sequence_reset_key(sequence));
+  return is_stored ? read_position(latest, sequence)
+                   : read_position(*context.transaction, sequence, ReadIntent::uncertified);
+}
+
 // The position is not certified, so a statement could otherwise store that of a lagging node.
 SequencePosition read_latest_position(const SequenceOptions& sequence, StatementContext& context) {
   require_local_execution(context);
@@ -115,7 +126,7 @@ SequencePosition read_latest_position(const SequenceOptions& sequence, Statement
     Transaction transaction =
         SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
             {.is_linearizable = true});
-    return read_position(transaction, sequence);
+    return read_position_or_discarded(transaction, sequence, context);
   } catch (const NotSyncedError&) {
     // A stale read, outside the primary component.
     return read_sequence_position(sequence, context);
@@ -171,6 +182,9 @@ Value get_next_value(const FunctionCall& call) {
                       .emplace(sequence.sequence->counter_id,
                                read_reset(*context.transaction, *sequence.sequence).count)
                       .first;
+  } else if (context.transaction->has_own_commits()) {
+    // The count may come from this transaction's setval, which does not read the key.
+    context.transaction->certify_key(make_sequence_reset_key(*sequence.sequence));
   }
   const std::int64_t value = session.get_service().get_sequence_allocator().allocate_value(
       sequence, reset_count->second, context);
@@ -208,6 +222,7 @@ Value set_value(const FunctionCall& call) {
   StatementContext& context = session.get_context();
   const Relation& sequence = resolve_sequence(context, call.get_integer(0), {Privilege::update});
   require_writable(context, "setval");
+  context.transaction->require_certification();
   const std::int64_t value = call.get_integer(1);
   const bool is_used = call.get_argument_count() < 3 || call.get_bool(2);
   if (value < sequence.sequence->minimum || value > sequence.sequence->maximum) {
@@ -217,18 +232,24 @@ Value set_value(const FunctionCall& call) {
   }
   require_local_execution(context);
   const SequenceOptions& options = *sequence.sequence;
-  context.transaction->require_certification();
-  context.transaction->uncertify_key(make_sequence_reset_key(options));
   if (call.context.begin_irreversible_effect) {
     call.context.begin_irreversible_effect();
   }
   SequenceReset reset;
-  commit_separately(session.get_service().get_transaction_manager(), sequence, context,
-                    [&](Transaction& transaction) {
-                      reset = {read_reset(transaction, options).count + 1, {value, is_used}};
-                      transaction.put(make_sequence_reset_key(options), encode(reset));
-                      transaction.remove(make_sequence_counter_key(options));
-                    });
+  const auto known_count = session.sequence_reset_counts.find(options.counter_id);
+  const auto store_reset = [&](Transaction& transaction) {
+    const std::string key = make_sequence_reset_key(options);
+    reset = {read_reset(transaction, options).count + 1, {value, is_used}};
+    // This commit would hide another setval from the caller's certification.
+    if (known_count != session.sequence_reset_counts.end() &&
+        known_count->second + 1 != reset.count) {
+      throw ConflictError(key, {}, context.transaction->get_snapshot_sequence_number());
+    }
+    transaction.put(key, encode(reset));
+    transaction.remove(make_sequence_counter_key(options));
+  };
+  context.transaction->ignore_own_commit(commit_separately(
+      session.get_service().get_transaction_manager(), sequence, context, store_reset));
   session.sequence_reset_counts[options.counter_id] = reset.count;
   if (is_used) {
     call.context.variables.sequences.set_value(sequence.oid, value);
@@ -244,7 +265,7 @@ SequencePosition read_sequence_position(const SequenceOptions& sequence,
   Transaction transaction =
       SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
           {.allows_stale_reads = true});
-  return read_position(transaction, sequence);
+  return read_position_or_discarded(transaction, sequence, context);
 }
 
 VirtualRowProducer make_sequence_row_producer(const SequenceOptions& sequence) {

@@ -120,6 +120,9 @@ CommitProtocol::Phase CommitProtocol::choose_first_phase() {
   if (staged_) {
     return Phase::staging;
   }
+  if (!workspace_.own_entries.empty()) {
+    return Phase::revalidating;
+  }
   if (options_.replay_policy == ReplayPolicy::never) {
     return Phase::submitting;
   }

@@ -27,7 +27,9 @@ Revalidator::Revalidator(const Workspace& workspace, const Storage& storage,
       sequence_number_(workspace.snapshot->get_sequence_number()),
       base_snapshot_(workspace.snapshot) {
   const std::uint64_t key_count = workspace_.writes.get_index().estimate_key_count();
-  remaining_log_size_ = key_count >= min_large_row_count ? key_count * log_size_per_key : 0;
+  if (key_count >= min_large_row_count && workspace_.own_entries.empty()) {
+    remaining_log_size_ = key_count * log_size_per_key;
+  }
 }
 
 std::shared_ptr<const Snapshot> Revalidator::get_latest_snapshot() const {
@@ -54,7 +56,7 @@ SequenceNumber Revalidator::advance_snapshot() {
 
 SequenceNumber Revalidator::validate_reads(std::string_view reads) const {
   const std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
-  SnapshotComparison(*workspace_.snapshot, *latest).validate_reads(reads);
+  SnapshotComparison(*workspace_.snapshot, *latest, workspace_.own_entries).validate_reads(reads);
   return latest->get_sequence_number();
 }
 
@@ -69,7 +71,7 @@ Outcome Revalidator::decide_outcome(const std::optional<std::string>& reads) {
 
 void Revalidator::compare_snapshots() {
   base_snapshot_ = get_latest_snapshot();
-  SnapshotComparison comparison(*workspace_.snapshot, *base_snapshot_);
+  SnapshotComparison comparison(*workspace_.snapshot, *base_snapshot_, workspace_.own_entries);
   comparison.validate_transaction(workspace_.reads, workspace_.writes);
   sequence_number_ = base_snapshot_->get_sequence_number();
   log_validator_.reset();

@@ -50,10 +50,10 @@ std::optional<Verdict> SnapshotComparison::find_conflict(const CertifiedRead& re
   }
   const RowVersion version = read_row(later_, read.key, nullptr);
   // A present row is unchanged if it is old enough, which saves the second read.
-  const bool is_changed = version.is_present()
-                              ? version.sequence_number != ignored_entry_ &&
-                                    version.sequence_number > original_.get_sequence_number()
-                              : read_row(original_, read.key, nullptr).is_present();
+  const bool is_changed =
+      version.is_present() ? std::ranges::count(ignored_entries_, version.sequence_number) == 0 &&
+                                 version.sequence_number > original_.get_sequence_number()
+                           : read_row(original_, read.key, nullptr).is_present();
   const Mutation change{version.is_present() ? MutationKind::put : MutationKind::remove, read.key};
   if (is_changed && read.conflicts_with(change)) {
     return make_conflict(read.key, version);

@@ -16,10 +16,10 @@ namespace quorate {
 // other fibers.
 class SnapshotComparison final : public CommitHistory {
  public:
-  // The single keys that `ignored_entry` has put count as unchanged.
+  // The single keys that `ignored_entries` have put count as unchanged. The span must stay valid.
   SnapshotComparison(const Snapshot& original, const Snapshot& later,
-                     SequenceNumber ignored_entry = {})
-      : original_(original), later_(later), ignored_entry_(ignored_entry) {}
+                     std::span<const SequenceNumber> ignored_entries = {})
+      : original_(original), later_(later), ignored_entries_(ignored_entries) {}
 
   std::optional<Verdict> find_conflict(const CertifiedRead& read) override;
 
@@ -38,7 +38,7 @@ class SnapshotComparison final : public CommitHistory {
 
   const Snapshot& original_;
   const Snapshot& later_;
-  SequenceNumber ignored_entry_;
+  std::span<const SequenceNumber> ignored_entries_;
   std::uint64_t compared_count_ = 0;
 };
 

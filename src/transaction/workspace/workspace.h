@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 
@@ -31,6 +32,9 @@ struct Workspace {
   [[nodiscard]] std::string encode_last_command_dependencies() const;
 
   std::shared_ptr<const Snapshot> snapshot;
+  // Entries that this transaction has committed separately. The single keys that
+  // they have put count as unchanged, which only a comparison of snapshots can tell.
+  std::vector<SequenceNumber> own_entries;
   // See TransactionOptions.
   bool allows_revalidation = true;
   // Has put a row or an index entry, so it may not use the disk's reserve.
