@@ -38,14 +38,21 @@ void LockClient::submit_acquisition(const LockAcquisition& acquisition) {
 }
 
 void LockClient::release_lock(std::uint64_t number) {
-  if (forget_lock(number)) {
+  if (std::unique_lock lock(mutex_); requests_.erase(number) != 0) {
+    lock.unlock();
     submit_command(LockRelease{client_id_, {number}}, [](bool) {});
   }
 }
 
-bool LockClient::forget_lock(std::uint64_t number) {
-  const std::scoped_lock lock(mutex_);
-  return requests_.erase(number) != 0;
+// A commit can outlive its epoch without its releases. If the next epoch's report has already
+// listed the request, no later one would reveal it as an orphan.
+void LockClient::forget_lock(std::uint64_t number) {
+  if (const std::scoped_lock lock(mutex_);
+      !requests_.contains(number) || !requests_.at(number).is_relisted) {
+    requests_.erase(number);
+    return;
+  }
+  release_lock(number);
 }
 
 bool LockClient::handle_marker(std::string_view payload) {
@@ -60,6 +67,9 @@ bool LockClient::handle_marker(std::string_view payload) {
     const std::scoped_lock lock(mutex_);
     if (report.is_complete) {
       table_copy_ = {};
+      for (auto& [number, own] : requests_) {
+        own.is_relisted = own.ticket->state == LockState::granted;
+      }
     }
     for (const LockEvent& event : report.events) {
       update_copy(event);
@@ -161,6 +171,19 @@ void LockClient::abandon_waiting_requests() {
 bool LockClient::is_blocked(KeyRange range, LockMode mode, LockId owner) const {
   const std::scoped_lock lock(mutex_);
   return table_copy_.is_blocked(range, mode, owner, back_rank);
+}
+
+std::set<LockId> LockClient::list_lasting_blockers(std::uint64_t number) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<LockId> ids;
+  if (const QueuedLock* waiter = table_copy_.find_lock({client_id_, number})) {
+    table_copy_.visit_first_blockers(*waiter, [&ids](const LockRequest& blocker) {
+      if (blocker.kind != LockKind::retry) {
+        ids.insert(blocker.id);
+      }
+    });
+  }
+  return ids;
 }
 
 std::vector<QueuedLock> LockClient::list_locks() const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,7 +49,7 @@ class LockClient {
   // Both do nothing for a request in a final state. The second is for one that a commit has
   // released.
   void release_lock(std::uint64_t number);
-  bool forget_lock(std::uint64_t number);
+  void forget_lock(std::uint64_t number);
 
   // Call with every applied marker. Returns false if it is another module's.
   bool handle_marker(std::string_view payload);
@@ -64,6 +65,8 @@ class LockClient {
 
   // The rest describes the table as of the applied log, with this node's requests on their way.
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;
+  // The requests without a time limit that are first in the queues in which request `number` waits.
+  [[nodiscard]] std::set<LockId> list_lasting_blockers(std::uint64_t number) const;
   [[nodiscard]] std::vector<QueuedLock> list_locks() const;
 
  private:
@@ -71,6 +74,8 @@ class LockClient {
     LockAcquisition acquisition;
     std::shared_ptr<LockTicket> ticket;
     StateCallback callback;
+    // A complete report has followed its grant.
+    bool is_relisted = false;
   };
 
   // These submit, so mutex_ must not be held.

@@ -28,6 +28,21 @@ void visit_segments(auto& segments, const LockRequest& request, const auto& visi
   }
 }
 
+// The first key of `range` in a segment for which `is_selected` holds.
+std::optional<std::string_view> find_segment_key(const auto& segments, KeyRange range,
+                                                 const auto& is_selected) {
+  auto segment = segments.upper_bound(range.begin);
+  if (segment != segments.begin() && is_selected(std::prev(segment)->second)) {
+    return range.begin;
+  }
+  for (; segment != segments.end() && segment->first < range.end; ++segment) {
+    if (is_selected(segment->second)) {
+      return segment->first;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 const QueuedLock& LockQueues::insert_lock(LockRequest request, LockRank rank) {
@@ -152,22 +167,44 @@ bool LockQueues::Segment::is_blocked(LockMode mode, LockId owner, LockRank rank)
 
 std::optional<std::string_view> LockQueues::find_blocked_key(KeyRange range, LockMode mode,
                                                              LockId owner, LockRank rank) const {
-  auto segment = segments_.upper_bound(range.begin);
-  if (segment != segments_.begin() && std::prev(segment)->second.is_blocked(mode, owner, rank)) {
-    return range.begin;
-  }
-  for (; segment != segments_.end() && segment->first < range.end; ++segment) {
-    if (segment->second.is_blocked(mode, owner, rank)) {
-      return segment->first;
-    }
-  }
-  return std::nullopt;
+  return find_segment_key(segments_, range, [&](const Segment& segment) {
+    return segment.is_blocked(mode, owner, rank);
+  });
 }
 
 bool LockQueues::is_blocked(const LockRequest& request, LockRank rank) const {
   return std::ranges::any_of(request.intervals, [&](const KeyInterval& interval) {
     return is_blocked({interval.begin, interval.end}, request.mode, request.get_owner(), rank);
   });
+}
+
+std::optional<std::string_view> LockQueues::find_held_key(
+    KeyRange range, absl::FunctionRef<bool(const LockRequest&)> is_selected) const {
+  return find_segment_key(segments_, range, [is_selected](const Segment& segment) {
+    return std::any_of(
+        segment.queue.begin(), segment.queue.lower_bound({front_rank, 0}),
+        [is_selected](const auto& entry) { return is_selected(entry.second->request); });
+  });
+}
+
+void LockQueues::visit_first_blockers(const QueuedLock& lock,
+                                      absl::FunctionRef<void(const LockRequest&)> visit) const {
+  visit_segments(segments_, lock.request, [&](const Segment& segment) {
+    for (auto entry = segment.queue.begin(); entry->first.first < lock.rank; ++entry) {
+      if (is_conflicting(entry->second->request, lock.request.mode, lock.request.get_owner())) {
+        visit(entry->second->request);
+        return;
+      }
+    }
+  });
+}
+
+std::size_t LockQueues::get_encoded_size_of(LockId owner) const {
+  std::size_t size = 0;
+  for (const QueuedLock* lock : list_locks_of(owner)) {
+    size += get_max_encoded_size(lock->request);
+  }
+  return size;
 }
 
 void LockQueues::visit_waiters(const QueuedLock& lock, bool includes_indirect,

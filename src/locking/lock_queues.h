@@ -57,6 +57,12 @@ class LockQueues {
     return find_blocked_key(range, mode, owner, rank).has_value();
   }
   [[nodiscard]] bool is_blocked(const LockRequest& request, LockRank rank) const;
+  // The first key in `range` that has a granted request for which `is_selected` holds.
+  [[nodiscard]] std::optional<std::string_view> find_held_key(
+      KeyRange range, absl::FunctionRef<bool(const LockRequest&)> is_selected) const;
+  // Visits, for each queue in which `lock` waits, the first request that it waits for.
+  void visit_first_blockers(const QueuedLock& lock,
+                            absl::FunctionRef<void(const LockRequest&)> visit) const;
   // Visits requests that wait for `lock`, some repeatedly. Unless `includes_indirect`, omits those
   // that also wait for a visited one.
   void visit_waiters(const QueuedLock& lock, bool includes_indirect,
@@ -64,6 +70,7 @@ class LockQueues {
 
   // An upper bound on the encoded size of the requests.
   [[nodiscard]] std::size_t get_encoded_size() const { return encoded_size_; }
+  [[nodiscard]] std::size_t get_encoded_size_of(LockId owner) const;
   // The sum of the queues' lengths.
   [[nodiscard]] std::size_t get_slot_count() const { return slot_count_; }
 

@@ -21,6 +21,23 @@ constexpr Duration advisory_absence_timeout = 5s;
 // The holder learns of the loss late, and its own migration may be what makes the node lag.
 constexpr Duration advisory_lag_timeout = 60s;
 
+// Half as much again is reserved for owners that hold less than this, so that no session can keep
+// the others from locking.
+constexpr std::size_t reserved_size_per_owner = std::size_t{16} << 10U;
+
+bool has_room_for(const LockQueues& queues, const LockRequest& request) {
+  const std::size_t size = queues.get_encoded_size();
+  const std::size_t slot_count = queues.get_slot_count();
+  if (size < max_lock_table_size && slot_count < max_slot_count) {
+    return true;
+  }
+  // A range takes a slot between any two locked keys.
+  return size < max_lock_table_size * 3 / 2 && slot_count < max_slot_count * 3 / 2 &&
+         (slot_count < max_slot_count ||
+          std::ranges::all_of(request.intervals, &KeyInterval::is_single_key)) &&
+         queues.get_encoded_size_of(request.get_owner()) < reserved_size_per_owner;
+}
+
 }  // namespace
 
 LockService::LockService(const StoredLocks& stored_locks) {
@@ -99,8 +116,7 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
   if (queues.find_lock(request.id) != nullptr) {
     return;
   }
-  if (queues.get_encoded_size() >= max_lock_table_size ||
-      queues.get_slot_count() >= max_slot_count) {
+  if (!has_room_for(queues, request)) {
     table_.refuse_lock(request.id, LockState::table_full);
     return;
   }

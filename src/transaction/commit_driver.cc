@@ -110,7 +110,7 @@ class CommitDriver {
     constexpr Duration lifetime = std::chrono::milliseconds(500);
     if (ImplicitLocks& implicit_locks = locks_.get_implicit_locks();
         !implicit_locks.holds_intervals()) {
-      implicit_locks.lock_intervals(cover_rows(action.keys.get_intervals()), lifetime);
+      implicit_locks.lock_intervals(cover_rows(action.keys.get_intervals()), lifetime, lifetime);
     }
     protocol_.handle_outcome({});
   }

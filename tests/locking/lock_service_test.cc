@@ -179,8 +179,23 @@ TEST_F(LockServiceTest, FullTableRefusesRequestsAndMalformedOnesHaveNoEffect) {
   commands.clear();
   const std::string key(max_lock_table_size / 2, 'k');
   const Ticket large = acquire_keys(east, "", {{.intervals = {{key, key + '\0'}}}});
+  EXPECT_EQ(acquire_keys(east, "a")->state, LockState::table_full);
+  // An owner that holds little may use the reserve, until that is full too.
+  const std::string other_key(max_lock_table_size / 4, 'l');
+  EXPECT_EQ(
+      acquire_keys(west, "", {{.owner_number = 1, .intervals = {{other_key, other_key + '\0'}}}})
+          ->state,
+      LockState::granted);
   EXPECT_EQ(acquire_keys(west, "a")->state, LockState::table_full);
   east.release_lock(large->number);
+  EXPECT_EQ(acquire_keys(west, "a")->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, AdvisoryLockIsReleasedIfItsCommitOutlivesItsRelease) {
+  const Ticket ticket = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
+  open_epoch();
+  east.forget_lock(ticket->number);
+  order_commands();
   EXPECT_EQ(acquire_keys(west, "a")->state, LockState::granted);
 }
 

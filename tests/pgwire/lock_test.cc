@@ -1,5 +1,7 @@
 // Locks whose requests are decided at once, or that end at a timeout.
 
+#include <deque>
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -61,6 +63,31 @@ TEST_F(LockTest, ClusterOfVersionOneRefusesLocksThatItCannotEnforce) {
               Not(HasSubstr("E(")));
   node.database.set_cluster_version(ClusterVersion::v2);
   EXPECT_THAT(client.run_query("SELECT 1"), HasSubstr("E(40001)"));
+}
+
+TEST_F(LockTest, ReadOfARetryStopsWaitingForAnExplicitLock) {
+  for (int index = 0; index < 2; ++index) {
+    client.run_query("BEGIN; UPDATE parents SET n = n + 1 WHERE id = 1");
+    other.run_query("UPDATE parents SET n = n + 1 WHERE id = 1");
+    ASSERT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+  }
+  other.run_query("BEGIN;" + lock_parent);
+  EXPECT_THAT(client.run_query("BEGIN; SET LOCAL statement_timeout = '20s';"
+                               "SELECT n FROM parents WHERE id = 1"),
+              HasSubstr("D(2)"));
+}
+
+TEST_F(LockTest, TableLocksOverManyRowLocksLeaveRoomForOtherRows) {
+  client.run_query("CREATE TABLE many AS SELECT generate_series(1, 15000) id");
+  client.run_query("BEGIN; SELECT count(*) FROM (SELECT FROM many FOR SHARE) s");
+  std::deque<TestClient> holders;
+  while (holders.emplace_back(node.engine)
+             .run_query("BEGIN; LOCK many IN SHARE MODE")
+             .ends_with("Z(T)")) {
+    ASSERT_LT(holders.size(), 100);
+  }
+  EXPECT_THAT(other.run_query(lock_parent + "; SELECT pg_advisory_xact_lock(1)"),
+              Not(HasSubstr("E(")));
 }
 
 }  // namespace

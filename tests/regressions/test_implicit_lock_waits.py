@@ -16,7 +16,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("one transaction's locks block unrelated work", strict=False)
 @pytest.mark.parametrize(
     "has_conflict", [pytest.param(True, id="after_conflict"), pytest.param(False, id="control")]
 )
@@ -33,7 +32,6 @@ def test_plain_select_does_not_wait_for_row_lock(start_cluster, has_conflict):
     assert try_execute(reader, "SELECT * FROM depots WHERE id = 0").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("one transaction's locks block unrelated work", strict=False)
 @pytest.mark.parametrize(
     "has_conflict", [pytest.param(True, id="after_conflict"), pytest.param(False, id="control")]
 )
@@ -58,7 +56,6 @@ def test_retry_of_table_scan_does_not_stop_job_queue(start_cluster, has_conflict
     assert rows == [(1,)]
 
 
-@pytest.mark.known_bug("one transaction's locks block unrelated work")
 @pytest.mark.parametrize("lock_count", [5000, 100], ids=["exhausted", "control"])
 def test_row_locks_of_one_session_do_not_exhaust_lock_table(start_cluster, lock_count):
     """Keys of 2,000 bytes shorten the test. The row with id 0 is never locked by `holder`."""

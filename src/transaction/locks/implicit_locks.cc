@@ -98,8 +98,19 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
   if (history_->attempt_duration > max_lifetime) {
     return;
   }
-  lock_intervals(history_->intervals,
-                 std::min(get_lifetime(history_->attempt_duration), max_lifetime));
+  const Duration lifetime = std::min(get_lifetime(history_->attempt_duration), max_lifetime);
+  // A session that keeps losing on single rows must get its turn among their explicit holders too.
+  const bool is_own_row_retry =
+      history_->owner_number == requester_.get_owner().number &&
+      std::ranges::all_of(history_->intervals, &KeyInterval::is_single_key);
+  const int doubling_count = is_own_row_retry ? std::clamp(history_->abort_count - 1, 0, 7) : 0;
+  try {
+    lock_intervals(history_->intervals, lifetime,
+                   std::min(lifetime * (1 << doubling_count), max_lifetime));
+  } catch (const NotPrimaryError&) {
+    // It may be a stale read. A write is refused later.
+    return;
+  }
   try {
     std::ignore = transaction_.try_advance_snapshot(point);
   } catch (const ConflictError&) {
@@ -108,14 +119,15 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
   }
 }
 
-void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime) {
+void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
+                                   Duration blocker_timeout) {
   if (intervals.empty() || !requester_.can_lock()) {
     return;
   }
   ++transaction_.services.counters.implicit_lock_count;
   std::unique_ptr<LockHandle> handle = requester_.submit_request(
       {{.kind = LockKind::retry, .intervals = std::move(intervals), .lifetime = lifetime}});
-  if (requester_.wait_for_decision(*handle) == LockState::granted) {
+  if (requester_.wait_for_decision(*handle, blocker_timeout) == LockState::granted) {
     retry_lock_ = std::move(handle);
   }
 }

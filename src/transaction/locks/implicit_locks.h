@@ -35,8 +35,10 @@ class ImplicitLocks {
   }
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
-  // Keeps other commits away from the intervals until this attempt ends. Waits.
-  void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime);
+  // Keeps other commits away from the intervals until this attempt ends. Waits, but
+  // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
+  void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
+                      Duration blocker_timeout);
 
   // Tells the next attempt what to lock.
   void record_conflict(const ConflictError& conflict);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 #include <utility>
 
 #include "locking/lock_service.h"
@@ -14,8 +15,12 @@ namespace {
 // Adds the lock timeout and the end of the connection to the client's interruptions.
 class LockWaiter final : public TransactionClient {
  public:
-  LockWaiter(TransactionClient& client, const LockTicket& ticket)
-      : client_(client), ticket_(ticket) {}
+  LockWaiter(TransactionClient& client, const LockClient& lock_client, const LockTicket& ticket,
+             std::optional<Duration> blocker_timeout)
+      : client_(client),
+        lock_client_(lock_client),
+        ticket_(ticket),
+        blocker_timeout_(blocker_timeout) {}
 
   [[nodiscard]] bool is_client_interrupted() const {
     return client_.is_interrupted() || client_.is_abandoned();
@@ -23,7 +28,7 @@ class LockWaiter final : public TransactionClient {
   // The round trip of a request for a free lock is no wait for that lock.
   [[nodiscard]] bool is_interrupted() const override {
     const Duration timeout = client_.get_lock_timeout();
-    return is_client_interrupted() ||
+    return is_client_interrupted() || has_blocker_timed_out() ||
            (timeout > Duration::zero() && ticket_.state == LockState::waiting &&
             SystemClock().get_monotonic_time() - start_time_ >= timeout);
   }
@@ -33,8 +38,25 @@ class LockWaiter final : public TransactionClient {
   }
 
  private:
+  [[nodiscard]] bool has_blocker_timed_out() const {
+    const MonotonicTime current_time = SystemClock().get_monotonic_time();
+    if (!blocker_timeout_ || ticket_.state != LockState::waiting ||
+        current_time < next_check_time_) {
+      return false;
+    }
+    next_check_time_ = current_time + *blocker_timeout_;
+    const std::set<LockId> previous_ids =
+        std::exchange(blocker_ids_, lock_client_.list_lasting_blockers(ticket_.number));
+    return std::ranges::any_of(previous_ids,
+                               [this](LockId id) { return blocker_ids_.contains(id); });
+  }
+
   TransactionClient& client_;
+  const LockClient& lock_client_;
   const LockTicket& ticket_;
+  std::optional<Duration> blocker_timeout_;
+  mutable std::set<LockId> blocker_ids_;
+  mutable MonotonicTime next_check_time_;
   MonotonicTime start_time_ = SystemClock().get_monotonic_time();
 };
 
@@ -58,7 +80,7 @@ LockHandle::LockHandle(LockClient& lock_client, LockAcquisition acquisition,
       });
 }
 
-LockState LockHandle::wait_for_decision() {
+LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout) {
   OneShotEvent decision;
   {
     const std::scoped_lock lock(mutex_);
@@ -70,7 +92,7 @@ LockState LockHandle::wait_for_decision() {
   bool is_interrupted = false;
   if (client_ == nullptr) {
     decision.wait();
-  } else if (const LockWaiter waiter(*client_, *ticket_);
+  } else if (const LockWaiter waiter(*client_, lock_client_, *ticket_, blocker_timeout);
              !wait_unless_interrupted(decision, &waiter, Duration::zero())) {
     is_interrupted = waiter.is_client_interrupted();
   }

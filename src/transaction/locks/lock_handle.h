@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "locking/lock_client.h"
 #include "runtime/one_shot_event.h"
@@ -20,8 +21,9 @@ class LockHandle {
   LockHandle& operator=(const LockHandle&) = delete;
 
   // Waits until the request is granted or final. Returns `waiting` after the client's lock timeout,
-  // and throws the client's error if it is interrupted.
-  LockState wait_for_decision();
+  // and throws the client's error if it is interrupted. With a client, it also returns `waiting`
+  // once one request without a time limit has kept it waiting for `blocker_timeout`.
+  LockState wait_for_decision(std::optional<Duration> blocker_timeout = std::nullopt);
   // Call before a commit that would release the request. If its report is lost with the epoch, the
   // release looks like a loss, and the commit's outcome tells the client more.
   void stop_reporting_loss() { reports_loss_ = false; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "transaction/locks/session_locks.h"
 #include "transaction/running_transaction.h"
@@ -21,7 +22,8 @@ class LockRequester {
   [[nodiscard]] bool can_lock() const;
   [[nodiscard]] std::unique_ptr<LockHandle> submit_request(LockAcquisition acquisition);
   // As LockHandle::wait_for_decision(), and adds to get_wait_duration().
-  LockState wait_for_decision(LockHandle& handle);
+  LockState wait_for_decision(LockHandle& handle,
+                              std::optional<Duration> blocker_timeout = std::nullopt);
   [[nodiscard]] Duration get_wait_duration() const { return wait_duration_; }
 
  private:
