@@ -57,6 +57,16 @@ struct LockReport {
   void serialize(auto& archive) { archive(is_complete, events); }
 };
 
+// Narrows the check of a staged commit, whose blocks span keys that it does not write.
+struct StagedKeys {
+  // Contains every written key.
+  KeyIntervalSet cover;
+  // Ascending: the requests that conflict with none of the writes.
+  std::vector<LockId> compatible_ids;
+
+  void serialize(auto& archive) { archive(cover, compatible_ids); }
+};
+
 // What a write-set says about its owner's requests.
 struct LockClaim {
   LockId owner;
@@ -64,6 +74,8 @@ struct LockClaim {
   std::vector<std::uint64_t> required_numbers;
   // These end with the commit, so that the next grant is ordered directly after it.
   std::vector<std::uint64_t> released_numbers;
+  // From cluster version 3. attach_lock_claim() encodes it.
+  std::optional<StagedKeys> staged_keys;
 
   void serialize(auto& archive) { archive(owner, required_numbers, released_numbers); }
 };

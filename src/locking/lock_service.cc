@@ -167,8 +167,8 @@ void LockService::release_locks(std::uint64_t client, std::span<const std::uint6
   }
 }
 
-Verdict LockService::check_commit(const LockClaim& claim, std::string_view mutations,
-                                  const KeyIntervalSet& spans) const {
+Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_set,
+                                  std::string_view mutations, const KeyIntervalSet& spans) const {
   const LockQueues& queues = table_.get_queues();
   for (const std::uint64_t number : claim.required_numbers) {
     const QueuedLock* lock = queues.find_lock({claim.owner.client, number});
@@ -190,10 +190,29 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view mutat
       return {VerdictKind::locked, std::string(mutation.key)};
     }
   }
-  for (const KeyInterval& span : spans.get_intervals()) {
-    if (const auto key = queues.find_blocked_key({span.begin, span.end}, LockMode::row_exclusive,
-                                                 claim.owner, front_rank)) {
+  // Any key of a staged commit may be a removal.
+  const auto may_block_staged_write = [&claim](const LockRequest& holder) {
+    return holder.get_owner() != claim.owner && do_modes_conflict(holder.mode, LockMode::removal) &&
+           !(claim.staged_keys &&
+             std::ranges::binary_search(claim.staged_keys->compatible_ids, holder.id));
+  };
+  for (const KeyInterval& span :
+       (claim.staged_keys ? claim.staged_keys->cover : spans).get_intervals()) {
+    if (const auto key = queues.find_held_key({span.begin, span.end}, may_block_staged_write)) {
       return {VerdictKind::locked, std::string(*key)};
+    }
+  }
+  // A foreign key's reference acts as FOR KEY SHARE, but does not wait for a retry of an update.
+  const auto blocks_reference = [&claim](const LockRequest& holder) {
+    return holder.get_owner() != claim.owner && holder.is_explicit() &&
+           do_modes_conflict(holder.mode, LockMode::row_share);
+  };
+  Decoder reads(read_set);
+  for (decode_read_set_header(reads); !reads.is_at_end();) {
+    if (const CertifiedRead read = decode_read(reads);
+        read.kind == ReadKind::existence &&
+        queues.find_held_key({read.key, {}}, blocks_reference)) {
+      return {VerdictKind::locked, std::string(read.key)};
     }
   }
   return {};
@@ -205,7 +224,7 @@ Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::str
   const LockClaim claim = detach_lock_claim(read_set);
   Verdict verdict = conflict_index.certify(read_set, mutations, timestamp);
   if (verdict.kind == VerdictKind::commit) {
-    verdict = check_commit(claim, mutations, spans);
+    verdict = check_commit(claim, read_set, mutations, spans);
   }
   if (verdict.kind == VerdictKind::commit) {
     release_locks(claim.owner.client, claim.released_numbers);

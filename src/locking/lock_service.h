@@ -48,8 +48,8 @@ class LockService {
   void execute_command(std::string_view payload, BootId boot, const ConflictIndex& conflict_index);
 
   // As ConflictIndex::certify(), for a read-set that may have a claim, and also holds the written
-  // keys against the table. A staged write-set has spans and no mutations. After a `commit`
-  // verdict, order the commit and then the effects.
+  // and referenced keys against the table. A staged write-set has spans and no mutations. After a
+  // `commit` verdict, order the commit and then the effects.
   [[nodiscard]] Verdict decide_commit(const ConflictIndex& conflict_index,
                                       std::string_view read_set, std::string_view mutations,
                                       const KeyIntervalSet& spans, WallTime timestamp);
@@ -59,8 +59,8 @@ class LockService {
 
  private:
   // The table's part of decide_commit().
-  [[nodiscard]] Verdict check_commit(const LockClaim& claim, std::string_view mutations,
-                                     const KeyIntervalSet& spans) const;
+  [[nodiscard]] Verdict check_commit(const LockClaim& claim, std::string_view read_set,
+                                     std::string_view mutations, const KeyIntervalSet& spans) const;
 
   void acquire_lock(LockAcquisition acquisition, BootId boot, const ConflictIndex& conflict_index);
   void select_free_candidates(LockAcquisition& acquisition,

@@ -90,5 +90,29 @@ TEST_F(LockTest, TableLocksOverManyRowLocksLeaveRoomForOtherRows) {
               Not(HasSubstr("E(")));
 }
 
+TEST_F(LockTest, NewChildWaitsOnlyForTheStrongestRowLock) {
+  const std::string insert = "INSERT INTO children VALUES (1)";
+  client.run_query("BEGIN; SELECT FROM parents FOR NO KEY UPDATE");
+  EXPECT_EQ(other.run_query(insert), "C(INSERT 0 1) Z(I)");
+  client.run_query(lock_parent);
+  EXPECT_EQ(other.run_query(insert), "E(55P03) Z(I)");
+  EXPECT_EQ(other.run_query("INSERT INTO children VALUES (2)"), "C(INSERT 0 1) Z(I)");
+  EXPECT_EQ(client.run_query(insert + "; COMMIT"), "C(INSERT 0 1) C(COMMIT) Z(I)");
+}
+
+TEST_F(LockTest, StagedCommitWaitsOnlyForLocksThatConflictWithItsWrites) {
+  client.run_query(
+      "CREATE TABLE wide (id int PRIMARY KEY, note text);"
+      "INSERT INTO wide SELECT generate_series(1, 30000)");
+  client.run_query(
+      "BEGIN; SELECT FROM wide WHERE id = 15001 FOR UPDATE;"
+      "SELECT FROM wide WHERE id = 15002 FOR KEY SHARE");
+  const std::string update = "UPDATE wide SET note = repeat('x', 200) WHERE id % 2 = ";
+  EXPECT_EQ(other.run_query(update + "0"), "C(UPDATE 15000) Z(I)");
+  EXPECT_EQ(other.run_query(update + "1"), "E(55P03) Z(I)");
+  EXPECT_EQ(other.run_query(update + "0; DELETE FROM wide WHERE id = 15002"),
+            "C(UPDATE 15000) E(55P03) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -5,7 +5,6 @@ from outcomes import SUCCESS, fetch_value, try_execute
 from sql_workloads import BULK_TABLES, SETTINGS, UPDATE_SIZES
 
 
-@pytest.mark.known_bug("the lock misses its target", strict=False)
 @pytest.mark.parametrize("row_count", UPDATE_SIZES)
 def test_delete_waits_for_key_share_lock(start_cluster, row_count):
     cluster = start_cluster(node_count=1)
@@ -18,7 +17,6 @@ def test_delete_waits_for_key_share_lock(start_cluster, row_count):
     assert outcome.sqlstate == "55P03", outcome
 
 
-@pytest.mark.known_bug("the lock misses its target", strict=False)
 @pytest.mark.parametrize("row_count", [30_000, pytest.param(3000, id="control_not_staged")])
 def test_bulk_delete_waits_for_key_share_lock(start_cluster, row_count):
     """The removed keys of 30,000 rows exceed 2 MiB, so that commit is staged."""
@@ -55,7 +53,6 @@ def test_table_lock_excludes_writers_after_truncate(start_cluster, statements):
     assert insert.sqlstate == "55P03"
 
 
-@pytest.mark.known_bug("the lock misses its target", strict=False)
 @pytest.mark.parametrize(
     "level", ["READ COMMITTED", "SERIALIZABLE"], ids=["read_committed", "control"]
 )

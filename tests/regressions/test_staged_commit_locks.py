@@ -17,7 +17,6 @@ from sql_workloads import (
 )
 
 
-@pytest.mark.known_bug("a staged commit locks unrelated tables")
 @pytest.mark.parametrize("row_count", UPDATE_SIZES)
 def test_update_does_not_wait_for_row_lock_in_other_table(start_cluster, row_count):
     cluster = start_cluster(node_count=1)
@@ -26,7 +25,6 @@ def test_update_does_not_wait_for_row_lock_in_other_table(start_cluster, row_cou
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("a staged commit locks unrelated tables", strict=False)
 @pytest.mark.parametrize(
     "lock_clause", [pytest.param("FOR UPDATE", id="row_locks"), pytest.param("", id="control")]
 )
@@ -50,7 +48,6 @@ def test_create_table_as_commits_beside_short_row_locks(start_cluster, lock_clau
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("a staged commit locks unrelated tables")
 @pytest.mark.parametrize("row_count", [20_000, pytest.param(2000, id="control_not_staged")])
 def test_bulk_insert_does_not_wait_for_lock_on_another_table(start_cluster, row_count):
     """The keys of depots lie between those of scans and those of its index."""
@@ -67,7 +64,6 @@ def test_bulk_insert_does_not_wait_for_lock_on_another_table(start_cluster, row_
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("a staged commit locks unrelated tables", strict=False)
 @pytest.mark.parametrize("row_count", [20_000, pytest.param(2000, id="control_not_staged")])
 def test_bulk_inserts_into_different_tables_do_not_deadlock(start_cluster, row_count):
     """The two transactions lock and write disjoint sets of tables."""
@@ -88,7 +84,6 @@ def test_bulk_inserts_into_different_tables_do_not_deadlock(start_cluster, row_c
     assert [outcome.sqlstate for outcome in outcomes] == [SUCCESS, SUCCESS], outcomes
 
 
-@pytest.mark.known_bug("a staged commit locks unrelated tables", strict=False)
 @pytest.mark.parametrize("has_early_index", [False, pytest.param(True, id="control")])
 def test_bulk_insert_is_not_starved_by_short_locks_on_another_table(start_cluster, has_early_index):
     """In the control, the keys of depots do not lie between those of scans and of its index."""
@@ -113,7 +108,6 @@ def test_bulk_insert_is_not_starved_by_short_locks_on_another_table(start_cluste
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("a staged commit locks unrelated tables", strict=False)
 @pytest.mark.parametrize(
     "locking_clause",
     [pytest.param("FOR UPDATE NOWAIT", id="locked"), pytest.param("", id="control")],
@@ -135,3 +129,25 @@ def test_column_rewrite_in_block_ignores_row_lock_in_other_table(start_cluster, 
         outcome = try_execute(connection, "UPDATE parcels SET note = '' WHERE id = 1")
         worker.execute("ROLLBACK")
     assert outcome.sqlstate == SUCCESS
+
+
+def test_bulk_update_is_not_starved_by_locks_between_its_rows(start_cluster):
+    """The update writes the even rows. One odd row stays locked, and others are locked briefly."""
+    cluster = start_cluster(node_count=3, **SETTINGS)
+    connection = cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY, note text)",
+        "INSERT INTO scans SELECT generate_series(1, 60000)",
+        "SET statement_timeout = '60s'",
+    )
+    holder = cluster.open_connection(1)
+    holder.execute("BEGIN; SELECT FROM scans WHERE id = 1001 FOR UPDATE")
+
+    def lock_odd_row(locker):
+        key = 2 * random.randrange(1000, 30000) + 1
+        try_execute(locker, f"BEGIN; SELECT FROM scans WHERE id = {key} FOR UPDATE")
+        return try_execute(locker, "COMMIT")
+
+    with cluster.run_loops(lock_odd_row, [0, 1, 2] * 4):
+        update = "UPDATE scans SET note = repeat('x', 200) WHERE id % 2 = 0"
+        outcome = try_execute(connection, update)
+    assert outcome.sqlstate == SUCCESS, outcome

@@ -102,6 +102,16 @@ bool try_finish_replay(OrderingService& service, SubmissionId id, const ReplayRe
   Decoder reads{std::string_view(replayed.read_set)};
   const SequenceNumber snapshot = decode_read_set_header(reads).snapshot_sequence_number;
   std::optional<WriteSet> combined = combine_write_sets(std::move(replayed), request.retained);
+  if (combined && !request.retained.read_set.empty()) {
+    // Only this read-set is held against the locks.
+    Decoder retained_reads{std::string_view(request.retained.read_set)};
+    for (decode_read_set_header(retained_reads); !retained_reads.is_at_end();) {
+      if (const CertifiedRead read = decode_read(retained_reads);
+          read.kind == ReadKind::existence) {
+        append_read(combined->read_set, read);
+      }
+    }
+  }
   if (combined) {
     combined->read_set.insert(0, request.lock_claim);
   }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "transaction/locks/write_conflicts.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -139,19 +140,94 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   was_blocked_ = true;
   write_turn_.reset();
   const bool is_probe = requester_.get_session().blocked_commit_count_++ == 0;
-  const BufferedWrite* write = is_staged ? nullptr : writes.find(key, writes.get_position());
-  // A replay may remove a key that the first execution has not written.
-  const MutationKind default_kind = is_staged ? MutationKind::put : MutationKind::remove;
-  std::vector<KeyInterval> intervals;
-  if (!is_probe) {
-    intervals = cover_keys(/*includes_reads=*/false);
+  const auto unless_probe = [is_probe](const auto& list_intervals) {
+    return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
+  };
+  std::string blocked_key(key);
+  has_staged_keys_ =
+      is_staged && transaction_.services.channel->get_cluster_version() >= ClusterVersion::v3;
+  bool is_write_blocked = is_staged || writes.find(key, writes.get_position()) != nullptr;
+  if (has_staged_keys_) {
+    const WriteConflicts conflicts = find_write_conflicts(
+        transaction_.services.lock_client, requester_.get_owner(), writes, get_write_cover());
+    is_write_blocked = conflicts.blocked_key.has_value();
+    blocked_key = conflicts.blocked_key.value_or(blocked_key);
   }
-  intervals.push_back(KeyInterval::from_read({.key = key}));
-  std::unique_ptr<LockHandle> handle = requester_.submit_request(
-      {{.kind = is_probe ? LockKind::probe : LockKind::write,
-        .mode = get_write_lock_mode(write != nullptr ? write->mutation.kind : default_kind),
-        .intervals = std::move(intervals),
-        .lifetime = std::min(get_lifetime(get_attempt_duration()), max_client_lifetime)}});
+  if (!is_write_blocked || (is_staged && !has_staged_keys_)) {
+    std::vector<KeyInterval> references = list_references();
+    if (std::ranges::count(references, KeyInterval::from_read({.key = key})) != 0) {
+      request_turn(key, LockMode::row_share, unless_probe([&] { return references; }));
+      return;
+    }
+  }
+  // A replay may remove a key that the first execution has not written.
+  const BufferedWrite* write = writes.find(blocked_key, writes.get_position());
+  const LockMode mode = write != nullptr && (has_staged_keys_ || !is_staged)
+                            ? get_write_lock_mode(write->mutation.kind)
+                            : LockMode::removal;
+  const auto list_writes = [this] { return get_write_cover().get_intervals(); };
+  const bool is_turn_exact = !is_staged && std::ranges::all_of(get_write_cover().get_intervals(),
+                                                               &KeyInterval::is_single_key);
+  if (is_turn_exact || (is_staged && !has_staged_keys_)) {
+    request_turn(blocked_key, mode, unless_probe(list_writes));
+    return;
+  }
+  if (!is_probe) {
+    reserve_write_cover();
+  }
+  if (is_write_blocked || !is_staged) {
+    request_turn(blocked_key, mode, std::nullopt);
+  }
+}
+
+void ImplicitLocks::reserve_write_cover() {
+  std::vector<KeyInterval> intervals = cover_rows(get_write_cover().get_intervals());
+  if (intervals.empty() ||
+      (cover_reservation_ && cover_reservation_->get_ticket().state <= LockState::granted)) {
+    return;
+  }
+  cover_reservation_ = requester_.submit_request({{.kind = LockKind::retry,
+                                                   .mode = LockMode::removal,
+                                                   .intervals = std::move(intervals),
+                                                   .lifetime = get_turn_lifetime()}});
+  // This node then knows every earlier request.
+  std::ignore = transaction_.wait_for_barrier();
+}
+
+std::optional<StagedKeys> ImplicitLocks::make_staged_keys() {
+  if (!has_staged_keys_) {
+    return std::nullopt;
+  }
+  return StagedKeys{get_write_cover(),
+                    find_write_conflicts(transaction_.services.lock_client, requester_.get_owner(),
+                                         transaction_.writes, get_write_cover())
+                        .compatible_ids};
+}
+
+std::vector<KeyInterval> ImplicitLocks::list_references() const {
+  std::vector<KeyInterval> references;
+  transaction_.reads.visit_recorded_reads([&references](const CertifiedRead& read) {
+    if (read.kind == ReadKind::existence) {
+      references.push_back(KeyInterval::from_read(read));
+    }
+  });
+  return references;
+}
+
+Duration ImplicitLocks::get_turn_lifetime() const {
+  return std::min(get_lifetime(get_attempt_duration()), max_client_lifetime);
+}
+
+void ImplicitLocks::request_turn(std::string_view key, LockMode mode,
+                                 std::optional<std::vector<KeyInterval>> intervals) {
+  const LockKind kind = intervals ? LockKind::write : LockKind::probe;
+  std::vector<KeyInterval> requested = std::move(intervals).value_or(std::vector<KeyInterval>());
+  requested.push_back(KeyInterval::from_read({.key = key}));
+  std::unique_ptr<LockHandle> handle =
+      requester_.submit_request({{.kind = kind,
+                                  .mode = mode,
+                                  .intervals = std::move(requested),
+                                  .lifetime = get_turn_lifetime()}});
   const LockState state = requester_.wait_for_decision(*handle);
   if (state == LockState::granted) {
     write_turn_ = std::move(handle);
@@ -160,7 +236,14 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   }
 }
 
-std::vector<KeyInterval> ImplicitLocks::cover_keys(bool includes_reads) const {
+const KeyIntervalSet& ImplicitLocks::get_write_cover() {
+  if (!write_cover_) {
+    write_cover_ = compute_write_cover();
+  }
+  return *write_cover_;
+}
+
+KeyIntervalSet ImplicitLocks::compute_write_cover() const {
   KeyIntervalSet cover;
   const WriteIndex& index = transaction_.writes.get_index();
   const auto cover_writes = [&] {
@@ -174,14 +257,16 @@ std::vector<KeyInterval> ImplicitLocks::cover_keys(bool includes_reads) const {
   } else {
     cover_writes();
   }
-  std::vector<KeyInterval> intervals = cover.get_intervals();
-  if (includes_reads) {
-    transaction_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
-      if (read.kind != ReadKind::existence) {
-        intervals.push_back(KeyInterval::from_read(read));
-      }
-    });
-  }
+  return cover;
+}
+
+std::vector<KeyInterval> ImplicitLocks::cover_keys() const {
+  std::vector<KeyInterval> intervals = compute_write_cover().get_intervals();
+  transaction_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    if (read.kind != ReadKind::existence) {
+      intervals.push_back(KeyInterval::from_read(read));
+    }
+  });
   return cover_rows(std::move(intervals));
 }
 
@@ -220,7 +305,7 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
   transaction_.record_cursor_ranges();
   ConflictHistory& history = *history_;
   if (++history.abort_count >= min_covering_abort_count || is_large) {
-    history.intervals = cover_keys(/*includes_reads=*/true);
+    history.intervals = cover_keys();
   }
   const auto add_interval = [&history](KeyInterval interval) {
     std::erase(history.intervals, interval);
@@ -270,7 +355,7 @@ bool ImplicitLocks::holds_key(std::string_view key) const {
 
 std::vector<LockHandle*> ImplicitLocks::get_handles() const {
   std::vector<LockHandle*> handles;
-  for (LockHandle* handle : {retry_lock_.get(), write_turn_.get()}) {
+  for (LockHandle* handle : {retry_lock_.get(), write_turn_.get(), cover_reservation_.get()}) {
     if (handle != nullptr) {
       handles.push_back(handle);
     }

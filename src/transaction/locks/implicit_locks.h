@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -35,6 +36,8 @@ class ImplicitLocks {
   }
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
+  // For the claim of a staged commit that has met a lock.
+  [[nodiscard]] std::optional<StagedKeys> make_staged_keys();
   // Keeps other commits away from the intervals until this attempt ends. Waits, but
   // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
   void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
@@ -51,12 +54,23 @@ class ImplicitLocks {
   [[nodiscard]] std::vector<LockHandle*> get_handles() const;
 
  private:
-  // A bounded number of intervals that cover the written keys, and optionally the rows read.
-  [[nodiscard]] std::vector<KeyInterval> cover_keys(bool includes_reads) const;
+  // A bounded number of intervals that cover the written keys, and the rows read.
+  [[nodiscard]] std::vector<KeyInterval> cover_keys() const;
+  // Contains every written key. Precondition: the commit has begun.
+  [[nodiscard]] const KeyIntervalSet& get_write_cover();
+  [[nodiscard]] KeyIntervalSet compute_write_cover() const;
+  [[nodiscard]] std::vector<KeyInterval> list_references() const;
+  // Waits for the holders of `key`, and with `intervals` also takes a turn on those.
+  void request_turn(std::string_view key, LockMode mode,
+                    std::optional<std::vector<KeyInterval>> intervals);
+  // Makes later requests within the write cover queue behind this commit, without waiting for the
+  // earlier ones, which may be on rows that it does not write.
+  void reserve_write_cover();
   void adopt_matching_history(KeyRange range);
   void lock_history(AdvancePoint point);
   [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
   [[nodiscard]] Duration get_attempt_duration() const;
+  [[nodiscard]] Duration get_turn_lifetime() const;
 
   RunningTransaction& transaction_;
   LockRequester& requester_;
@@ -69,6 +83,10 @@ class ImplicitLocks {
   std::unique_ptr<ConflictHistory> history_;
   std::unique_ptr<LockHandle> retry_lock_;
   std::unique_ptr<LockHandle> write_turn_;
+  std::unique_ptr<LockHandle> cover_reservation_;
+  std::optional<KeyIntervalSet> write_cover_;
+  // The sequencer can check the commit against get_write_cover().
+  bool has_staged_keys_ = false;
 };
 
 }  // namespace quorate

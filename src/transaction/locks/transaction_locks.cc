@@ -284,10 +284,11 @@ bool TransactionLocks::try_refresh_snapshot() {
 }
 
 void TransactionLocks::attach_claim(std::string& read_set) {
-  if (!has_explicit_locks() && implicit_locks_.get_handles().empty()) {
+  std::optional<StagedKeys> staged_keys = implicit_locks_.make_staged_keys();
+  if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys) {
     return;
   }
-  LockClaim claim{requester_.get_owner()};
+  LockClaim claim{.owner = requester_.get_owner(), .staged_keys = std::move(staged_keys)};
   for (const auto& [number, lock] : locks_) {
     claim.required_numbers.push_back(number);
     lock.handle->stop_reporting_loss();

@@ -1,0 +1,52 @@
+#include "transaction/locks/write_conflicts.h"
+
+#include <algorithm>
+
+#include "transaction/snapshot_reads.h"
+
+namespace quorate {
+namespace {
+
+std::optional<std::string> find_conflicting_write(const LockRequest& request,
+                                                  const WriteBuffer& writes) {
+  for (const KeyInterval& interval : request.intervals) {
+    const auto rows =
+        writes.scan({interval.begin, interval.end}, ScanDirection::forward, writes.get_position());
+    while (const StoredRow* row = rows ? rows->read_next() : nullptr) {
+      const MutationKind kind =
+          row->version.is_present() ? MutationKind::put : MutationKind::remove;
+      if (do_modes_conflict(request.mode, get_write_lock_mode(kind))) {
+        return std::string(row->key);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+WriteConflicts find_write_conflicts(const LockClient& lock_client, LockId owner,
+                                    const WriteBuffer& writes, const KeyIntervalSet& cover) {
+  const auto is_covered = [&cover](const KeyInterval& interval) {
+    return cover.intersects(CertifiedRead{ReadKind::range, interval.begin, interval.end});
+  };
+  WriteConflicts conflicts;
+  // The writes may have been spilled to files.
+  run_on_reader_thread([&] {
+    for (const QueuedLock& lock : lock_client.list_locks()) {
+      const LockRequest& request = lock.request;
+      if (request.get_owner() == owner || !do_modes_conflict(request.mode, LockMode::removal) ||
+          std::ranges::none_of(request.intervals, is_covered)) {
+        continue;
+      }
+      if (std::optional<std::string> key = find_conflicting_write(request, writes); !key) {
+        conflicts.compatible_ids.push_back(request.id);
+      } else if (lock.is_granted()) {
+        conflicts.blocked_key = std::move(key);
+      }
+    }
+  });
+  return conflicts;
+}
+
+}  // namespace quorate
