@@ -51,8 +51,7 @@ class CommitDriver {
     while (!result_) {
       CommitProtocol::Action action;
       const auto take_action = [&] { action = protocol_.take_action(); };
-      // Large writes may have been spilled to files.
-      staging_ ? run_on_reader_thread(take_action) : take_action();
+      protocol_.is_large() ? run_on_reader_thread(take_action) : take_action();
       std::visit([this](auto& alternative) { perform_action(alternative); }, action);
     }
     return *std::move(result_);

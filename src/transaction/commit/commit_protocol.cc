@@ -14,6 +14,8 @@ namespace {
 constexpr int max_staged_rejection_count = 3;
 // Each run of a replay may write other keys, and so meet another lock.
 constexpr int max_replay_resubmission_count = 16;
+// Rolled-back writes count too, because their keys stay certified.
+constexpr std::size_t min_large_key_count = 16'384;
 constexpr std::size_t max_contended_key_count = 8;
 
 using Access = CommandTrace::Access;
@@ -52,7 +54,7 @@ CommitProtocol::Action CommitProtocol::take_action() {
   switch (phase_) {
     case Phase::submitting: {
       SubmitCommit action{staged_ ? staged_->make_write_set(valid_sequence_number_)
-                                  : workspace_.make_write_set(valid_sequence_number_)};
+                                  : make_direct_write_set()};
       may_have_committed_ = true;
       return action;
     }
@@ -177,6 +179,23 @@ std::string CommitProtocol::encode_replay_request() const {
     return request.contended_keys.size() == max_contended_key_count;
   });
   return encode(request);
+}
+
+bool CommitProtocol::is_large() const {
+  return staged_ || workspace_.writes.get_index().estimate_key_count() >= min_large_key_count;
+}
+
+WriteSet CommitProtocol::make_direct_write_set() {
+  if (!is_large()) {
+    return workspace_.make_write_set(valid_sequence_number_);
+  }
+  if (!large_write_set_) {
+    large_write_set_ = workspace_.make_write_set({});
+  }
+  Decoder reads{std::string_view(large_write_set_->read_set)};
+  ReadSetHeader header = decode_read_set_header(reads);
+  header.snapshot_sequence_number = valid_sequence_number_;
+  return {begin_read_set(header).append(reads.get_remaining()), large_write_set_->mutations};
 }
 
 WriteSet CommitProtocol::make_fragment_write_set(std::string mutations) const {

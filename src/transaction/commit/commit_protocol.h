@@ -70,6 +70,8 @@ class CommitProtocol {
   CommitProtocol(const Workspace& workspace, HotKeyTable& hot_keys, const CommitOptions& options,
                  const std::optional<StagingOptions>& staging);
 
+  // Whether take_action() may take long or read files, and so should not run on an event loop.
+  [[nodiscard]] bool is_large() const;
   // Reads the write buffer. Both throw TransactionLimitError.
   [[nodiscard]] Action take_action();
   void handle_outcome(Outcome outcome);
@@ -92,6 +94,7 @@ class CommitProtocol {
   };
 
   [[nodiscard]] Phase choose_first_phase();
+  [[nodiscard]] WriteSet make_direct_write_set();
   [[nodiscard]] WriteSet make_fragment_write_set(std::string mutations) const;
   [[nodiscard]] bool is_contended(const CommandTrace::Access& access) const;
   // Returns whether any commands can be replayed that the previous selection lacked.
@@ -121,6 +124,8 @@ class CommitProtocol {
   std::optional<AwaitLock> awaited_lock_;
   bool was_conflicting_key_hot_ = false;
 
+  // Encoding it again could take longer than the sequencer remembers conflicts.
+  std::optional<WriteSet> large_write_set_;
   std::unique_ptr<StagedCommit> staged_;
   // The mutations of the write-sets of fragments that have not committed, oldest first.
   std::vector<std::string> fragments_;
