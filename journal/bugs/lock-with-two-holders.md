@@ -14,4 +14,6 @@
   when the version rises. `LOCK TABLE` locks the committed storage.
 - **Cost:** One round trip for each uncontended `FOR UPDATE`, and one for each read-only transaction
   of a session that holds an advisory lock.
+  Below `SERIALIZABLE`, every grant would now make the next statement compare all reads, which is
+  quadratic. Beyond 64 uncontended locks, only a query does that.
 - **Tests:** `LockTest`, `tests/regressions/test_lock_exclusion.py` and `test_lock_coverage.py`.

@@ -297,9 +297,9 @@ void Transaction::set_isolation_level(IsolationLevel level) {
   state_->isolation_level = level;
 }
 
-void Transaction::begin_command() {
+void Transaction::begin_command(bool is_for_write) {
   state_->is_command_writing = state_->has_command_queried = false;
-  state_->locks.begin_command();
+  state_->locks.begin_command(is_for_write);
 }
 
 void Transaction::advance_past_own_commit(SequenceNumber entry) {

@@ -133,7 +133,7 @@ class Transaction {
   void set_isolation_level(IsolationLevel level);
   // Call before each command of the client, which may consist of several statements. It counts as
   // one that only reads until require_certification(). After a lock, the snapshot may advance here.
-  void begin_command();
+  void begin_command(bool is_for_write = false);
   // Enclose an execution that the sequencer could repeat. The first returns no_command, and the
   // second is then not called, if the transaction cannot be replayed.
   [[nodiscard]] CommandId begin_traced_command();

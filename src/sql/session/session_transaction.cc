@@ -147,7 +147,7 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
     attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
   }
   record_statement(request.is_for_write);
-  attempt_->begin_command();
+  attempt_->begin_command(request.is_for_write);
   environment_.get_context().is_in_block = is_in_block();
   environment_.get_context().has_savepoints = has_savepoints();
   environment_.get_context().is_snapshot_current = is_snapshot_linearizable_ && !is_in_block();

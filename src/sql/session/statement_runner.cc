@@ -256,7 +256,7 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
   if (Transaction* attempt = session.transaction.find_attempt()) {
     session.transaction.record_statement(request.is_for_write);
     // After a lock wait, the catalog must include the previous holder's changes.
-    attempt->begin_command();
+    attempt->begin_command(request.is_for_write);
     environment.attach_transaction(*attempt);
     action();
     return;

@@ -72,8 +72,12 @@ class TransactionLocks {
 
   // The rest is for this module.
   [[nodiscard]] ImplicitLocks& get_implicit_locks() { return implicit_locks_; }
-  void begin_command() {
-    if (pending_advance_ != PendingAdvance::none) [[unlikely]] {
+  void begin_command(bool is_for_write) {
+    // Each advance compares all reads. A write's reads are certified with or without it.
+    constexpr std::size_t max_eager_lock_count = 64;
+    if (pending_advance_ == PendingAdvance::required ||
+        (pending_advance_ == PendingAdvance::optional &&
+         (!is_for_write || locks_.size() <= max_eager_lock_count))) [[unlikely]] {
       advance_past_grants(AdvancePoint::between_commands);
     }
   }
