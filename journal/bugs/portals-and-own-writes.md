@@ -8,6 +8,10 @@
   after its statement began.
 - **Fix:** Before a write, the session starts every bound query, as `DECLARE` starts a cursor. The
   lock operator skips a row that the transaction has written since the query began.
+- **Failed attempt:** It first skipped every row that the statement had written, so a locking
+  subquery that streamed into an `UPDATE` of its own table lost rows. Independent testing of locks (a
+  model) found that. Only writes before the operator's first output count now, as
+  `CursorTest.LockingSubqueryReturns*` shows.
 - **Cost:** A transaction that executes such a portal after a later write is not replayed.
 - **Tests:** `CursorTest.BoundQuerySeesTheWritesBeforeItsBind` and
   `tests/regressions/test_portal_visibility.py`.

@@ -269,8 +269,9 @@ void Transaction::resume_statement(WritePosition statement_start) {
   state_->statement_start = statement_start;
 }
 
-bool Transaction::is_written_by_current_statement(std::string_view key) const {
-  const auto* write = state_->writes.find(key, state_->writes.get_position());
+bool Transaction::is_written_by_current_statement(std::string_view key,
+                                                  std::optional<WritePosition> end) const {
+  const auto* write = state_->writes.find(key, end.value_or(state_->writes.get_position()));
   return write != nullptr && write->position >= state_->statement_start.write_count;
 }
 

@@ -122,7 +122,9 @@ class Transaction {
   WritePosition begin_statement();
   // Returns to the visibility of an earlier statement, to continue a suspended portal.
   void resume_statement(WritePosition statement_start);
-  [[nodiscard]] bool is_written_by_current_statement(std::string_view key) const;
+  // With `end`, only the writes before that position count.
+  [[nodiscard]] bool is_written_by_current_statement(
+      std::string_view key, std::optional<WritePosition> end = std::nullopt) const;
   [[nodiscard]] bool has_written_key(std::string_view key) const;
 
   [[nodiscard]] WritePosition create_savepoint() const;

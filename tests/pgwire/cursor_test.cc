@@ -122,5 +122,18 @@ TEST_F(CursorTest, RestartedWriteUsesTheNewCatalog) {
             "T D(5) C(UPDATE 1) C(COMMIT) Z(I)");
 }
 
+TEST_F(CursorTest, LockingSubqueryReturnsTheRowsThatItsOutputHasChanged) {
+  other.run_query(
+      "INSERT INTO jobs SELECT g, 0 FROM generate_series(3, 600) g;"
+      "ALTER TABLE jobs ADD parent int; UPDATE jobs SET parent = greatest(id / 3, 1);"
+      "CREATE INDEX ON jobs (parent); ANALYZE jobs");
+  EXPECT_EQ(client.run_query("UPDATE jobs SET state = 7 FROM (SELECT id FROM jobs WHERE id < 4 "
+                             "FOR UPDATE) s WHERE s.id = parent"),
+            "C(UPDATE 11) Z(I)");
+  EXPECT_EQ(client.run_query("DELETE FROM jobs WHERE parent IN "
+                             "(SELECT id FROM jobs WHERE state >= 0 FOR UPDATE)"),
+            "C(DELETE 600) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -44,7 +44,7 @@ class LockOperator final : public Operator {
         get_transaction().get_locks().require_support("NOWAIT and SKIP LOCKED are");
       }
     }
-    reset();
+    clear_input();
     returned_row_count_ = 0;
     unbounded_batch_size_ = 1;
     spare_candidate_count_ = initial_spare_candidate_count;
@@ -67,6 +67,9 @@ class LockOperator final : public Operator {
       }
       row_index = locked_indexes_[next_index_++];
     } while (is_outdated_by_own_write(row_index));
+    if (!first_output_position_) {
+      first_output_position_ = get_transaction().create_savepoint();
+    }
     for (const std::vector<std::string>& keys : keys_) {
       // A read, unlike certify_key(), also records the row's expiry.
       std::ignore =
@@ -78,11 +81,16 @@ class LockOperator final : public Operator {
   }
 
   void reset() override {
+    clear_input();
+    first_output_position_.reset();
+  }
+
+ private:
+  void clear_input() {
     clear_batch();
     last_input_row_.clear();
   }
 
- private:
   [[nodiscard]] Transaction& get_transaction() const { return *instance.get_context().transaction; }
 
   [[nodiscard]] bool is_exhausted() const {
@@ -90,9 +98,12 @@ class LockOperator final : public Operator {
   }
 
   // As in PostgreSQL, the row is then skipped. For a cursor, that includes writes since DECLARE.
+  // Writes after the first output do not count, so that streaming the rows into a write gives the
+  // same result as computing them all first.
   [[nodiscard]] bool is_outdated_by_own_write(std::size_t row_index) const {
     return std::ranges::any_of(keys_, [&](const std::vector<std::string>& keys) {
-      return get_transaction().is_written_by_current_statement(keys[row_index]);
+      return get_transaction().is_written_by_current_statement(keys[row_index],
+                                                               first_output_position_);
     });
   }
 
@@ -246,6 +257,7 @@ class LockOperator final : public Operator {
   std::size_t next_index_ = 0;
 
   std::vector<Value> last_input_row_;
+  std::optional<WritePosition> first_output_position_;
   bool is_input_exhausted_ = false;
   std::size_t returned_row_count_ = 0;
   std::size_t unbounded_batch_size_ = 1;
