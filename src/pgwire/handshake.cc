@@ -176,6 +176,10 @@ void Handshake::begin_authentication() {
     throw FatalError(SqlState::invalid_authorization_specification,
                      "no PostgreSQL user name specified in startup packet");
   }
+  if (origin_.is_node_stalled) {
+    throw FatalError(sql::SqlError(SqlState::cannot_connect_now, "a thread of the node has stalled")
+                         .with_hint("Use another node."));
+  }
   if (origin_.exceeds_connection_limit) {
     throw FatalError(make_connection_limit_error());
   }

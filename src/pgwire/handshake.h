@@ -18,6 +18,8 @@ struct ClientOrigin {
   bool is_same_host = false;
   // The client may cancel a statement, but not start a session.
   bool exceeds_connection_limit = false;
+  // The same, because a thread of the node has stalled.
+  bool is_node_stalled = false;
 };
 
 [[nodiscard]] sql::SqlError make_connection_limit_error();

@@ -93,6 +93,7 @@ struct SqlServer::State final : DescriptorHandler {
       loops.push_back(
           std::make_unique<pgwire::ConnectionLoop>(context, fmt::format("sql-{}", index)));
     }
+    loops.push_back(std::make_unique<pgwire::ConnectionLoop>(context, "sql-refusal"));
     port = describe_local_address(listener).port;
     context.max_session_count = std::min(context.options.max_connection_count,
                                          descriptor_reserve.limit - descriptor_reserve.count);
@@ -147,12 +148,16 @@ struct SqlServer::State final : DescriptorHandler {
     }
     origin.exceeds_connection_limit = context.session_count >= context.max_session_count ||
                                       descriptor_reserve.is_nearly_exhausted(descriptor);
+    origin.is_node_stalled = context.options.is_node_stalled();
+    pgwire::ConnectionLoop& loop =
+        origin.is_node_stalled ? *loops.back() : *loops[next_loop_index++ % (loops.size() - 1)];
     ++context.open_connection_count;
-    loops[next_loop_index++ % loops.size()]->add_connection(descriptor, std::move(origin));
+    loop.add_connection(descriptor, std::move(origin));
   }
 
   pgwire::ServerContext context;
   const DescriptorReserve descriptor_reserve;
+  // The last one gets only the connections that arrive while the node is stalled.
   std::vector<std::unique_ptr<pgwire::ConnectionLoop>> loops;
   int listener;
   std::uint16_t port = 0;
@@ -207,6 +212,14 @@ void SqlServer::drain(Duration timeout) {
 
 std::uint16_t SqlServer::get_port() const {
   return state_->port;
+}
+
+std::vector<Executor*> SqlServer::list_session_executors() const {
+  std::vector<Executor*> executors;
+  for (std::size_t index = 0; index + 1 < state_->loops.size(); ++index) {
+    executors.push_back(&state_->loops[index]->get_executor());
+  }
+  return executors;
 }
 
 SqlServerStatistics SqlServer::get_statistics() const {

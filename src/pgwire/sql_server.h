@@ -5,9 +5,11 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
+#include "common/executor.h"
 #include "common/time.h"
 
 struct ssl_ctx_st;  // OpenSSL's SSL_CTX
@@ -32,6 +34,9 @@ struct SqlServerOptions {
   // Called for each TLS handshake, from any thread, so that reloaded certificates take effect.
   // Without it only clients on this host can connect.
   std::function<std::shared_ptr<ssl_ctx_st>()> get_tls_context;
+  // While it returns true, new connections are refused with 57P03 on a thread that serves no
+  // session.
+  std::function<bool()> is_node_stalled = [] { return false; };
 };
 
 struct SqlServerStatistics {
@@ -60,6 +65,8 @@ class SqlServer {
 
   [[nodiscard]] std::uint16_t get_port() const;
   [[nodiscard]] SqlServerStatistics get_statistics() const;
+  // Those of the threads that serve sessions. Valid until the server is destroyed.
+  [[nodiscard]] std::vector<Executor*> list_session_executors() const;
 
  private:
   explicit SqlServer(std::unique_ptr<State> state);

@@ -1,3 +1,4 @@
+find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
@@ -5,8 +6,8 @@ find_package(tomlplusplus REQUIRED)
 
 quorate_add_module(
   quorate_pgwire quorate_replication quorate_runtime quorate_sql quorate_transaction
-  quorate_transport Boost::headers nlohmann_json::nlohmann_json prometheus-cpp::core
-  tomlplusplus::tomlplusplus)
+  quorate_transport absl::symbolize Boost::headers nlohmann_json::nlohmann_json
+  prometheus-cpp::core tomlplusplus::tomlplusplus)
 target_compile_definitions(quorate_server PUBLIC QUORATE_VERSION="${PROJECT_VERSION}")
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS status_page.html)

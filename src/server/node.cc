@@ -212,7 +212,11 @@ void Node::start_services() {
                  .port = node_.sql_address.port,
                  .thread_count = resources_.sql_thread_count,
                  .max_connection_count = settings.max_connections,
-                 .get_tls_context = [this] { return credentials_->get_sql_context(); }}));
+                 .get_tls_context = [this] { return credentials_->get_sql_context(); },
+                 .is_node_stalled = [this] { return thread_watchdog_.has_stalled_thread(); }}));
+  std::vector<Executor*> watched_executors = sql_server_->list_session_executors();
+  watched_executors.push_back(&apply_thread_);
+  thread_watchdog_.start_watching(watched_executors);
   http_server_ = std::make_unique<HttpServer>(
       node_.http_address, [this](std::string_view path) { return handle_http_request(path); });
 }
@@ -242,6 +246,7 @@ void Node::drain_and_leave() {
 // Callers of the replica stop before its executors do, and the executors before any member that
 // their tasks use is destroyed.
 void Node::stop_threads() {
+  thread_watchdog_.stop();
   http_server_.reset();
   is_started_ = false;
   std::promise<void> admin_requests_ended;
@@ -284,6 +289,9 @@ NodeReport Node::collect_report() const {
 HttpResponse Node::handle_http_request(std::string_view path) const {
   if (path == "/live") {
     return {.body = "live\n"};
+  }
+  if (path == "/ready" && thread_watchdog_.has_stalled_thread()) {
+    return {.status_code = 503, .body = "stalled\n"};
   }
   if (path == "/ready") {
     const NodeState state = replica_->get_state();

@@ -10,6 +10,7 @@
 #include "server/data_directory.h"
 #include "server/http_server.h"
 #include "server/node_report.h"
+#include "server/thread_watchdog.h"
 
 namespace quorate {
 
@@ -49,6 +50,7 @@ class Node {
 
   // Members depend only on those above them.
   BootClock clock_;
+  ThreadWatchdog thread_watchdog_;
   std::shared_ptr<TlsCredentials> credentials_;
   DataDirectory data_directory_;
   EpollLoop protocol_thread_{"protocol"};

@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import psycopg
+from thread_stacks import save_stacks_if_unresponsive
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("QUORATE_BINARY_DIRECTORY", "build/test")
@@ -390,7 +391,9 @@ class Cluster:
             process.wait()
         problems = []
         for node in self._all_nodes:
-            if node.is_running():
+            if node.process is not None and node.is_running():
+                stacks_path = self.directory / f"{node.name}.stacks"
+                save_stacks_if_unresponsive(node.process.pid, node.host, node.sql_port, stacks_path)
                 node.kill_process()
             elif node.process is not None and node.process.returncode != -signal.SIGKILL:
                 problems.append(f"node {node.name} exited with {node.process.returncode}")

@@ -18,6 +18,7 @@ import psycopg
 import pytest
 from cluster import BINARY_DIRECTORY, reserve_loopback_address
 from outcomes import CONNECTION_FAILURE, SUCCESS, Outcome, try_execute
+from thread_stacks import save_stacks_if_unresponsive
 
 BASE_PORT = 18600
 WATCHDOG_RSS_LIMIT_MIB = 4096
@@ -70,6 +71,9 @@ class DevCluster:
         self.stop_event.set()
         for node in range(len(self.nodes)):
             with contextlib.suppress(OSError), open(os.pidfd_open(self.get_pid(node))) as process:
+                name, host, port = (self.nodes[node][key] for key in ("name", "host", "port"))
+                stacks_path = self.directory / f"{name}.stacks"
+                save_stacks_if_unresponsive(self.get_pid(node), host, port, stacks_path)
                 self.send_signal(node, signal.SIGKILL)
                 poller = select.poll()
                 poller.register(process)

@@ -1,0 +1,17 @@
+# The donor of a long catch-up hung (open)
+
+- **Found by** independent testing of a long catch-up (a model), in one of two runs of `measure.py incremental --rate 25000 --duration 150 --parcels 2000000` at 5d5bebd.
+- **Symptom:** 5 s after a node returned, 45.8 million entries behind, its donor stopped applying and answering, for good. The donor still voted, wrote its log, donated and merged. No stack was saved.
+- **Cause:** unknown. It has not been reproduced, and nothing was fixed.
+- **Changed:** such a node now [logs its stacks and refuses clients](undetected-stalled-threads.md), and the tests and benchmarks save all stacks before they kill a node that does not answer.
+
+## Attempts
+
+- Four runs with a backlog of 10 million, and six single nodes that alternated saturation and mass expiry for 7 minutes: no hang.
+- Stopping only the apply thread of 5d5bebd with `ptrace`: the node logged slow queries 4 s later, and refused logins at once. The hung donor did neither, so a stalled applier alone does not explain it.
+- Reading for what the applier shares with the SQL threads found no endless loop, lock cycle or suspension under a mutex in `LockClient` and `LockQueues`, `EmptyRanges`, `RecentTable`, `RowCache`, `LayerStack`, `RetiredTables`, `EpollLoop`, `OneShotEvent`, the read ring, page population or the allocator's hooks.
+- A repeat with a backlog of 25 million was abandoned while it built the backlog, at about 25,000 writes a second on a busy machine.
+
+## Not excluded
+
+`LockClient::mutex_`, the allocator and the kernel (page faults, `mmap`). A write of small table files 59 s after the hang looked like a timed flush, which would exclude the storage's locks, but it may have been a merge.
