@@ -9,6 +9,9 @@
 - **Fix:** A cursor keeps its own snapshot until its next row, and then continues on the
   transaction's; the advance has validated the range that it passed. A restarted statement switches
   to the new catalog, in which its own look-ups are validated as unchanged.
+- **Failed attempt:** It first advanced beside a cursor after every grant. Independent testing of locks
+  (a model) found that a job which locks each fetched row then got 40001 when an earlier row changed.
+  Only a wait or a restart advances beside a cursor now.
 - **Cost:** None.
 - **Tests:** `CursorTest.SnapshotAdvances*`, `CursorTest.RestartedWrite*` and
   `tests/regressions/test_false_errors.py`.

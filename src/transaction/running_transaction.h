@@ -32,6 +32,8 @@ struct RunningTransaction : Workspace {
 
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
+  // Whether a cursor has rows left. Every advance compares all the rows that it has passed.
+  [[nodiscard]] virtual bool has_open_cursor() const = 0;
   // Drops what is known only of `snapshot`.
   virtual void detach_snapshot() = 0;
 

@@ -149,6 +149,12 @@ void Transaction::State::record_cursor_ranges() {
   }
 }
 
+bool Transaction::State::has_open_cursor() const {
+  return std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
+    return !cursor->is_started || cursor->current_row != nullptr;
+  });
+}
+
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
                          const TransactionOptions& options)
     : state_(std::make_unique<State>(services, std::move(snapshot), options)) {

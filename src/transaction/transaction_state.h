@@ -50,6 +50,7 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] RowVersion observe_deadline(std::string_view key, RowVersion version,
                                             ReadSet* read_set) const;
   void record_cursor_ranges() override;
+  [[nodiscard]] bool has_open_cursor() const override;
   void detach_snapshot() override { empty_ranges.clear(); }
 
   TransactionLocks locks;

@@ -1,5 +1,7 @@
 // Cursors and portals that run later than the statement that created them.
 
+#include <thread>
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -15,6 +17,17 @@ class CursorTest : public testing::Test {
                               "CREATE TABLE notes (id int PRIMARY KEY);"
                               "INSERT INTO jobs VALUES (1, 0), (2, 0)"),
               "C(CREATE TABLE) C(CREATE TABLE) C(INSERT 0 2) Z(I)");
+  }
+
+  void wait_for_advisory_lock() {
+    other.run_query("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    const std::jthread holder([this] {
+      while (other.run_query("SELECT FROM pg_locks WHERE NOT granted").starts_with("T C")) {
+        std::this_thread::yield();
+      }
+      other.run_query("COMMIT");
+    });
+    client.run_query("SELECT pg_advisory_xact_lock(1)");
   }
 
   TestDatabase node;
@@ -100,7 +113,7 @@ TEST_F(CursorTest, SnapshotAdvancesAfterALockBesideAnOpenCursor) {
       "DECLARE down CURSOR FOR SELECT * FROM jobs ORDER BY id DESC; FETCH down;"
       "DECLARE unstarted CURSOR FOR TABLE notes; INSERT INTO jobs VALUES (3, 0)");
   other.run_query("UPDATE jobs SET state = 7 WHERE id = 2; INSERT INTO notes VALUES (9)");
-  client.run_query("SELECT pg_advisory_xact_lock(1)");
+  wait_for_advisory_lock();
   EXPECT_EQ(client.run_query("TABLE notes; FETCH ALL up; FETCH ALL down; FETCH unstarted; COMMIT"),
             "T D(9) C(SELECT 1) T D(2,7) D(4,0) D(5,0) C(FETCH 3) T D(4,0) D(2,7) D(1,0) "
             "C(FETCH 3) T D(9) C(FETCH 1) C(COMMIT) Z(I)");
@@ -109,8 +122,16 @@ TEST_F(CursorTest, SnapshotAdvancesAfterALockBesideAnOpenCursor) {
 TEST_F(CursorTest, ChangeOfAFetchedRowPreventsTheAdvance) {
   client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
   other.run_query("UPDATE jobs SET state = 7 WHERE id = 1");
-  client.run_query("SELECT pg_advisory_xact_lock(1)");
+  wait_for_advisory_lock();
   EXPECT_EQ(client.run_query("TABLE notes"), "E(40001) Z(E)");
+}
+
+TEST_F(CursorTest, FreeLockDoesNotValidateTheFetchedRows) {
+  client.run_query(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
+  other.run_query("UPDATE jobs SET state = 7 WHERE id = 1");
+  client.run_query("SELECT pg_advisory_xact_lock(1)");
+  EXPECT_EQ(client.run_query("FETCH c; COMMIT"), "T D(2,0) C(FETCH 1) C(COMMIT) Z(I)");
 }
 
 TEST_F(CursorTest, RestartedWriteUsesTheNewCatalog) {

@@ -59,8 +59,10 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acqui
     return nullptr;
   }
   transaction_.certifies_queries = true;
-  if (expects_changes || handle->get_ticket().has_waited) {
-    pending_advance_ = PendingAdvance::required;
+  if (handle->get_ticket().has_waited) {
+    pending_advance_ = PendingAdvance::unconditional;
+  } else if (expects_changes) {
+    pending_advance_ = std::max(pending_advance_, PendingAdvance::required);
   } else if (transaction_.isolation_level != IsolationLevel::serializable) {
     pending_advance_ = std::max(pending_advance_, PendingAdvance::optional);
   }
@@ -239,7 +241,11 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
 }
 
 void TransactionLocks::advance_past_grants(AdvancePoint point) {
-  const bool is_required = pending_advance_ == PendingAdvance::required;
+  if (pending_advance_ != PendingAdvance::unconditional && transaction_.has_open_cursor()) {
+    transaction_.requires_certification |= point == AdvancePoint::between_commands;
+    return;
+  }
+  const bool is_required = pending_advance_ >= PendingAdvance::required;
   try {
     if (transaction_.try_advance_snapshot(point)) {
       transaction_.certifies_queries = false;
@@ -262,7 +268,7 @@ void TransactionLocks::restart_statement() {
   transaction_.writes.roll_back_to(transaction_.restart_position);
   transaction_.reads.remove_statement_reads();
   transaction_.query_reads.remove_statement_reads();
-  pending_advance_ = PendingAdvance::required;
+  pending_advance_ = PendingAdvance::unconditional;
   advance_past_grants(AdvancePoint::between_commands);
   if (++restart_count_ > max_restart_count) {
     throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
@@ -271,7 +277,7 @@ void TransactionLocks::restart_statement() {
 
 bool TransactionLocks::try_refresh_snapshot() {
   const ConflictHistory* history = implicit_locks_.find_history();
-  if (history == nullptr || !history->has_read_conflict ||
+  if (history == nullptr || !history->has_read_conflict || transaction_.has_open_cursor() ||
       transaction_.isolation_level == IsolationLevel::serializable) {
     return false;
   }

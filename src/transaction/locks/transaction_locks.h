@@ -75,7 +75,7 @@ class TransactionLocks {
   void begin_command(bool is_for_write) {
     // Each advance compares all reads. A write's reads are certified with or without it.
     constexpr std::size_t max_eager_lock_count = 64;
-    if (pending_advance_ == PendingAdvance::required ||
+    if (pending_advance_ >= PendingAdvance::required ||
         (pending_advance_ == PendingAdvance::optional &&
          (!is_for_write || locks_.size() <= max_eager_lock_count))) [[unlikely]] {
       advance_past_grants(AdvancePoint::between_commands);
@@ -95,7 +95,8 @@ class TransactionLocks {
   void finish_commit();
 
  private:
-  enum class PendingAdvance : std::uint8_t { none, optional, required };
+  // Only the last, after a wait or for a restart, takes place beside an open cursor.
+  enum class PendingAdvance : std::uint8_t { none, optional, required, unconditional };
   struct HeldLock {
     std::unique_ptr<LockHandle> handle;
     LockMode mode = LockMode::exclusive;
