@@ -114,5 +114,13 @@ TEST_F(LockTest, StagedCommitWaitsOnlyForLocksThatConflictWithItsWrites) {
             "C(UPDATE 15000) E(55P03) Z(I)");
 }
 
+TEST_F(LockTest, TableLockHasOneHolderAcrossATruncate) {
+  client.run_query("BEGIN; SELECT 1");
+  other.run_query("TRUNCATE children");
+  EXPECT_THAT(other.run_query("BEGIN; LOCK children; SELECT locktype, key_count FROM pg_locks"),
+              HasSubstr("D(relation,1)"));
+  EXPECT_EQ(client.run_query("LOCK children NOWAIT"), "E(55P03) Z(E)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -130,6 +130,8 @@ void list_locks(StatementContext& context,
   for (const QueuedLock& lock : manager.list_locks()) {
     const LockRequest& request = lock.request;
     const LockTarget target = describe_target(request, *context.catalog);
+    const bool has_identity_key = request.kind == LockKind::statement &&
+                                  request.intervals.back().begin.starts_with(advisory_key_prefix);
     emit_row(std::array{
         Value::from_string(target.type), Value::from_integer(database_oid), target.relation,
         Value(), Value(), Value(), Value(), target.advisory_key[0], target.advisory_key[1],
@@ -137,7 +139,7 @@ void list_locks(StatementContext& context,
         Value::from_string(get_mode_name(request.mode)), Value::from_bool(lock.is_granted()),
         Value::from_bool(false), Value(), Value::from_string(request.node_name),
         Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
-        Value::from_integer(std::ssize(request.intervals))});
+        Value::from_integer(std::ssize(request.intervals) - (has_identity_key ? 1 : 0))});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "common/codec.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/table/row_codec.h"
 #include "transaction/locks/transaction_locks.h"
@@ -15,8 +16,11 @@ namespace quorate::sql {
 inline void lock_table(Transaction& transaction, const Relation& table, LockMode mode,
                        LockWaitPolicy policy = LockWaitPolicy::wait) {
   const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
+  // As an advisory key of no arguments. TRUNCATE and rewrites change the prefix.
+  const std::string identity_key = "\xFF" + encode(table.oid, 0U, 0U);
   transaction.get_locks().lock_range(
-      {prefix, mode >= LockMode::share ? get_prefix_end(prefix) : prefix + '\0'}, mode, policy);
+      {prefix, mode >= LockMode::share ? get_prefix_end(prefix) : prefix + '\0'}, identity_key,
+      mode, policy);
 }
 
 // LOCK TABLE. Other transactions use the committed storage of `table`, which TRUNCATE may have

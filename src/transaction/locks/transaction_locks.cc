@@ -199,14 +199,18 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
   return indexes;
 }
 
-void TransactionLocks::lock_range(KeyRange range, LockMode mode, LockWaitPolicy policy) {
+void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
+                                  LockWaitPolicy policy) {
   if (!requester_.can_lock()) {
     transaction_.certifies_queries = true;
     transaction_.reads.add({ReadKind::range, range.begin, range.end});
     return;
   }
-  std::unique_ptr<LockHandle> handle = acquire_lock(
-      {{.mode = mode, .intervals = {{std::string(range.begin), std::string(range.end)}}}, policy});
+  std::unique_ptr<LockHandle> handle =
+      acquire_lock({{.mode = mode,
+                     .intervals = {{std::string(range.begin), std::string(range.end)},
+                                   KeyInterval::from_read({.key = identity_key})}},
+                    policy});
   if (!handle) {
     throw LockError("55P03", "could not obtain lock on relation");
   }

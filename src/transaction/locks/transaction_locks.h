@@ -49,7 +49,10 @@ class TransactionLocks {
   // Whether this node knows of another session's request that prevents the lock.
   [[nodiscard]] bool is_locked_by_other(std::string_view key, LockMode mode);
   // Advances the snapshot after the grant. Only certifies the range without require_support().
-  void lock_range(KeyRange range, LockMode mode, LockWaitPolicy policy);
+  // The request includes `identity_key`, which no row has, and which is the same for every range
+  // that has stored these rows.
+  void lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
+                  LockWaitPolicy policy);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
