@@ -10,6 +10,8 @@
   has seen, and runs it again inside the transaction, as in a Query message.
 - **Rejected:** Waiting for the next message before running the change: a client that sends Flush
   before its Sync would lose online changes.
-- **Cost:** Such a change locks its table, and must fit in the write-set limit. Send a Sync after it
+- **Failed attempt:** At first `CREATE INDEX` locked its table too, which independent testing of
+  sessions (a model) found. It now builds a provisional index, as in a block.
+- **Cost:** Any other such change locks its table, and must fit in the write-set limit. Send a Sync after it
   to keep it online.
 - **Tests:** `PipelineTest` and `tests/regressions/test_pipelined_schema_changes.py`.

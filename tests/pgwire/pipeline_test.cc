@@ -79,5 +79,24 @@ TEST_F(PipelineTest, DiscardAllMustBeFirstAndIsNotRolledBack) {
   EXPECT_EQ(client.run_query("SHOW statement_timeout"), "T D(0) C(SHOW) Z(I)");
 }
 
+TEST_F(PipelineTest, IndexBeforeAnotherStatementIsBuiltBesideWritersAndAtomic) {
+  other.run_query(
+      "INSERT INTO t SELECT g, g FROM generate_series(3, 40000) g; SET lock_timeout = '1s'");
+  const std::string statements =
+      make_statement("CREATE INDEX CONCURRENTLY weights ON t (w)") + make_statement("SELECT 1");
+  const std::string list_indexes = "SELECT count(*) FROM pg_indexes WHERE tablename = 't'";
+  client.exchange(statements + make_statement("SELECT 1 / 0") + sync_message);
+  EXPECT_EQ(other.run_query(list_indexes), "T D(1) C(SELECT 1) Z(I)");
+  for (const std::string change :
+       {"UPDATE t SET w = -1 WHERE id = 1", "CREATE TABLE unrelated ()"}) {
+    client.exchange(statements);
+    EXPECT_THAT(other.run_query(change), testing::Not(testing::HasSubstr("E(")));
+    EXPECT_THAT(client.exchange(sync_message), EndsWith("C(SELECT 1) Z(I)"));
+    EXPECT_EQ(other.run_query("SELECT id FROM t WHERE w = -1"), "T D(1) C(SELECT 1) Z(I)");
+    EXPECT_EQ(other.run_query(list_indexes), "T D(2) C(SELECT 1) Z(I)");
+    other.run_query("DROP INDEX weights");
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -379,6 +379,9 @@ void complete_online_change(SessionState& session) {
   try {
     run_with_snapshot(session, true, [&] {
       session.transaction.mark_snapshot_used();
+      // As in a block, CREATE INDEX can then build a provisional index beside writers.
+      session.environment.get_context().is_in_block |=
+          node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT;
       SessionUtilityClient client(session, node, /*sends_notices=*/false);
       std::ignore =
           execute_utility_statement(parsed, session.environment.get_context(), client, {});
