@@ -9,8 +9,7 @@
   certification then aborted. An error in Bind was confirmed without the plan's catalog reads.
 - **Fix:** `statement_types.cc` fixes a write's inferred types only after a barrier, at `PREPARE`,
   Describe, or the first Bind of a named statement. Inside a transaction it confirms the catalog
-  reads alone. An undescribed unnamed statement relies on certification: an error releases its
-  types, and a portal whose parameters have the old types gets a conflict.
+  reads alone. An undescribed unnamed statement relies on certification: only a commit keeps its types, and a portal whose parameters have the old types gets a conflict.
 - **Rejected:** A barrier in every Parse would double the latency of drivers that use unnamed
   statements.
 - **Cost:** One round trip between sites for each prepared write. A driver that describes every

@@ -326,5 +326,13 @@ TEST_F(StaleTypesTest, BinaryCopyIsRefusedAfterAnOutdatedDescription) {
   }
 }
 
+TEST_F(StaleTypesTest, BindWithoutExecuteFixesNoTypesOfTheUnnamedStatement) {
+  client.exchange(make_statement("SELECT 1"));
+  commit_type_change();
+  client.exchange(make_parse("", insert) + make_bind("", {"1"}) + sync_message);
+  EXPECT_EQ(client.exchange(make_bind("", {"2.5"}) + make_execute() + sync_message),
+            "2 D(2.5) C(INSERT 0 1) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -321,7 +321,6 @@ void Session::confirm_answers() {
 void Session::report_current_exception() {
   SessionState& session = *state_;
   const SqlError error = convert_current_exception(session.environment.get_catalog());
-  release_unconfirmed_types(session);
   if (error.sqlstate == SqlState::serialization_failure) {
     session.transaction.mark_searches_lost();
   }

@@ -62,6 +62,8 @@ struct Session::State {
   // Counts the calls of forbid_rerun().
   std::uint32_t irreversible_effect_count = 0;
   bool has_multiple_statements = false;
+  // The transaction has executed the unnamed statement with its unconfirmed types.
+  bool has_run_unnamed_write = false;
   // The statements that the latest transaction has started.
   std::uint64_t statement_count = 0;
   // The output positions of the current statement's CommandComplete, if it has been sent.

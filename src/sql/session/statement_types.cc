@@ -21,6 +21,7 @@ void fix_types(SessionState& session, std::string_view name, PreparedStatement& 
   session.restart_point.record_replacement(name, prepared);
   prepared.has_fixed_types = true;
   prepared.has_unconfirmed_types = !are_confirmed && has_inferred_write_types(*prepared.statement);
+  session.has_run_unnamed_write &= !prepared.has_unconfirmed_types;
 }
 
 void fix_current_types(SessionState& session, std::string_view name, PreparedStatement& prepared,
@@ -127,6 +128,7 @@ void plan_for_bind(SessionState& session, std::string_view name, PreparedStateme
 void revalidate_portal(SessionState& session, Portal& portal) {
   StatementEnvironment& environment = session.environment;
   const Transaction& attempt = *environment.get_context().transaction;
+  session.has_run_unnamed_write |= portal.has_unconfirmed_types;
   // No retry would avoid the transaction's own schema change.
   if (portal.has_unconfirmed_types && attempt.get_catalog_version()) {
     StatementPointer current = portal.statement;
@@ -157,10 +159,13 @@ void check_table_descriptions(SessionState& session, const Relation& table) {
   }
 }
 
-void release_unconfirmed_types(SessionState& session) {
+void settle_unnamed_types(SessionState& session, bool is_committed) {
+  const bool is_certified = std::exchange(session.has_run_unnamed_write, false) && is_committed;
   if (const PreparedStatement* unnamed = session.prepared_statements.find_statement("");
       unnamed != nullptr && unnamed->has_unconfirmed_types) {
-    session.prepared_statements.resolve_statement("").has_fixed_types = false;
+    PreparedStatement& prepared = session.prepared_statements.resolve_statement("");
+    prepared.has_unconfirmed_types = false;
+    prepared.has_fixed_types = is_certified;
   }
 }
 

@@ -30,7 +30,8 @@ void revalidate_portal(SessionState& session, Portal& portal);
 // such a description has other types than `table`.
 void check_table_descriptions(SessionState& session, const Relation& table);
 
-// Call after an error: no commit has certified the types of the unnamed statement.
-void release_unconfirmed_types(SessionState& session);
+// Call when a transaction ends. The unnamed statement keeps its unconfirmed types only if a commit
+// has certified them.
+void settle_unnamed_types(SessionState& session, bool is_committed);
 
 }  // namespace quorate::sql

@@ -2,6 +2,7 @@
 
 #include "sql/parser/nodes.h"
 #include "sql/session/setting_commands.h"
+#include "sql/session/statement_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -11,6 +12,7 @@ void finish_transaction(SessionState& session, bool is_committed) {
   session.transaction.finish_transaction(is_committed);
   session.replay_log.clear_entries();
   session.online_change = nullptr;
+  settle_unnamed_types(session, is_committed);
 }
 
 // After a conflict, an implicit transaction first restarts here, because the rejection serves as a
