@@ -19,8 +19,8 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Scanner {
   private static final String UNIQUE_VIOLATION = "23505";
-  // Lost a conflict; nothing was written.
-  private static final String CONFLICT = "40001";
+  // Lost a conflict or a deadlock; nothing was written.
+  private static final Set<String> CONFLICT_SQLSTATES = Set.of("40001", "40P01");
   // Outside the primary component, not synced, shutting down, or overloaded. Class 08 adds lost
   // connections and unknown outcomes.
   private static final Set<String> FAILOVER_SQLSTATES =
@@ -55,7 +55,7 @@ public final class Scanner {
         }
         boolean needsFailover = sqlstate.startsWith("08") || FAILOVER_SQLSTATES.contains(sqlstate);
         boolean hasTimedOut = System.nanoTime() - startTime > TIMEOUT.toNanos();
-        if (hasTimedOut || !(needsFailover || sqlstate.equals(CONFLICT))) {
+        if (hasTimedOut || !(needsFailover || CONFLICT_SQLSTATES.contains(sqlstate))) {
           throw error;
         }
         if (needsFailover) {

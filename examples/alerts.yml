@@ -85,6 +85,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 commit wait of {{ $labels.instance }} exceeds 100 ms."
+      # Resident memory also counts the mapped temporary files of a large statement.
       - alert: QuorateOverMemoryBudget
         expr: process_resident_memory_bytes > quorate_memory_budget_bytes
         for: 10m

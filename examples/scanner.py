@@ -19,8 +19,8 @@ from typing import Any
 
 import psycopg
 
-# Lost a conflict; nothing was written.
-CONFLICT_SQLSTATE = "40001"
+# Lost a conflict or a deadlock; nothing was written.
+CONFLICT_SQLSTATES = {"40001", "40P01"}
 # Outside the primary component, not synced, shutting down, overloaded, or outcome unknown.
 FAILOVER_SQLSTATES = {"25006", "57P03", "57P01", "53000", "53300", "08007"}
 REPLY_TIMEOUT_SECONDS = 5
@@ -67,7 +67,7 @@ class Scanner:
             except psycopg.Error as error:
                 is_disconnected = isinstance(error, psycopg.OperationalError) and not error.sqlstate
                 needs_failover = is_disconnected or error.sqlstate in FAILOVER_SQLSTATES
-                if not needs_failover and error.sqlstate != CONFLICT_SQLSTATE:
+                if not needs_failover and error.sqlstate not in CONFLICT_SQLSTATES:
                     raise
                 if time.monotonic() > deadline:
                     raise

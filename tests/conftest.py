@@ -3,8 +3,9 @@
 import contextlib
 import fcntl
 import os
+import re
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,17 @@ def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
         yield
         # Forked children may share the descriptor, so closing it is not enough.
         fcntl.flock(lock_file, fcntl.LOCK_UN)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport() -> Generator[None, Any, None]:
+    """With CI=true, fails a test that is skipped for want of root, a tool or an earlier release."""
+    report = (yield).get_result()
+    if os.environ.get("CI") == "true" and report.skipped and not hasattr(report, "wasxfail"):
+        _, _, reason = report.longrepr
+        if re.search(r"\broot\b|not installed|could not import|build-release", reason):
+            report.outcome = "failed"
+            report.longrepr = f"CI must run this test. {reason}"
 
 
 @pytest.fixture
