@@ -68,8 +68,15 @@ void spill_writes(Transaction::State& state, std::size_t max_tree_size) {
   state.writes.spill_to_files(state.services.write_memory.spill_directory, max_tree_size);
 }
 
+void require_primary(const Transaction::State& state) {
+  if (!state.is_replay && state.services.channel->get_state() == NodeState::non_primary) {
+    throw NotPrimaryError();
+  }
+}
+
 void add_write(Transaction::State& state, const Mutation& mutation) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
+  require_primary(state);
   if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
     state.services.admission->require_disk_space(
         state.writes.get_encoded_size() + mutation.key.size() + mutation.value.size(),
@@ -338,9 +345,7 @@ void Transaction::end_traced_command(bool is_replayable) {
 }
 
 void Transaction::require_certification() {
-  if (!state_->is_replay && state_->services.channel->get_state() == NodeState::non_primary) {
-    throw NotPrimaryError();
-  }
+  require_primary(*state_);
   state_->requires_certification = state_->is_command_writing = true;
   // A query has called a function that writes. Its reads are not kept apart from earlier ones.
   if (std::exchange(state_->has_command_queried, false)) [[unlikely]] {

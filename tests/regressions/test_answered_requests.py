@@ -90,7 +90,6 @@ def test_write_is_answered_while_follower_cannot_flush(start_cluster):
     assert max_latency_s < 10, f"{max_latency_s=:.1f}, {cluster.get_states()=}"
 
 
-@pytest.mark.known_bug("the request hangs", strict=False)
 @pytest.mark.parametrize(
     "row_count", [pytest.param(150, id="running"), pytest.param(10, id="control_committing")]
 )
