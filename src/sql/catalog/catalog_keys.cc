@@ -6,6 +6,11 @@
 #include "common/mutation.h"
 
 namespace quorate::sql {
+namespace {
+
+constexpr std::string_view name_key_prefix = "\x01n";
+
+}  // namespace
 
 std::string make_descriptor_key(Oid oid) {
   std::string key(1, catalog_key_prefix);
@@ -15,10 +20,14 @@ std::string make_descriptor_key(Oid oid) {
 
 std::string make_name_key(const CatalogName& name) {
   const std::uint64_t seed = static_cast<std::uint64_t>(name.kind) << 32U | name.schema_oid;
-  std::string key = "\x01n";
+  std::string key(name_key_prefix);
   Encoder(key).write_fixed(
       static_cast<std::uint16_t>(XXH3_64bits_withSeed(name.name.data(), name.name.size(), seed)));
   return key;
+}
+
+bool is_name_key(std::string_view key) {
+  return key.starts_with(name_key_prefix);
 }
 
 }  // namespace quorate::sql

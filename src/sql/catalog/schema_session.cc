@@ -29,6 +29,10 @@ void SchemaSession::refresh_catalog() {
 void SchemaSession::record_read(std::string_view key) {
   if (context_.transaction != nullptr) {
     context_.transaction->certify_key(key);
+    // Release 0.1 writes no name keys.
+    if (is_name_key(key) && context_.transaction->get_cluster_version() == ClusterVersion::v1) {
+      context_.transaction->certify_key(make_descriptor_key(catalog_header_oid));
+    }
   }
 }
 
