@@ -5,7 +5,9 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t max_epoch_count = 32;
+constexpr std::ptrdiff_t usual_epoch_count = 32;
+// Keeps a heartbeat within the limit of a control message.
+constexpr std::ptrdiff_t max_epoch_count = 1000;
 
 // Null if the entry precedes `history`.
 const EpochOpening* find_opening(const EpochHistory& history, SequenceNumber sequence_number) {
@@ -17,14 +19,14 @@ const EpochOpening* find_opening(const EpochHistory& history, SequenceNumber seq
 
 }  // namespace
 
-void record_epoch(EpochHistory& history, const EpochOpening& opening) {
-  if (!history.empty() && history.back().position.epoch == opening.position.epoch) {
-    return;
+void record_epoch(EpochHistory& history, const EpochOpening& opening, bool is_node_absent) {
+  if (history.empty() || history.back().position.epoch != opening.position.epoch) {
+    history.push_back(opening);
   }
-  if (history.size() >= max_epoch_count) {
-    history.erase(history.begin());
+  const std::ptrdiff_t limit = is_node_absent ? max_epoch_count : usual_epoch_count;
+  if (std::ssize(history) > limit) {
+    history.erase(history.begin(), history.end() - limit);
   }
-  history.push_back(opening);
 }
 
 std::optional<SequenceNumber> find_divergence(const StablePrefix& first,
@@ -47,12 +49,12 @@ std::optional<SequenceNumber> find_divergence(const StablePrefix& first,
 
 std::optional<SequenceNumber> find_duplicate_epoch(const EpochHistory& first,
                                                    const EpochHistory& second) {
-  for (const EpochOpening& opening : first) {
-    for (const EpochOpening& other : second) {
-      if (opening.position.epoch == other.position.epoch &&
-          opening.sequencer_boot != other.sequencer_boot) {
-        return opening.position.sequence_number;
-      }
+  const auto get_epoch = [](const EpochOpening& opening) { return opening.position.epoch; };
+  for (const EpochOpening& other : second) {
+    const auto opening = std::ranges::lower_bound(first, other.position.epoch, {}, get_epoch);
+    if (opening != first.end() && opening->position.epoch == other.position.epoch &&
+        opening->sequencer_boot != other.sequencer_boot) {
+      return opening->position.sequence_number;
     }
   }
   return std::nullopt;

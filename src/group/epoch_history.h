@@ -20,8 +20,9 @@ struct EpochOpening {
 // The latest epochs of a log, ascending.
 using EpochHistory = std::vector<EpochOpening>;
 
-// Does nothing if `history` ends with that epoch. Drops the oldest epoch from a full history.
-void record_epoch(EpochHistory& history, const EpochOpening& opening);
+// Appends `opening`, unless `history` ends with that epoch, and drops the oldest epochs. It keeps
+// many more while a node is absent, whose log may end in any of them.
+void record_epoch(EpochHistory& history, const EpochOpening& opening, bool is_node_absent);
 
 // A log's entries through last_sequence_number, all of which are committed.
 struct StablePrefix {

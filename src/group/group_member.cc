@@ -532,6 +532,7 @@ void GroupMember::append_and_broadcast(const Batch& batch) {
   QUORATE_ASSERT(can_order(), "role={} cannot order in epoch={}", static_cast<int>(role_),
                  get_promised_epoch());
   log_.append_batch(batch);
+  membership_.record_streamed_bytes(batch.get_bytes().size());
   context_.effects.messages.push_back(
       {membership_.list_stream_destinations(), LiveBatch{batch.get_bytes()}});
 }

@@ -5,6 +5,9 @@
 namespace quorate {
 namespace {
 
+// A paused stream resumes once the peer lacks only the entries of this period.
+constexpr Duration max_resumed_stream_gap = std::chrono::seconds(2);
+
 void add_reason(View& view, std::string_view reason) {
   view.reason += fmt::format("{}{}", view.reason.empty() ? "" : "; ", reason);
 }
@@ -13,10 +16,22 @@ void add_reason(View& view, const ViewNode& node, std::string_view change) {
   add_reason(view, fmt::format("{} {}", node.descriptor.name, change));
 }
 
+void assign_node_indexes(View& view) {
+  for (ViewNode& node : view.nodes) {
+    for (std::uint8_t index = 0; !node.index; ++index) {
+      if (std::ranges::none_of(view.nodes,
+                               [&](const ViewNode& other) { return other.index == index; })) {
+        node.index = index;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void Membership::reset() {
-  stream_starts_.clear();
+  streams_.clear();
+  stream_pauses_.clear();
   proposed_nodes_.reset();
 }
 
@@ -26,26 +41,51 @@ void Membership::update_streams() {
     const MemberStatus& status = peer.get_status();
     if (peer.is_reachable() && context_.get_latest_view().find_node(node) != nullptr &&
         status.last_position.sequence_number + context_.options.max_stream_lag_entry_count >=
-            last_sequence_number) {
-      stream_starts_.try_emplace(node, last_sequence_number + 1);
+            last_sequence_number &&
+        !update_stream_pause(node, status.last_position.sequence_number)) {
+      streams_.try_emplace(node, Stream{last_sequence_number + 1, streamed_byte_count_});
     } else {
-      stream_starts_.erase(node);
+      streams_.erase(node);
     }
   }
 }
 
+// A peer buffers the stream until it has fetched what precedes it. Whatever overflows that buffer
+// would cross the link twice. Returns true while the stream is paused.
+bool Membership::update_stream_pause(NodeId node, SequenceNumber held_sequence_number) {
+  const StreamPause new_pause{context_.get_last_position().sequence_number, context_.current_time};
+  if (const auto stream = streams_.find(node);
+      stream != streams_.end() && held_sequence_number + 1 < stream->second.first_sequence_number &&
+      streamed_byte_count_ - stream->second.start_byte_count >
+          context_.options.max_buffered_byte_count / 4 * 3) {
+    stream_pauses_[node] = new_pause;
+  }
+  const auto pause = stream_pauses_.find(node);
+  if (pause == stream_pauses_.end()) {
+    return false;
+  }
+  if (held_sequence_number >= pause->second.sequence_number) {
+    stream_pauses_.erase(pause);
+    return false;
+  }
+  if (context_.current_time - pause->second.time > max_resumed_stream_gap) {
+    pause->second = new_pause;
+  }
+  return true;
+}
+
 std::vector<NodeId> Membership::list_stream_destinations() const {
   std::vector<NodeId> destinations;
-  destinations.reserve(stream_starts_.size());
-  for (const auto& [node, stream_start] : stream_starts_) {
+  destinations.reserve(streams_.size());
+  for (const auto& [node, stream] : streams_) {
     destinations.push_back(node);
   }
   return destinations;
 }
 
 SequenceNumber Membership::get_stream_start(NodeId node) const {
-  const auto stream = stream_starts_.find(node);
-  return stream != stream_starts_.end() ? stream->second : SequenceNumber{};
+  const auto stream = streams_.find(node);
+  return stream != streams_.end() ? stream->second.first_sequence_number : SequenceNumber{};
 }
 
 absl::StatusOr<View> Membership::validate_proposal(const std::vector<NodeDescriptor>& nodes) const {
@@ -150,8 +190,11 @@ Batch Membership::encode_next_view(View view) const {
   ++view.view_id;
   view.sequence_number = context_.get_last_position().sequence_number + 1;
   if (view.cluster_version >= ClusterVersion::v3) {
-    record_epoch(view.epoch_history,
-                 {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot});
+    record_epoch(
+        view.epoch_history,
+        {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot},
+        std::ranges::any_of(view.nodes, [](const ViewNode& node) { return !node.member_boot; }));
+    assign_node_indexes(view);
   }
   return encode_view_batch(view, context_.get_promised_epoch(),
                            context_.disk.get_log().get_timestamp());

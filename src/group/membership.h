@@ -20,6 +20,8 @@ class Membership {
   void reset();
 
   void update_streams();
+  // Call it for every batch that is sent live.
+  void record_streamed_bytes(std::size_t byte_count) { streamed_byte_count_ += byte_count; }
   [[nodiscard]] std::vector<NodeId> list_stream_destinations() const;
   // The first entry that was sent live to `node`; zero if it receives none.
   [[nodiscard]] SequenceNumber get_stream_start(NodeId node) const;
@@ -37,12 +39,27 @@ class Membership {
   [[nodiscard]] std::optional<Batch> take_view_change();
 
  private:
+  struct Stream {
+    SequenceNumber first_sequence_number;
+    // streamed_byte_count_ at its start.
+    std::uint64_t start_byte_count = 0;
+  };
+  // A peer that has no room to buffer the stream gets it again once its log reaches
+  // `sequence_number`, which was the last entry at `time`.
+  struct StreamPause {
+    SequenceNumber sequence_number;
+    MonotonicTime time;
+  };
+
+  [[nodiscard]] bool update_stream_pause(NodeId node, SequenceNumber held_sequence_number);
   void update_view_nodes(View& view) const;
   void raise_cluster_version(View& view) const;
   [[nodiscard]] Batch encode_next_view(View view) const;
 
   GroupContext& context_;
-  std::map<NodeId, SequenceNumber> stream_starts_;
+  std::map<NodeId, Stream> streams_;
+  std::map<NodeId, StreamPause> stream_pauses_;
+  std::uint64_t streamed_byte_count_ = 0;
   std::optional<std::vector<NodeDescriptor>> proposed_nodes_;
 };
 

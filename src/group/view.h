@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,9 @@ struct ViewNode {
   bool is_voter = false;
   // The admitted process, or zero if the node is not a member of this view.
   BootId member_boot;
+  // Small, unique, and constant while the node is configured. From cluster version 3 on, and
+  // stored at the end of the View.
+  std::optional<std::uint8_t> index;
 
   bool operator==(const ViewNode&) const = default;
   void serialize(auto& archive) {
@@ -102,6 +106,9 @@ struct View {
     }
     if (archive.has_trailing_fields(!epoch_history.empty())) {
       archive(epoch_history);
+      for (ViewNode& node : nodes) {
+        archive(node.index);
+      }
     }
   }
 };

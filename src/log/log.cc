@@ -16,6 +16,7 @@
 #include "log/recovery.h"
 #include "log/segment.h"
 #include "log/spare_segment.h"
+#include "log/stable_position_file.h"
 
 namespace quorate {
 
@@ -35,7 +36,8 @@ class Log::Implementation {
   absl::Status recover() {
     QUORATE_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_, options_));
     manifest_ = std::move(recovered.manifest);
-    recovery_ = {manifest_.condition, manifest_.description, manifest_.metadata};
+    recovery_ = {manifest_.condition, manifest_.description, manifest_.metadata,
+                 stable_position_file_.read_position()};
     if (!recovered.active_segment && options_.access_mode == AccessMode::read_only) {
       segments_.push_back({{}, SparseIndex({})});
       return absl::OkStatus();
@@ -193,6 +195,10 @@ class Log::Implementation {
   void write_metadata_later(std::string metadata) {
     const std::lock_guard lock(state_mutex_);
     deferred_metadata_ = std::move(metadata);
+  }
+
+  void record_stable_position(LogPosition position) {
+    stable_position_file_.write_position(position);
   }
 
   void enable_recycling(std::uint64_t random_seed) { checksum_mask_seed_ = random_seed; }
@@ -525,6 +531,7 @@ class Log::Implementation {
   const LogOptions options_;
   LogRecovery recovery_;
   log_format::SpareSegment spare_;
+  log_format::StablePositionFile stable_position_file_{file_system_};
   // Zero while recycling is disabled.
   std::atomic<std::uint64_t> checksum_mask_seed_ = 0;
 
@@ -618,6 +625,10 @@ absl::Status Log::write_metadata(std::string_view metadata) {
 
 void Log::write_metadata_later(std::string metadata) {
   implementation_->write_metadata_later(std::move(metadata));
+}
+
+void Log::record_stable_position(LogPosition position) {
+  implementation_->record_stable_position(position);
 }
 
 void Log::enable_recycling(std::uint64_t random_seed) {

@@ -52,6 +52,8 @@ struct LogRecovery {
   std::string description;
   // The argument of the last write_metadata(); empty if there was none or it is lost.
   std::string metadata;
+  // The argument of some record_stable_position(), after a crash of the process the last; or zero.
+  LogPosition stable_position;
 };
 
 struct LogState {
@@ -105,6 +107,8 @@ class Log {
   absl::Status write_metadata(std::string_view metadata);
   // Like write_metadata(), but the next evict() performs the write. Does not block.
   void write_metadata_later(std::string metadata);
+  // Does not sync, and cannot fail. Call it from one thread at a time.
+  void record_stable_position(LogPosition position);
   // From now on, evicted segments are overwritten instead of removed, in a format that release 0.1
   // refuses. Users must be unable to guess `random_seed`, which is not zero.
   void enable_recycling(std::uint64_t random_seed);

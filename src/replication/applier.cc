@@ -73,6 +73,10 @@ void Applier::apply_stable_batches() {
             return bytes.status();
           }
         }
+        // Before any client is told of these commits.
+        if (!batches.empty()) {
+          parts_.log.record_stable_position(batches.back().get_last_position());
+        }
         auto result =
             apply_batches(batches, std::move(state), boot, parts_.storage, handle_marker_);
         if (result.ok()) {

@@ -132,8 +132,9 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
                             parts_.thread.current_time);
   pin.last_request_time = parts_.thread.current_time;
 
-  const std::size_t max_byte_count =
-      choose_fetch_size(parts_.options, parts_.group.get_peers().at(joiner).get_round_trip_time());
+  const std::size_t max_byte_count = pin.fetch_size.record_fetch(
+      choose_fetch_size(parts_.options, parts_.group.get_peers().at(joiner).get_round_trip_time()),
+      parts_.thread.current_time);
   std::string cached_bytes;
   for (const Batch& batch :
        parts_.cache.read(first_sequence_number, last_sequence_number, max_byte_count)) {
@@ -210,6 +211,18 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
         pin.has_failed_read = false;
         parts_.sender.send_message(joiner, ManifestReply{pin.checkpoint->get_manifest()});
       });
+}
+
+bool Donor::check_joiner_release(NodeId joiner) {
+  const Peer& peer = parts_.group.get_peers().at(joiner);
+  if (peer.get_supported_version() >= parts_.options.min_snapshot_joiner_version) {
+    return true;
+  }
+  if (std::exchange(outdated_joiner_boots_[joiner], peer.get_boot()) != peer.get_boot()) {
+    spdlog::error("refusing a snapshot that release 0.1 cannot read; upgrade the node: joiner={}",
+                  parts_.group.get_node_name(joiner));
+  }
+  return false;
 }
 
 Donor::Pin* Donor::find_pin(NodeId joiner, std::uint64_t checkpoint_id) {

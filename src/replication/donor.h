@@ -9,6 +9,7 @@
 #include "log/log.h"
 #include "replication/batch_cache.h"
 #include "replication/catch_up_priority.h"
+#include "replication/fetch_size_limiter.h"
 #include "replication/message_sender.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
@@ -41,6 +42,8 @@ class Donor {
   void handle_request(NodeId joiner, const ManifestRequest& request,
                       SequenceNumber applied_sequence_number);
   void handle_request(NodeId joiner, const ChunkRequest& request);
+  // Returns false, and logs why once per process of `joiner`, if it cannot read a checkpoint.
+  [[nodiscard]] bool check_joiner_release(NodeId joiner);
   // Releases the pins of silent joiners, and returns the first entry that the others still need.
   [[nodiscard]] std::optional<SequenceNumber> update_pins();
 
@@ -50,6 +53,7 @@ class Donor {
     // The starts of the latest fetches. The reply to any of them may still be lost.
     std::deque<SequenceNumber> fetch_sequence_numbers;
     CatchUpPriority priority;
+    FetchSizeLimiter fetch_size;
     MonotonicTime last_request_time;
     std::shared_ptr<Checkpoint> checkpoint;
     // Until then, the joiner may need more of the checkpoint although it also fetches entries.
@@ -69,6 +73,7 @@ class Donor {
 
   Dependencies parts_;
   std::map<NodeId, Pin> pins_;
+  std::map<NodeId, BootId> outdated_joiner_boots_;
 };
 
 }  // namespace quorate

@@ -46,7 +46,7 @@ void Joiner::replace_storage_if_needed() {
     spdlog::info("replacing the {} storage; taking a snapshot: donor={}",
                  is_damaged ? "damaged" : "lost", parts_.group.get_node_name(*donor));
     start_snapshot(*donor, *floor);
-  } else if (donor && can_suspend_storage()) {
+  } else if (donor && can_suspend_storage() && check_disk_space()) {
     // The next entry puts the donor ahead of the storage.
     applier_.suspend_applying();
     replacement_start_time_ = current_time;
@@ -76,6 +76,20 @@ bool Joiner::can_suspend_storage() const {
            return entry.second.is_reachable() &&
                   entry.second.get_status().service.is_replacing_storage;
          });
+}
+
+bool Joiner::check_disk_space() {
+  const std::uint64_t free_size = parts_.group.get_service_status().load.new_data_capacity;
+  const std::uint64_t storage_size = parts_.storage.get_statistics().disk_byte_count;
+  if (free_size >= storage_size) {
+    return true;
+  }
+  spdlog::error(
+      "no disk space to replace the damaged storage; free some, or stop the node and delete its "
+      "storage directory: available_bytes={} storage_bytes={}",
+      free_size, storage_size);
+  defer_replacement(Duration::zero());
+  return false;
 }
 
 void Joiner::start_snapshot(NodeId donor, SequenceNumber after_sequence_number) {
@@ -112,6 +126,9 @@ void Joiner::send_due_fetches() {
     }
     return;
   }
+  if (snapshot_) {
+    return;
+  }
   // After a start or an epoch change, a peer with the range may be about to report.
   no_donor_time_ = no_donor_time_.value_or(parts_.thread.current_time);
   if (parts_.thread.current_time - *no_donor_time_ < options.transfer_timeout) {
@@ -119,8 +136,7 @@ void Joiner::send_due_fetches() {
   }
   const std::optional<NodeId> snapshot_donor =
       select_donor([&](NodeId, const MemberStatus& status) {
-        return !snapshot_ &&
-               status.service.applied_sequence_number > group.get_stable_sequence_number();
+        return status.service.applied_sequence_number > group.get_stable_sequence_number();
       });
   if (snapshot_donor) {
     spdlog::info("no reachable node has the log after position {}; taking a snapshot: donor={}",
@@ -151,8 +167,10 @@ void Joiner::advance_snapshot() {
     spdlog::warn("snapshot transfer failed: donor={} error=\"{}\"",
                  parts_.group.get_node_name(snapshot_->get_donor()), result->ToString());
     histories_[snapshot_->get_donor()].failure_time = parts_.thread.current_time;
-    if (snapshot_->is_blocked_by_current_data() && !progress_.is_needed_for_quorum() &&
-        request_data_discard_) {
+    // Quarantine would keep the files of a damaged storage, which meanwhile serves most reads.
+    const bool is_suspended = applier_.get_checkpoint_floor() && !applier_.is_storage_lost();
+    if (snapshot_->is_blocked_by_current_data() && !is_suspended &&
+        !progress_.is_needed_for_quorum() && request_data_discard_) {
       request_data_discard_();
     }
   }
@@ -182,6 +200,8 @@ void Joiner::send_fetch(NodeId donor, SequenceNumber first_sequence_number) {
 }
 
 void Joiner::reset_fetch_deadline() {
+  probe_.reset();
+  fetch_start_time_ = parts_.thread.current_time;
   fetch_deadline_ = parts_.thread.current_time + timeout_factor_ * parts_.options.transfer_timeout;
 }
 
@@ -204,7 +224,22 @@ void Joiner::expire_fetches() {
   }
   const GroupMember& group = parts_.group;
   const OutstandingFetch& fetch = fetches_.front();
-  if (parts_.thread.current_time >= fetch_deadline_) {
+  const MonotonicTime current_time = parts_.thread.current_time;
+  const ReplicaOptions& options = parts_.options;
+  // A congested link also loses heartbeats. Only a synced node cannot afford to wait for the reply.
+  if (group.get_peers().at(fetch.donor).is_reachable()) {
+    donor_contact_time_ = current_time;
+  }
+  const bool is_donor_lost =
+      current_time - std::max(donor_contact_time_, fetch_start_time_) >
+      (group.get_service_status().is_synced ? Duration::zero() : options.transfer_timeout);
+  // After its notice, the reply is on its way, and may only be slow.
+  if (current_time >= fetch_deadline_ && fetch.last_sequence_number && !is_donor_lost &&
+      current_time - fetch_start_time_ < options.pin_timeout) {
+    fetch_deadline_ = current_time + options.transfer_timeout;
+    probe_ = {fetch.request.epoch, {UINT64_MAX - ++probe_count_}};
+    parts_.sender.send_message(fetch.donor, *probe_);
+  } else if (current_time >= fetch_deadline_) {
     histories_[fetch.donor].failure_time = parts_.thread.current_time;
     ++histories_[fetch.donor].timeout_count;
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
@@ -212,7 +247,7 @@ void Joiner::expire_fetches() {
   } else if (fetch.request.epoch != group.get_promised_epoch() ||
              fetch.request.first_sequence_number !=
                  group.get_log().get_last_position().sequence_number + 1 ||
-             !group.get_peers().at(fetch.donor).is_reachable()) {
+             is_donor_lost) {
     fetches_.clear();
   }
 }
@@ -261,6 +296,11 @@ void Joiner::handle_reply(NodeId donor, const FetchNotice& notice) {
 }
 
 void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
+  if (reply.request == probe_) {
+    // It was sent after the first outstanding reply, which is therefore lost.
+    fetches_.clear();
+    return;
+  }
   GroupMember& group = parts_.group;
   const auto fetch = std::ranges::find(fetches_, reply.request, &OutstandingFetch::request);
   if (fetch != fetches_.end() && fetch->donor == donor) {

@@ -57,6 +57,8 @@ class Joiner {
   void defer_replacement(Duration min_delay);
   // True if the damaged storage, which still serves most reads, can be taken out of service.
   [[nodiscard]] bool can_suspend_storage() const;
+  // Defers the replacement, and returns false, unless a second copy of the storage fits the disk.
+  bool check_disk_space();
   void start_snapshot(NodeId donor, SequenceNumber after_sequence_number);
   void advance_snapshot();
   // Keeps only the failure times, and those only while a donor is needed.
@@ -81,6 +83,11 @@ class Joiner {
   std::deque<OutstandingFetch> fetches_;
   // For the reply to the first of them.
   MonotonicTime fetch_deadline_;
+  MonotonicTime fetch_start_time_;
+  MonotonicTime donor_contact_time_;
+  // A request beyond any log, whose empty reply tells a lost reply from a delayed one.
+  std::optional<FetchRequest> probe_;
+  std::uint64_t probe_count_ = 0;
   unsigned timeout_factor_ = 1;
   MonotonicTime next_fetch_time_;
   // When select_donor() first found no peer with the missing entries.

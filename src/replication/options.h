@@ -46,6 +46,8 @@ struct ReplicaOptions {
   // Of log eviction, and of measuring the node's load.
   Duration maintenance_interval = std::chrono::milliseconds(25);
 
+  // A release that does not support this version cannot read the storage's checkpoints.
+  ClusterVersion min_snapshot_joiner_version = ClusterVersion::v2;
   std::size_t transfer_chunk_size = std::size_t{2} << 20U;
   // Per joiner. Lifted while the quorum needs the joiner.
   std::uint64_t transfer_bytes_per_second = std::uint64_t{200} << 20U;

@@ -114,9 +114,12 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   state->promised_epoch = std::max(state->promised_epoch, index.get_last_position().epoch);
   SequenceNumber stable_sequence_number = applied.position.sequence_number;
   if (is_log_usable) {
-    state->stable_position = index.contains(state->stable_position)
-                                 ? std::max(state->stable_position, start_position)
-                                 : start_position;
+    state->stable_position = start_position;
+    for (const LogPosition position : {stored_state.stable_position, recovery.stable_position}) {
+      if (index.contains(position)) {
+        state->stable_position = std::max(state->stable_position, position);
+      }
+    }
     stable_sequence_number = state->stable_position.sequence_number;
     index.mark_stable(stable_sequence_number);
     state->stable_view = index.get_stable_view();

@@ -123,7 +123,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
               }
             },
             [&](ManifestRequest& request) {
-              if (is_configured) {
+              if (is_configured && donor_.check_joiner_release(sender)) {
                 donor_.handle_request(sender, request, applier_.get_sequence_number());
               } else {
                 sender_.send_message(sender, ManifestReply{});

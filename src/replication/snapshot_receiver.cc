@@ -6,6 +6,9 @@ namespace {
 // A reply leaves the donor as one burst of packets and reaches the joiner's disk as one write, so
 // the rate limit spreads many small ones. See journal/snapshot-transfer.md.
 constexpr std::uint64_t max_request_size = std::uint64_t{128} << 10U;
+// Replies arrive in order, so that to a probe tells lost chunks from delayed ones. Requesting the
+// delayed ones again would congest a slow link for good.
+constexpr std::uint64_t probe_size = 1;
 
 }  // namespace
 
@@ -34,18 +37,25 @@ void SnapshotReceiver::send_due_requests() {
     }
     return;
   }
-  // A short outage is cheaper to wait out than a new checkpoint from another donor.
-  const bool is_reachable = parts_.group.get_peers().at(donor_).is_reachable();
-  if (parts_.thread.current_time - last_reply_time_ >
-      (is_reachable ? options.pin_timeout : 2 * options.transfer_timeout)) {
+  // An outage is cheaper to wait out than a new checkpoint from another donor, and without a
+  // sequencer this node is probably the one that is cut off.
+  const MonotonicTime current_time = parts_.thread.current_time;
+  if (parts_.group.get_peers().at(donor_).is_reachable() || !parts_.group.has_live_sequencer()) {
+    donor_loss_time_ = current_time;
+  }
+  if (current_time - last_reply_time_ > options.pin_timeout ||
+      current_time - std::max(donor_loss_time_, last_reply_time_) > 2 * options.transfer_timeout) {
     finish_transfer(absl::UnavailableError("the donor stopped answering"));
     return;
   }
-  if (parts_.thread.current_time >= resend_time_) {
-    resend_time_ = parts_.thread.current_time + options.transfer_timeout;
-    requested_offset_ = received_offset_;
+  if (current_time >= resend_time_) {
+    resend_time_ = current_time + options.transfer_timeout;
     if (phase_ == Phase::awaiting_manifest) {
       parts_.sender.send_message(donor_, ManifestRequest{after_sequence_number_});
+    } else if (requested_offset_ > received_offset_) {
+      probe_offset_ = received_offset_;
+      parts_.sender.send_message(donor_,
+                                 ChunkRequest{manifest_.checkpoint_id, *probe_offset_, probe_size});
     }
   }
   if (phase_ != Phase::receiving) {
@@ -63,14 +73,16 @@ void SnapshotReceiver::send_due_requests() {
 
 void SnapshotReceiver::request_chunks() {
   const std::uint64_t end_offset = std::min(total_size_, staged_offset_ + window_size_);
-  while (requested_offset_ < total_size_ && !progress_.is_rate_limited()) {
+  while (!probe_offset_ && requested_offset_ < total_size_ && !progress_.is_rate_limited()) {
     const std::uint64_t size = std::min(request_size_, total_size_ - requested_offset_);
     if (requested_offset_ + size > end_offset) {
       break;
     }
-    parts_.sender.send_message(donor_,
-                               ChunkRequest{manifest_.checkpoint_id, requested_offset_, size});
-    progress_.charge_rate_limit(size);
+    if (!early_chunks_.contains(requested_offset_)) {
+      parts_.sender.send_message(donor_,
+                                 ChunkRequest{manifest_.checkpoint_id, requested_offset_, size});
+      progress_.charge_rate_limit(size);
+    }
     requested_offset_ += size;
   }
 }
@@ -110,6 +122,11 @@ void SnapshotReceiver::handle_reply(const ChunkReply& reply) {
   if (result_ || phase_ != Phase::receiving || request.checkpoint_id != manifest_.checkpoint_id) {
     return;
   }
+  resend_time_ = parts_.thread.current_time + parts_.options.transfer_timeout;
+  if (request.size == probe_size && request.offset == probe_offset_) {
+    probe_offset_.reset();
+    requested_offset_ = received_offset_;
+  }
   if (reply.bytes.empty()) {
     // The donor may have released the bytes of a request that was sent twice.
     if (request.size == 0 || request.offset < received_offset_) {
@@ -119,7 +136,9 @@ void SnapshotReceiver::handle_reply(const ChunkReply& reply) {
     return;
   }
   last_reply_time_ = parts_.thread.current_time;
-  if (request.offset >= received_offset_ && early_chunks_.size() <= window_size_ / request_size_) {
+  const bool is_chunk = request.size != probe_size || request.offset + probe_size == total_size_;
+  if (is_chunk && request.offset >= received_offset_ &&
+      early_chunks_.size() <= window_size_ / request_size_) {
     early_chunks_.try_emplace(request.offset, reply.bytes);
   }
   stage_received_chunks();
@@ -134,7 +153,6 @@ void SnapshotReceiver::stage_received_chunks() {
     const std::uint64_t size = chunk.mapped().size();
     received_offset_ += size;
     requested_offset_ = std::max(requested_offset_, received_offset_);
-    resend_time_ = parts_.thread.current_time + parts_.options.transfer_timeout;
     progress_.record_received(TransferKind::snapshot, donor_, 0, size,
                               total_size_ - received_offset_);
     parts_.thread.run_async(
@@ -146,6 +164,8 @@ void SnapshotReceiver::stage_received_chunks() {
           if (status.ok()) {
             staged_offset_ += size;
             last_reply_time_ = parts_.thread.current_time;
+          } else if (absl::IsInternal(status)) {
+            parts_.thread.stop_replica(std::move(status));
           } else {
             finish_transfer(std::move(status));
           }

@@ -66,6 +66,9 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   std::uint64_t received_offset_ = 0;
   std::uint64_t requested_offset_ = 0;
   std::map<std::uint64_t, SharedBytes> early_chunks_;
+  // Of the latest probe, until it is answered. No chunk is requested meanwhile.
+  std::optional<std::uint64_t> probe_offset_;
+  MonotonicTime donor_loss_time_;
   MonotonicTime last_reply_time_;
   MonotonicTime resend_time_;
   std::optional<absl::Status> result_;

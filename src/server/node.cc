@@ -179,9 +179,7 @@ void Node::start_services() {
   const std::filesystem::path temporary_directory = data_directory_.reset_temporary_directory();
   transaction_manager_->set_write_memory_limit(resources_.get_write_memory(), temporary_directory);
   sql::EngineOptions engine_options{
-      .node_index = static_cast<std::int32_t>(
-          std::ranges::find(configuration_.nodes, node_.name, &NodeConfiguration::name) -
-          configuration_.nodes.begin()),
+      .get_node_index = [this] { return get_node_index(); },
       .slow_query_threshold = settings.slow_query_threshold,
       .plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
       .query_memory_size = resources_.get_query_memory(),
@@ -265,6 +263,18 @@ void Node::stop_threads() {
   apply_thread_.stop();
   background_thread_.stop();
   maintenance_thread_.stop();
+}
+
+// The files that the nodes have read differ after a node change, so they are only a fallback.
+std::int32_t Node::get_node_index() const {
+  const View view = replica_->get_status().view;
+  const ViewNode* node = view.find_node(make_node_id(node_.name));
+  if (node != nullptr && node->index) {
+    return *node->index;
+  }
+  return static_cast<std::int32_t>(
+      std::ranges::find(configuration_.nodes, node_.name, &NodeConfiguration::name) -
+      configuration_.nodes.begin());
 }
 
 NodeReport Node::collect_report() const {

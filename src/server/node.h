@@ -35,6 +35,7 @@ class Node {
   void start_services();
   void stop_threads();
   [[nodiscard]] ReplicaOptions make_replica_options() const;
+  [[nodiscard]] std::int32_t get_node_index() const;
   [[nodiscard]] NodeReport collect_report() const;
   [[nodiscard]] HttpResponse handle_http_request(std::string_view path) const;
 

@@ -52,13 +52,6 @@ absl::Status write_file(const fs::path& path, std::uint64_t offset, std::string_
   });
 }
 
-absl::Status drop_from_page_cache(const fs::path& path) {
-  return use_file(path, O_RDONLY, "read", [](int descriptor) {
-    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-    return true;
-  });
-}
-
 struct StreamPosition {
   const CheckpointFile& file;
   std::uint64_t file_offset;
@@ -88,6 +81,13 @@ bool is_valid_file_name(std::string_view name) {
 }
 
 }  // namespace
+
+absl::Status drop_from_page_cache(const fs::path& path) {
+  return use_file(path, O_RDONLY, "read", [](int descriptor) {
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    return true;
+  });
+}
 
 absl::Status sync_path(const fs::path& path) {
   return use_file(path, O_RDONLY, "sync", [](int descriptor) { return fsync(descriptor) == 0; });
@@ -285,7 +285,11 @@ absl::Status StagingDirectory::append_chunk(std::uint64_t offset, std::string_vi
       status = sync_path(path_ / file.name);
     }
     if (!status.ok()) {
-      return status;
+      // The page cache may hold bytes that the disk lacks, so no transfer may resume with them.
+      remove_tree(path_ / file.name).IgnoreError();
+      return absl::IsResourceExhausted(status) || absl::IsNotFound(status)
+                 ? status
+                 : absl::InternalError(status.message());
     }
     staged_size_ += part.size();
     chunk.remove_prefix(part.size());

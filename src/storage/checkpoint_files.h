@@ -109,6 +109,7 @@ class StagingDirectory {
 
 // Syncs a file or a directory.
 absl::Status sync_path(const std::filesystem::path& path);
+absl::Status drop_from_page_cache(const std::filesystem::path& path);
 // Succeeds if `path` does not exist.
 absl::Status remove_tree(const std::filesystem::path& path);
 

@@ -69,8 +69,11 @@ absl::StatusOr<StorageState> DatabaseDirectory::read_current_state(const Retaine
 }
 
 absl::Status DatabaseDirectory::check_recorded_damage() {
-  absl::Status status = check_damage_marker(
-      get_database_path(), [this](const fs::path& path) { return engine_->verify_file(path); });
+  absl::Status status = check_damage_marker(get_database_path(), [this](const fs::path& path) {
+    // The cache may still hold what the disk has lost.
+    drop_from_page_cache(path).IgnoreError();
+    return engine_->verify_file(path);
+  });
   if (status.ok() || !preserve_damaged_database_) {
     return status;
   }

@@ -140,6 +140,7 @@ class Storage {
   virtual absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) = 0;
   // Appends to the staged stream, and syncs each file that this completes. Fails unless `offset`
   // equals the staged size. ResourceExhausted: the rest fits the disk only after discard_all().
+  // Internal: the disk has failed a write or a sync, and the node must stop.
   virtual absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) = 0;
   // Verifies the complete staged checkpoint and replaces all data with it, atomically and durably.
   // DataLoss means that verification failed: the staged bytes are gone, the current data is intact

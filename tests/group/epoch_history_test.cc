@@ -29,11 +29,19 @@ TEST(EpochHistoryTest, EqualEpochNumbersOfDifferentSequencersDiverge) {
 TEST(EpochHistoryTest, DroppedEpochsProveNothing) {
   EpochHistory history = short_history;
   for (std::uint64_t epoch = 2; epoch < 100; ++epoch) {
-    record_epoch(history, {{{epoch}, {10 * epoch}}, BootId{epoch}});
-    record_epoch(history, {{{epoch}, {10 * epoch + 1}}, BootId{epoch}});
+    record_epoch(history, {{{epoch}, {10 * epoch}}, BootId{epoch}}, /*is_node_absent=*/false);
+    record_epoch(history, {{{epoch}, {10 * epoch + 1}}, BootId{epoch}}, /*is_node_absent=*/false);
   }
   EXPECT_EQ(history.size(), 32U);
   EXPECT_EQ(find_divergence({short_history, {15}}, {history, {1000}}), std::nullopt);
+}
+
+TEST(EpochHistoryTest, EpochsAreKeptWhileANodeIsAbsent) {
+  EpochHistory history = short_history;
+  for (std::uint64_t epoch = 2; epoch < 1000; ++epoch) {
+    record_epoch(history, {{{epoch}, {10 * epoch}}, BootId{epoch}}, /*is_node_absent=*/true);
+  }
+  EXPECT_EQ(find_divergence({short_history, {25}}, {history, {10'000}}), SequenceNumber{20});
 }
 
 }  // namespace

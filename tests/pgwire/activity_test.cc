@@ -17,7 +17,7 @@ TEST(NormalizeQueryTest, ReplacesConstantsAndKeepsNamesAndParameters) {
 
 class ActivityTest : public testing::Test {
  protected:
-  TestDatabase node{{.node_index = 3}};
+  TestDatabase node{{.get_node_index = [] { return 3; }}};
   TestClient client{node.engine};
 };
 

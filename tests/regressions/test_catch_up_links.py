@@ -25,23 +25,20 @@ def start_snapshot_transfer(cluster, rate_mbit):
     assert get_transfer(cluster, 2)["kind"] == "snapshot"
 
 
-@pytest.mark.known_bug("the transfer restarts or stalls", strict=False)
-@pytest.mark.parametrize("slow_duration_s", [9, 0], ids=["slow_for_9_s", "control"])
+@pytest.mark.parametrize("slow_duration_s", [9])
 def test_snapshot_regains_its_rate_after_congestion(start_cluster, slow_duration_s):
     """The snapshot takes 45 s at 25 Mbit/s. The link has 0.5 Mbit/s for slow_duration_s."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True, log_retention_size="1MiB")
     start_snapshot_transfer(cluster, rate_mbit=25)
-    if slow_duration_s:
-        cluster.set_network("--site", "west", "--rate-mbit", "0.5")
-        time.sleep(slow_duration_s)
-        cluster.set_network("--site", "west", "--rate-mbit", "25")
+    cluster.set_network("--site", "west", "--rate-mbit", "0.5")
+    time.sleep(slow_duration_s)
+    cluster.set_network("--site", "west", "--rate-mbit", "25")
     is_synced = wait_for_state(cluster, 2, timeout_s=110)
     donated_byte_count = sum(cluster.get_status(node)["donated_byte_count"] for node in (0, 1))
     assert is_synced, f"{donated_byte_count=}, {get_transfer(cluster, 2)=}"
 
 
-@pytest.mark.known_bug("the transfer restarts or stalls", strict=False)
-@pytest.mark.parametrize("cut_duration_s", [5, 3], ids=["cut_for_5_s", "control"])
+@pytest.mark.parametrize("cut_duration_s", [5])
 def test_snapshot_completes_while_link_flaps(start_cluster, cut_duration_s):
     """The snapshot takes 13 s at 80 Mbit/s. The link is up for 8 s and cut for cut_duration_s."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True, log_retention_size="1MiB")
@@ -55,8 +52,7 @@ def test_snapshot_completes_while_link_flaps(start_cluster, cut_duration_s):
     pytest.fail(f"not synced after 8 cuts: {get_transfer(cluster, 2)=}")
 
 
-@pytest.mark.known_bug("the transfer restarts or stalls", strict=False)
-@pytest.mark.parametrize("downtime_s", [15, 2], ids=["down_for_15_s", "control"])
+@pytest.mark.parametrize("downtime_s", [15])
 def test_node_catches_up_over_link_with_spare_bandwidth(start_cluster, downtime_s):
     """Clients write 10 MB/s. The link to node 2 carries 17 MB/s, so 150 MB should take 22 s."""
     cluster = start_cluster(emulate_network=True)
@@ -85,7 +81,9 @@ def test_node_catches_up_over_link_with_spare_bandwidth(start_cluster, downtime_
     pytest.fail(f"lag in entries, every 10 s: {lags}, {get_transfer(cluster, 2)=}")
 
 
-@pytest.mark.known_bug("the transfer restarts or stalls", strict=False)
+@pytest.mark.known_bug(
+    "the transport uses under half of a slow link", cases=["5_mbit"], strict=False
+)
 @pytest.mark.parametrize("rate_mbit", [5, 100], ids=["5_mbit", "control"])
 def test_incremental_catch_up_uses_a_slow_link_efficiently(start_cluster, rate_mbit):
     """Node 2 lacks 20 MB. The catch-up may take twice the time that rate_mbit implies, plus 5 s."""
@@ -99,3 +97,16 @@ def test_incremental_catch_up_uses_a_slow_link_efficiently(start_cluster, rate_m
     is_synced = wait_for_state(cluster, 2, timeout_s=2 * 20 * 8 / rate_mbit + 5)
     donated_byte_count = sum(cluster.get_status(node)["donated_byte_count"] for node in (0, 1))
     assert is_synced, f"{donated_byte_count=}, {get_transfer(cluster, 2)=}"
+
+
+def test_incremental_catch_up_sends_each_entry_once(start_cluster):
+    """Node 2 lacks 10 MB. At 10 Mbit/s, a reply of the largest size would exceed its timeout."""
+    cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
+    connection = cluster.execute_setup("CREATE TABLE bulk (body bytea)")
+    stop_node(cluster, 2)
+    for _ in range(100):
+        connection.execute("INSERT INTO bulk VALUES (%b)", [os.urandom(100_000)])
+    cluster.set_network("--site", "west", "--rate-mbit", "10")
+    restart_node(cluster, 2)
+    assert wait_for_state(cluster, 2, timeout_s=120), get_transfer(cluster, 2)
+    assert sum(cluster.get_status(node)["donated_byte_count"] for node in (0, 1)) < 15e6

@@ -1,30 +1,42 @@
 """Damage is repaired after a node change, and is reported only while it exists."""
 
+import mmap
 import os
+import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from dev_cluster import require_root
 from disk_damage import (
     damage_table_file,
     invert_table_file_byte,
+    list_table_files,
 )
 from node_operations import (
     get_data_directory,
+    get_log_path,
     remove_last_node,
     restart_node,
+    run_command,
+    signal_until_exit,
+    start_node,
     wait_for_state,
+    wait_until_synced,
 )
 from outcomes import (
     SUCCESS,
     poll_until,
 )
+from preload_libraries import compile_library
 from sql_workloads import (
     SCAN_BULK,
     load_keyed_rows,
     load_rows,
 )
+from volume import Volume
 
 
 def test_damaged_node_rebuilds_itself_after_node_remove(start_cluster):
@@ -65,3 +77,87 @@ def test_node_starts_after_crash_once_damaged_table_is_dropped(start_cluster, ha
     time.sleep(1)
     restart_node(cluster, 0)
     assert wait_for_state(cluster, 0)
+
+
+def test_verify_repairs_damage_below_page_cache(start_cluster):
+    require_root()
+    cluster = start_cluster()
+    cluster.run_dev("down")
+    for node in range(3):
+        shutil.rmtree(get_data_directory(cluster, node))
+    data_directory = get_data_directory(cluster, 2)
+    cluster.cleanup_stack.callback(Volume(data_directory).remove_volume)
+    cluster.run_dev("up")
+    load_keyed_rows(cluster, 10)
+    cluster.run_dev("down")
+    cluster.run_dev("up")
+    path = max(list_table_files(cluster, 2), key=lambda path: path.stat().st_size)
+    page = path.read_bytes()[path.stat().st_size // 8192 * 4096 :][:4096]
+    with (
+        data_directory.with_suffix(".img").open("r+b") as image,
+        mmap.mmap(image.fileno(), 0) as contents,
+    ):
+        offset = 0
+        while contents[offset : offset + 4096] != page:
+            offset = os.lseek(image.fileno(), offset + 4096, os.SEEK_DATA)
+        contents[offset + 2000] ^= 1
+
+    assert run_command(cluster, "verify", check=False).returncode == 1
+    assert poll_until(lambda: any(data_directory.glob("quarantine-*-storage")), 60)
+    assert poll_until(lambda: run_command(cluster, "verify", check=False).returncode == 0, 60)
+
+
+def test_damaged_node_without_room_for_a_second_copy_stays_in_service(start_cluster):
+    cluster = start_cluster(log_retention_size="1MiB")
+    cluster.limit_disk_size(4096)
+    load_keyed_rows(cluster, 100)
+    cluster.run_dev("down")
+    invert_table_file_byte(cluster, 2)
+    directory = get_data_directory(cluster, 2)
+    cluster.run_dev("up")
+    assert poll_until(lambda: cluster.get_status(2)["first_retained_sequence_number"] > 1, 60)
+    size = shutil.disk_usage(directory).used + (100 << 20)
+    subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
+
+    assert poll_until(lambda: cluster.try_execute(2, SCAN_BULK).sqlstate == "58030", 60)
+    log_path = get_log_path(cluster, 2)
+    assert poll_until(lambda: "no disk space to replace" in log_path.read_text(), 60)
+    assert wait_until_synced(cluster, [2], 60)
+    subprocess.run(["mount", "-o", "remount,size=4096m", directory], check=True)
+    assert poll_until(lambda: cluster.try_execute(2, SCAN_BULK).sqlstate == SUCCESS, 90)
+    assert "discarding the outdated data" not in log_path.read_text()
+
+
+FAILING_SYNC_SOURCE = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, sizeof(path) - 1) > 0 && strstr(path, "/staging/") &&
+      strstr(path, ".table")) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_fsync, descriptor);
+}
+"""
+
+
+def test_failed_sync_of_a_staged_file_stops_the_node(start_cluster, tmp_path):
+    cluster = start_cluster(memory_budget_mib=256, log_retention_size="1MiB")
+    load_rows(cluster, 70)
+    cluster.run_dev("down")
+    cluster.run_dev("up")
+    field = "first_retained_sequence_number"
+    assert poll_until(lambda: min(cluster.get_status(node)[field] for node in (0, 1)) > 1, 60)
+    signal_until_exit(cluster, 2)
+    shutil.rmtree(get_data_directory(cluster, 2))
+    compile_library(FAILING_SYNC_SOURCE, tmp_path / "sync.so")
+    start_node(cluster, 2, environment={"LD_PRELOAD": str(tmp_path / "sync.so")})
+    log_path = get_log_path(cluster, 2)
+    assert poll_until(lambda: "stopping after a disk failure" in log_path.read_text(), 60)

@@ -3,7 +3,6 @@
 import re
 import shutil
 import signal
-import time
 from types import SimpleNamespace
 
 import pytest
@@ -92,9 +91,8 @@ def test_commit_survives_rollback_in_place(
         signal_until_exit(cluster, intact_node, signal.SIGKILL)
         start_node(cluster, intact_node)
     insert_row(cluster, intact_node)
-    time.sleep(5)  # Longer than the interval at which a node records what is stable.
-    signal_until_exit(cluster, rolled_back_node, signal.SIGKILL)
     signal_until_exit(cluster, intact_node, sequencer_signal)
+    signal_until_exit(cluster, rolled_back_node, signal.SIGKILL)
     for path in filter(lambda path: path.is_file(), data_directory.rglob("*")):
         if not (tmp_path / "snapshot" / path.relative_to(data_directory)).exists():
             path.unlink()

@@ -18,7 +18,6 @@ def start_partial_upgrade(start_cluster, upgraded_nodes):
     return cluster
 
 
-@pytest.mark.known_bug("nodes disagree about a name or an ID", strict=False)
 @pytest.mark.parametrize("upgraded_nodes", [[0], [0, 1, 2]], ids=["mixed", "control"])
 def test_insert_resolves_table_created_by_previous_release(start_cluster, upgraded_nodes):
     """Node 0 is paused while node 1 creates app.tN, which precedes public.tN in search_path."""
@@ -40,7 +39,6 @@ def test_insert_resolves_table_created_by_previous_release(start_cluster, upgrad
     assert not any(shadowed_ids.values()), f"{shadowed_ids=}"
 
 
-@pytest.mark.known_bug("nodes disagree about a name or an ID", strict=False)
 @pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "control_not_removed"])
 def test_process_identifiers_stay_unique_after_node_removal(start_cluster, is_removed):
     cluster = start_cluster(node_count=4)

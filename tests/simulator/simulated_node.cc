@@ -136,6 +136,8 @@ absl::Status SimulatedNode::open_replica() {
   }
   process.log = *std::move(log);
   ReplicaOptions options = environment_.parameters.replica_options;
+  // Every release shares the memory storage's format.
+  options.min_snapshot_joiner_version = ClusterVersion::v1;
   options.node_name = get_node_name(index_);
   options.nodes = process.configuration_file.make_descriptors();
   options.random_seed = environment_.scheduler.get_random().draw_bits();

@@ -21,7 +21,7 @@ class SchemaService;
 
 struct EngineOptions {
   // Differs between the nodes of a cluster, and so do their sessions' process identifiers.
-  std::int32_t node_index = 0;
+  std::function<std::int32_t()> get_node_index = [] { return 0; };
   // The default of log_min_duration_statement. Negative disables the slow-query log.
   Duration slow_query_threshold = std::chrono::seconds(1);
   // Bytes of parse trees and plans that the connections of each thread share.

@@ -50,7 +50,7 @@ struct Engine::State {
   const FunctionRegistry& functions;
   const WallTime start_time;
   NodeMemory memory;
-  SessionRegistry sessions{options.node_index};
+  SessionRegistry sessions{options.get_node_index};
   SchemaService schema_service;
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.

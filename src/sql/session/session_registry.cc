@@ -13,6 +13,7 @@ void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record,
   QUORATE_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&record->key.secret),
                             sizeof(record->key.secret)) == 1,
                  "RAND_bytes() failed");
+  const std::int32_t node_index = get_node_index_();
   const std::lock_guard lock(mutex_);
   std::uint32_t& session_count = session_counts_by_role_[record->role_oid];
   if (session_count >= role_connection_limit.value_or(UINT32_MAX)) {
@@ -23,7 +24,7 @@ void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record,
   constexpr std::int32_t process_ids_per_node = 10'000'000;
   do {
     last_session_number_ = last_session_number_ % (process_ids_per_node - 1) + 1;
-    record->key.process_id = node_index_ * process_ids_per_node + last_session_number_;
+    record->key.process_id = node_index * process_ids_per_node + last_session_number_;
   } while (!records_.try_emplace(record->key.process_id, record).second);
 }
 

@@ -53,7 +53,8 @@ struct SessionRecord {
 // A node's sessions. Thread-safe. Only connecting, disconnecting, cancelling and the views lock it.
 class SessionRegistry {
  public:
-  explicit SessionRegistry(std::int32_t node_index) : node_index_(node_index) {}
+  explicit SessionRegistry(std::function<std::int32_t()> get_node_index)
+      : get_node_index_(std::move(get_node_index)) {}
 
   // Assigns record->key. Throws 53300 if the role already has that many sessions.
   void add_session(const std::shared_ptr<SessionRecord>& record,
@@ -67,7 +68,7 @@ class SessionRegistry {
   [[nodiscard]] std::optional<WallTime> find_oldest_snapshot_time();
 
  private:
-  const std::int32_t node_index_;
+  const std::function<std::int32_t()> get_node_index_;
   std::mutex mutex_;
   absl::flat_hash_map<std::int32_t, std::shared_ptr<SessionRecord>> records_;
   absl::flat_hash_map<Oid, std::uint32_t> session_counts_by_role_;

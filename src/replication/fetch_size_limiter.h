@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstddef>
+#include <deque>
+
+#include "common/time.h"
+#include "replication/messages.h"
+
+namespace quorate {
+
+// Keeps the replies to one joiner's fetches small enough for its link to deliver them well before
+// they time out. A reply that is requested again takes the link's time twice.
+class FetchSizeLimiter {
+ public:
+  // Returns the size of the reply.
+  std::size_t record_fetch(std::size_t max_size, MonotonicTime current_time) {
+    fetch_times_.push_back(current_time);
+    // The joiner sends this fetch only after the oldest one's reply.
+    if (fetch_times_.size() > max_outstanding_fetch_count) {
+      const Duration reply_duration = current_time - fetch_times_.front();
+      fetch_times_.pop_front();
+      if (reply_duration < target_duration / 2) {
+        size_ = std::max(size_, std::min(2 * size_, max_size));
+      } else if (reply_duration > target_duration) {
+        size_ = std::max(size_ / 2, min_size);
+      }
+    }
+    return std::min(size_, max_size);
+  }
+
+ private:
+  static constexpr Duration target_duration = std::chrono::seconds(1);
+  static constexpr std::size_t min_size = std::size_t{128} << 10U;
+
+  std::size_t size_ = 2 * min_size;
+  std::deque<MonotonicTime> fetch_times_;
+};
+
+}  // namespace quorate
