@@ -24,6 +24,8 @@ STEP_COUNT = 12
 INCREMENT = "UPDATE public.counter SET amount = amount + 1 WHERE id = 1"
 # These use session state that a rollback does not restore.
 NONTRANSACTIONAL_WORDS = ("setval", "lastval", "currval", "PREPARE", "DEALLOCATE", "DISCARD")
+# These tell a pipeline from a Query message, as in PostgreSQL.
+GROUP_WORDS = ("DECLARE", "DISCARD", "LOCK")
 # A statement without a result after this long is assumed to wait for the other transaction.
 LOCK_WAIT_SECONDS = 0.2
 
@@ -47,6 +49,12 @@ def choose_settings(generator):
     return {"quorate.replay_transactions": generator.random.choice(["on", "off"])}
 
 
+def choose_reference_protocol(request, protocol):
+    """A pipeline around an INCREMENT must equal the same statements in one Query message."""
+    is_comparable = INCREMENT in request and not any(word in request for word in GROUP_WORDS)
+    return "query" if protocol == "pipeline" and is_comparable else protocol
+
+
 def compare_steps(subject, reference, lagging_node, seed, generate_step):
     """Runs steps of a change through `subject`, then a request on `lagging_node`."""
     generator = StatementGenerator(seed)
@@ -68,7 +76,9 @@ def compare_steps(subject, reference, lagging_node, seed, generate_step):
             conflict_count = lagging_node.get_metrics()["quorate_conflicts_total"]
             abort_count = subject_session.abort_count
             actual = run_step(subject, subject_session, *step)
-            expected = run_step(reference, reference_session, *step)
+            change, request, protocol = step
+            reference_protocol = choose_reference_protocol(request, protocol)
+            expected = run_step(reference, reference_session, change, request, reference_protocol)
             has_conflict = lagging_node.get_metrics()["quorate_conflicts_total"] > conflict_count
             is_retried = subject_session.abort_count > abort_count
             if is_retried and any(word in step[1] for word in NONTRANSACTIONAL_WORDS):

@@ -50,6 +50,9 @@ KEY_WRITES = [
     "SELECT <amount|10 / amount> FROM items WHERE id = KEY FOR <UPDATE|SHARE|NO KEY UPDATE>",
     "MERGE INTO copies USING (SELECT KEY a) s ON id = a WHEN MATCHED THEN <DELETE|DO NOTHING> "
     "WHEN NOT MATCHED THEN INSERT VALUES (a, 9)",
+    "DECLARE cTAG CURSOR FOR SELECT amount FROM counter WHERE id = 1 FOR UPDATE; "
+    "INSERT INTO copies VALUES (TAG, 1); FETCH ALL cTAG",
+    "SAVEPOINT t; WITH d AS (DELETE FROM counter WHERE amount > 0) SELECT 1; ROLLBACK TO t",
 ]
 RANGE_WRITES = [
     "UPDATE items SET amount = <amount + 1|amount - 1|AMOUNT> WHERE <kind = KEY|true|amount = 0>",
@@ -82,6 +85,7 @@ TOPICS = {
         "UPDATE items SET <kind = 5000000000|label = 'abcdef'|note = 1|kind = DEFAULT> "
         "WHERE id = KEY RETURNING *",
         "INSERT INTO items (id) VALUES (TAG) RETURNING *",
+        "ALTER TABLE counter ALTER amount TYPE int USING amount % 7 * 2",
     ],
     "constraints": [
         "ALTER TABLE copies ADD CONSTRAINT rule <UNIQUE (amount)|CHECK (amount != 1)"
