@@ -12,6 +12,9 @@
   subquery that streamed into an `UPDATE` of its own table lost rows. Independent testing of locks (a
   model) found that. Only writes before the operator's first output count now, as
   `CursorTest.LockingSubqueryReturns*` shows.
+- **Failed attempt:** A started query also kept its plan when a schema error replaced the
+  transaction's snapshot, and read dropped storage. It now starts again, as
+  `CursorTest.BoundQueryFollows*` shows.
 - **Cost:** A transaction that executes such a portal after a later write is not replayed.
 - **Tests:** `CursorTest.BoundQuerySeesTheWritesBeforeItsBind` and
   `tests/regressions/test_portal_visibility.py`.

@@ -156,5 +156,13 @@ TEST_F(CursorTest, LockingSubqueryReturnsTheRowsThatItsOutputHasChanged) {
             "C(DELETE 600) Z(I)");
 }
 
+TEST_F(CursorTest, BoundQueryFollowsAReplacedSnapshot) {
+  client.run_query("BEGIN");
+  client.exchange(make_parse("", "SELECT id FROM jobs") +
+                  make_message('B', std::string("p\0\0", 3) + encode_integer(0, 6)) + sync_message);
+  other.run_query("CREATE TABLE added (); TRUNCATE jobs; INSERT INTO jobs VALUES (9)");
+  EXPECT_EQ(client.run_query("LOCK added; FETCH ALL p"), "C(LOCK TABLE) T D(9) C(FETCH 1) Z(T)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -138,6 +138,16 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
   return result;
 }
 
+// A query that start_bound_queries() has started has the plan of that attempt's snapshot.
+void discard_unused_attempt(SessionState& session) {
+  session.portals.visit_portals([](Portal& portal) {
+    if (!portal.is_started) {
+      portal.execution.reset();
+    }
+  });
+  session.transaction.discard_attempt();
+}
+
 bool reads_rows(const CompiledStatement& statement) {
   return statement.kind != StatementKind::utility ||
          (statement.parsed.node->node_case != PG_QUERY__NODE__NODE_LOCK_STMT &&
@@ -301,7 +311,7 @@ void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionR
         output_position < session.channel.get_flushed_position()) {
       throw;
     }
-    transaction.discard_attempt();
+    discard_unused_attempt(session);
     transaction.restore_checkpoint(checkpoint);
     try {
       transaction.open_attempt({.is_for_write = is_for_write, .is_linearizable = true});
@@ -375,7 +385,7 @@ void complete_online_change(SessionState& session) {
     node.index_stmt = &index_command;
   }
   session.monitor.begin_work();
-  session.transaction.discard_attempt();
+  discard_unused_attempt(session);
   try {
     run_with_snapshot(session, true, [&] {
       session.transaction.mark_snapshot_used();
