@@ -12,6 +12,8 @@
   commit with locks always goes to the sequencer, without its reads if it wrote nothing. Below
   cluster version 2 those three forms get 0A000, and a block with a plain `FOR UPDATE` gets 40001
   when the version rises. `LOCK TABLE` locks the committed storage.
+- **Missed at first:** A statement that waited for its second row returned its first, whose lock had
+  ended meanwhile. The check now follows every grant too.
 - **Cost:** One round trip for each uncontended `FOR UPDATE`, and one for each read-only transaction
   of a session that holds an advisory lock.
   Below `SERIALIZABLE`, every grant would now make the next statement compare all reads, which is

@@ -145,3 +145,21 @@ def test_for_update_returns_to_one_client_at_a_time(start_cluster, delay_s):
     assert try_lock(first_client, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE")
     time.sleep(delay_s)
     assert not try_lock(second_client, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE")
+
+
+def test_statement_fails_if_it_loses_a_lock_while_it_waits_for_another(start_cluster):
+    cluster = start_cluster()
+    cluster.execute_setup(
+        "CREATE TABLE docks (id int PRIMARY KEY); INSERT INTO docks VALUES (1), (2)"
+    )
+    sequencer, follower, _ = get_sequencer_and_followers(cluster)
+    holder, waiter = cluster.open_connection(follower), cluster.open_connection(follower)
+    holder.execute("BEGIN; SELECT FROM docks WHERE id = 2 FOR UPDATE")
+    with ThreadPoolExecutor(1) as executor:
+        locking = executor.submit(try_execute, waiter, "BEGIN; TABLE docks ORDER BY id FOR UPDATE")
+        query = "SELECT FROM pg_locks WHERE NOT granted"
+        assert poll_until(
+            lambda: locking.done() or cluster.try_execute(follower, query).message == "SELECT 1", 30
+        )
+        cluster.send_signal(sequencer, signal.SIGKILL)
+    assert locking.result().sqlstate == "40001"

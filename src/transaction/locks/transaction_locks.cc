@@ -55,6 +55,8 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acqui
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
   const LockState state = requester_.wait_for_decision(*handle);
   throw_if_lock_failed(state);
+  // The statement's earlier locks may have ended during the wait.
+  throw_if_lock_lost();
   if (state != LockState::granted) {
     return nullptr;
   }
