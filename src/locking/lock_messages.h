@@ -59,7 +59,7 @@ struct LockReport {
 
 // Narrows the check of a staged commit, whose blocks span keys that it does not write.
 struct StagedKeys {
-  // Contains every written key.
+  // Contains every written key. Empty for the spans of the blocks.
   KeyIntervalSet cover;
   // Ascending: the requests that conflict with none of the writes.
   std::vector<LockId> compatible_ids;

@@ -190,14 +190,15 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
       return {VerdictKind::locked, std::string(mutation.key)};
     }
   }
-  // Any key of a staged commit may be a removal.
-  const auto may_block_staged_write = [&claim](const LockRequest& holder) {
-    return holder.get_owner() != claim.owner && do_modes_conflict(holder.mode, LockMode::removal) &&
-           !(claim.staged_keys &&
-             std::ranges::binary_search(claim.staged_keys->compatible_ids, holder.id));
+  // Any key of a staged commit may be a removal, but only an origin that sends its keys can tell.
+  const std::optional<StagedKeys>& staged = claim.staged_keys;
+  const auto may_block_staged_write = [&](const LockRequest& holder) {
+    return holder.get_owner() != claim.owner &&
+           do_modes_conflict(holder.mode, staged ? LockMode::removal : LockMode::row_exclusive) &&
+           !(staged && std::ranges::binary_search(staged->compatible_ids, holder.id));
   };
   for (const KeyInterval& span :
-       (claim.staged_keys ? claim.staged_keys->cover : spans).get_intervals()) {
+       (staged && !staged->cover.is_empty() ? staged->cover : spans).get_intervals()) {
     if (const auto key = queues.find_held_key({span.begin, span.end}, may_block_staged_write)) {
       return {VerdictKind::locked, std::string(*key)};
     }

@@ -78,7 +78,7 @@ class CommitDriver {
   void perform_action(CommitProtocol::SubmitCommit& action) {
     const AdmissionPermit staged_commit_permit =
         staging_ ? services_.admission->acquire_staged_commit_permit(client_) : nullptr;
-    locks_.attach_claim(action.write_set.read_set);
+    locks_.attach_claim(action.write_set.read_set, action.write_set.is_staged);
     await_commit([&](OutcomeCallback callback) {
       services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
     });

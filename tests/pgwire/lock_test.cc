@@ -122,5 +122,23 @@ TEST_F(LockTest, TableLockHasOneHolderAcrossATruncate) {
   EXPECT_EQ(client.run_query("LOCK children NOWAIT"), "E(55P03) Z(E)");
 }
 
+TEST_F(LockTest, ChildOfAUniqueColumnWaitsForItsParent) {
+  other.run_query(
+      "UPDATE parents SET n = id; ALTER TABLE parents ADD UNIQUE (n);"
+      "CREATE TABLE notes (n int REFERENCES parents (n))");
+  client.run_query("BEGIN;" + lock_parent);
+  EXPECT_EQ(other.run_query("INSERT INTO notes VALUES (1)"), "E(55P03) Z(I)");
+  EXPECT_EQ(other.run_query("INSERT INTO notes VALUES (2)"), "C(INSERT 0 1) Z(I)");
+}
+
+TEST_F(LockTest, StagedUpdatePassesKeyShareAtClusterVersionTwo) {
+  node.database.set_cluster_version(ClusterVersion::v2);
+  client.run_query(
+      "CREATE TABLE wide (id int PRIMARY KEY, note text);"
+      "INSERT INTO wide SELECT generate_series(1, 15000)");
+  client.run_query("BEGIN; SELECT FROM wide WHERE id = 7 FOR KEY SHARE");
+  EXPECT_EQ(other.run_query("UPDATE wide SET note = repeat('x', 200)"), "C(UPDATE 15000) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

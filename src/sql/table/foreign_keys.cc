@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <tuple>
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
@@ -43,7 +44,18 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
     append_key(key, get_value(foreign_key.parent_key_order[key_index]),
                index.keys[key_index].order);
   }
-  return key.size() <= max_key_size && transaction.contains(key, {intent, Visibility::latest});
+  const ReadMode mode{intent, Visibility::latest};
+  const StorageId row_storage_id = foreign_key.parent->get_clustered_index().storage_id;
+  if (intent != ReadIntent::existence || index.storage_id == row_storage_id) {
+    return key.size() <= max_key_size && transaction.contains(key, mode);
+  }
+  // A lock on the parent names its row, so the commit must reference that too.
+  std::string clustered_key;
+  if (key.size() > max_key_size || !transaction.get(key, clustered_key, mode)) {
+    return false;
+  }
+  std::ignore = transaction.contains(make_storage_prefix(row_storage_id) + clustered_key, mode);
+  return true;
 }
 
 // Finds the rows that reference a key, through the index with the longest usable prefix.

@@ -144,16 +144,15 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
     return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
   };
   std::string blocked_key(key);
-  has_staged_keys_ =
-      is_staged && transaction_.services.channel->get_cluster_version() >= ClusterVersion::v3;
+  const bool has_staged_keys = is_staged && can_send_staged_keys();
   bool is_write_blocked = is_staged || writes.find(key, writes.get_position()) != nullptr;
-  if (has_staged_keys_) {
+  if (has_staged_keys) {
     const WriteConflicts conflicts = find_write_conflicts(
         transaction_.services.lock_client, requester_.get_owner(), writes, get_write_cover());
     is_write_blocked = conflicts.blocked_key.has_value();
     blocked_key = conflicts.blocked_key.value_or(blocked_key);
   }
-  if (!is_write_blocked || (is_staged && !has_staged_keys_)) {
+  if (!is_write_blocked || (is_staged && !has_staged_keys)) {
     std::vector<KeyInterval> references = list_references();
     if (std::ranges::count(references, KeyInterval::from_read({.key = key})) != 0) {
       request_turn(key, LockMode::row_share, unless_probe([&] { return references; }));
@@ -162,13 +161,14 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   }
   // A replay may remove a key that the first execution has not written.
   const BufferedWrite* write = writes.find(blocked_key, writes.get_position());
-  const LockMode mode = write != nullptr && (has_staged_keys_ || !is_staged)
-                            ? get_write_lock_mode(write->mutation.kind)
-                            : LockMode::removal;
+  const MutationKind kind = is_staged && !has_staged_keys ? MutationKind::put
+                            : write != nullptr            ? write->mutation.kind
+                                                          : MutationKind::remove;
+  const LockMode mode = get_write_lock_mode(kind);
   const auto list_writes = [this] { return get_write_cover().get_intervals(); };
   const bool is_turn_exact = !is_staged && std::ranges::all_of(get_write_cover().get_intervals(),
                                                                &KeyInterval::is_single_key);
-  if (is_turn_exact || (is_staged && !has_staged_keys_)) {
+  if (is_turn_exact || (is_staged && !has_staged_keys)) {
     request_turn(blocked_key, mode, unless_probe(list_writes));
     return;
   }
@@ -178,6 +178,10 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   if (is_write_blocked || !is_staged) {
     request_turn(blocked_key, mode, std::nullopt);
   }
+}
+
+bool ImplicitLocks::can_send_staged_keys() const {
+  return transaction_.services.channel->get_cluster_version() >= ClusterVersion::v3;
 }
 
 void ImplicitLocks::reserve_write_cover() {
@@ -195,8 +199,11 @@ void ImplicitLocks::reserve_write_cover() {
 }
 
 std::optional<StagedKeys> ImplicitLocks::make_staged_keys() {
-  if (!has_staged_keys_) {
+  if (!can_send_staged_keys()) {
     return std::nullopt;
+  }
+  if (!was_blocked_) {
+    return StagedKeys();
   }
   return StagedKeys{get_write_cover(),
                     find_write_conflicts(transaction_.services.lock_client, requester_.get_owner(),

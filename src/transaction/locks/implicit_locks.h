@@ -36,7 +36,7 @@ class ImplicitLocks {
   }
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
-  // For the claim of a staged commit that has met a lock.
+  // For the claim of a staged commit. Nullopt below cluster version 3.
   [[nodiscard]] std::optional<StagedKeys> make_staged_keys();
   // Keeps other commits away from the intervals until this attempt ends. Waits, but
   // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
@@ -66,6 +66,7 @@ class ImplicitLocks {
   // Makes later requests within the write cover queue behind this commit, without waiting for the
   // earlier ones, which may be on rows that it does not write.
   void reserve_write_cover();
+  [[nodiscard]] bool can_send_staged_keys() const;
   void adopt_matching_history(KeyRange range);
   void lock_history(AdvancePoint point);
   [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
@@ -85,8 +86,6 @@ class ImplicitLocks {
   std::unique_ptr<LockHandle> write_turn_;
   std::unique_ptr<LockHandle> cover_reservation_;
   std::optional<KeyIntervalSet> write_cover_;
-  // The sequencer can check the commit against get_write_cover().
-  bool has_staged_keys_ = false;
 };
 
 }  // namespace quorate

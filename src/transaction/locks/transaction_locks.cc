@@ -295,8 +295,9 @@ bool TransactionLocks::try_refresh_snapshot() {
   }
 }
 
-void TransactionLocks::attach_claim(std::string& read_set) {
-  std::optional<StagedKeys> staged_keys = implicit_locks_.make_staged_keys();
+void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
+  std::optional<StagedKeys> staged_keys =
+      is_staged ? implicit_locks_.make_staged_keys() : std::nullopt;
   if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys) {
     return;
   }

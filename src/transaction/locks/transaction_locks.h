@@ -92,7 +92,7 @@ class TransactionLocks {
   // Whether a commit depends on a lock of the transaction or its session.
   [[nodiscard]] bool has_explicit_locks() const;
   // Names the locks in the read-set of a write-set that may commit the transaction.
-  void attach_claim(std::string& read_set);
+  void attach_claim(std::string& read_set, bool is_staged = false);
   // Throws unless every lock that was asked for is granted and still held.
   void wait_for_grants();
   void finish_commit();
