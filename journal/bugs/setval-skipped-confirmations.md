@@ -9,6 +9,9 @@
   and did all that only when it was called.
 - **Fix:** The sequence stays certified, and a comparison of snapshots ignores the transaction's own
   entries. `setval` confirms every read. A plan that contains it counts as a write from its start.
+- **Failed attempt:** Throwing a conflict when another `setval` intervened gave concurrent
+  autocommit calls 40001. The entry is now just not ignored, so only a transaction with something to
+  certify loses.
 - **Cost:** Such a commit compares snapshots first. In a block, the statement takes one more round
   trip.
 - **Tests:** `tests/regressions/test_setval_confirmation.py`, `RerunTest.SetvalThatAStale*` and

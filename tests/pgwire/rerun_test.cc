@@ -375,5 +375,17 @@ TEST_F(RerunTest, OlderSnapshotReadsThePositionOfARestartedSequence) {
             "T D(t,1) C(SELECT 1) Z(T)");
 }
 
+TEST_F(RerunTest, ConcurrentAutocommitSetvalsSucceed) {
+  const auto advance_sequence = [](TestClient& connection) {
+    for (int index = 0; index < 200; ++index) {
+      const std::string replies =
+          connection.run_query("SELECT setval('events_id_seq', nextval('events_id_seq') + 10)");
+      ASSERT_EQ(replies.find("E("), std::string::npos) << replies;
+    }
+  };
+  const std::jthread other([&] { advance_sequence(winner); });
+  advance_sequence(client);
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -236,20 +236,18 @@ Value set_value(const FunctionCall& call) {
     call.context.begin_irreversible_effect();
   }
   SequenceReset reset;
-  const auto known_count = session.sequence_reset_counts.find(options.counter_id);
-  const auto store_reset = [&](Transaction& transaction) {
-    const std::string key = make_sequence_reset_key(options);
-    reset = {read_reset(transaction, options).count + 1, {value, is_used}};
-    // This commit would hide another setval from the caller's certification.
-    if (known_count != session.sequence_reset_counts.end() &&
-        known_count->second + 1 != reset.count) {
-      throw ConflictError(key, {}, context.transaction->get_snapshot_sequence_number());
-    }
-    transaction.put(key, encode(reset));
-    transaction.remove(make_sequence_counter_key(options));
-  };
-  context.transaction->ignore_own_commit(commit_separately(
-      session.get_service().get_transaction_manager(), sequence, context, store_reset));
+  const SequenceNumber entry =
+      commit_separately(session.get_service().get_transaction_manager(), sequence, context,
+                        [&](Transaction& transaction) {
+                          reset = {read_reset(transaction, options).count + 1, {value, is_used}};
+                          transaction.put(make_sequence_reset_key(options), encode(reset));
+                          transaction.remove(make_sequence_counter_key(options));
+                        });
+  // Otherwise the entry would hide another session's setval from the caller's certification.
+  if (const auto known = session.sequence_reset_counts.find(options.counter_id);
+      known == session.sequence_reset_counts.end() || known->second + 1 == reset.count) {
+    context.transaction->ignore_own_commit(entry);
+  }
   session.sequence_reset_counts[options.counter_id] = reset.count;
   if (is_used) {
     call.context.variables.sequences.set_value(sequence.oid, value);
