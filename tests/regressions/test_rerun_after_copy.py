@@ -11,6 +11,7 @@ from outcomes import (
 from sql_workloads import format_connection_string
 
 
+@pytest.mark.sanitizer
 @pytest.mark.parametrize(
     ("is_data_sql", "has_conflict"),
     [(False, True), (True, True), (True, False)],
