@@ -79,7 +79,8 @@ def test_node_starts_after_crash_once_damaged_table_is_dropped(start_cluster, ha
     assert wait_for_state(cluster, 0)
 
 
-def test_verify_repairs_damage_below_page_cache(start_cluster):
+@pytest.mark.parametrize("fraction", [0.5, 1], ids=["block", "footer"])
+def test_verify_repairs_damage_below_page_cache(start_cluster, fraction):
     require_root()
     cluster = start_cluster()
     cluster.run_dev("down")
@@ -92,7 +93,7 @@ def test_verify_repairs_damage_below_page_cache(start_cluster):
     cluster.run_dev("down")
     cluster.run_dev("up")
     path = max(list_table_files(cluster, 2), key=lambda path: path.stat().st_size)
-    page = path.read_bytes()[path.stat().st_size // 8192 * 4096 :][:4096]
+    page = path.read_bytes()[int((path.stat().st_size // 4096 - 1) * fraction) * 4096 :][:4096]
     with (
         data_directory.with_suffix(".img").open("r+b") as image,
         mmap.mmap(image.fileno(), 0) as contents,
@@ -100,7 +101,7 @@ def test_verify_repairs_damage_below_page_cache(start_cluster):
         offset = 0
         while contents[offset : offset + 4096] != page:
             offset = os.lseek(image.fileno(), offset + 4096, os.SEEK_DATA)
-        contents[offset + 2000] ^= 1
+        contents[offset + 4090] ^= 1
 
     assert run_command(cluster, "verify", check=False).returncode == 1
     assert poll_until(lambda: any(data_directory.glob("quarantine-*-storage")), 60)

@@ -60,11 +60,8 @@ void read_chunks(std::span<const ChunkRead> reads) {
 
 absl::Status verify_table_file(FileSystem& file_system, FileNumber number, bool uses_direct_io) {
   TableContext context(file_system);
-  return catch_error([&] {
-    const std::unique_ptr<TableFile> file = TableFile::open_unlisted(context, number);
-    file->set_direct_io(uses_direct_io);
-    file->verify_sections();
-  });
+  context.uses_direct_io = uses_direct_io;
+  return catch_error([&] { TableFile::open_unlisted(context, number)->verify_sections(); });
 }
 
 void set_direct_io(const File& file, bool is_enabled) {
@@ -92,6 +89,7 @@ TableFile::~TableFile() {
 std::unique_ptr<TableFile> TableFile::open_unlisted(TableContext& context, FileNumber number) {
   const std::shared_ptr<File> file =
       context.file_system.open_file(format_table_name(number), OpenMode::existing).value();
+  tables::set_direct_io(*file, context.uses_direct_io);
   const TableFile table(context, {.number = number}, file);
   const std::uint64_t file_size = file->get_size().value();
   if (file_size == 0 || file_size % page_size != 0) {
