@@ -11,6 +11,8 @@
 - Stopping only the apply thread of 5d5bebd with `ptrace`: the node logged slow queries 4 s later, and refused logins at once. The hung donor did neither, so a stalled applier alone does not explain it.
 - Reading for what the applier shares with the SQL threads found no endless loop, lock cycle or suspension under a mutex in `LockClient` and `LockQueues`, `EmptyRanges`, `RecentTable`, `RowCache`, `LayerStack`, `RetiredTables`, `EpollLoop`, `OneShotEvent`, the read ring, page population or the allocator's hooks.
 - A repeat with a backlog of 25 million was abandoned while it built the backlog, at about 25,000 writes a second on a busy machine.
+- 36 cycles in 27 minutes on three nodes of 5d5bebd, each with a killed node, saturation, mass expiry, 5,000 new connections and the node's return under load: no hang. They had 16 million commits in all, on a busy machine.
+- Two processes with only the storage, the allocator's hooks and five event loops, with hot keys, a 2 s `ttl`, scans and a timed flush every 0.7 s: no hang in 20 minutes and 330 million commits.
 
 ## Not excluded
 
