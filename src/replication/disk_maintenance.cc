@@ -27,7 +27,7 @@ std::uint8_t to_percent(double fraction) {
 
 EvictionPlan plan_eviction(EvictionPlan configured,
                            std::optional<SequenceNumber> pinned_sequence_number,
-                           const DiskUsage& usage) {
+                           const DiskUsage& usage, SequenceNumber yielding_pin) {
   const DiskSpace& space = usage.space;
   const DiskReserve reserve(space.total_bytes);
   // Merges need room in proportion to the data. Other programs' files do not count.
@@ -38,6 +38,9 @@ EvictionPlan plan_eviction(EvictionPlan configured,
     plan.retention_byte_count =
         std::min(plan.retention_byte_count,
                  subtract_saturating(usage.log_size, min_free_size - space.free_bytes));
+  } else if (yielding_pin) {
+    plan.first_required_sequence_number =
+        std::min(plan.first_required_sequence_number, yielding_pin);
   }
   // A joiner that loses its pinned range needs another snapshot, so pins yield last.
   if (pinned_sequence_number && space.free_bytes >= reserve.pinned_log_limit) {
@@ -80,7 +83,9 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
       1;
   parts_.thread.run_async(
       parts_.maintenance_executor,
-      [=, this] { return run_pass(first_unflushed_sequence_number, pinned_sequence_number); },
+      [=, this, yielding_pin = yielding_pin_] {
+        return run_pass(first_unflushed_sequence_number, pinned_sequence_number, yielding_pin);
+      },
       [this](const absl::StatusOr<PassResult>& result) {
         if (result.ok()) {
           complete_pass(*result);
@@ -92,16 +97,16 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
 
 absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
     SequenceNumber first_unflushed_sequence_number,
-    std::optional<SequenceNumber> pinned_sequence_number) const {
+    std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin) const {
   Log& log = parts_.log;
   const absl::StatusOr<DiskSpace> space = log.get_disk_space();
   if (!space.ok()) {
     return space.status();
   }
   const StorageStatistics storage = parts_.storage.get_statistics();
-  const EvictionPlan plan =
-      plan_eviction({parts_.options.log_retention_byte_count, first_unflushed_sequence_number},
-                    pinned_sequence_number, {*space, log.get_size(), storage.disk_byte_count});
+  const EvictionPlan plan = plan_eviction(
+      {parts_.options.log_retention_byte_count, first_unflushed_sequence_number},
+      pinned_sequence_number, {*space, log.get_size(), storage.disk_byte_count}, yielding_pin);
   if (absl::Status status =
           log.evict(plan.retention_byte_count, plan.first_required_sequence_number);
       !status.ok() && !absl::IsResourceExhausted(status)) {

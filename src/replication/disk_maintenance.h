@@ -29,7 +29,7 @@ struct DiskUsage {
 // Lowers `configured` as far as the disk demands.
 [[nodiscard]] EvictionPlan plan_eviction(EvictionPlan configured,
                                          std::optional<SequenceNumber> pinned_sequence_number,
-                                         const DiskUsage& usage);
+                                         const DiskUsage& usage, SequenceNumber yielding_pin = {});
 [[nodiscard]] NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space);
 
 // Keeps the log within its retention and the disk, and measures this node's load. The work runs on
@@ -52,6 +52,8 @@ class DiskMaintenance {
 
   // Evicts no entry from pinned_sequence_number on while space allows.
   void start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number);
+  // The same, but only while the disk has room for the configured retention. Zero for none.
+  void set_yielding_pin(SequenceNumber sequence_number) { yielding_pin_ = sequence_number; }
 
  private:
   struct PassResult {
@@ -65,11 +67,12 @@ class DiskMaintenance {
   // Blocks. Uses only the thread-safe members of parts_.
   [[nodiscard]] absl::StatusOr<PassResult> run_pass(
       SequenceNumber first_unflushed_sequence_number,
-      std::optional<SequenceNumber> pinned_sequence_number) const;
+      std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin) const;
   void complete_pass(const PassResult& result);
 
   Dependencies parts_;
   LogWriter& log_writer_;
+  SequenceNumber yielding_pin_;
   bool is_running_ = false;
   bool is_disk_full_ = false;
   MonotonicTime next_pass_time_;

@@ -386,9 +386,12 @@ void Replica::leave_group(StatusCallback callback) {
   });
 }
 
-void Replica::pin_log(SequenceNumber first_sequence_number) {
-  implementation_->thread_.post_event(
-      [this, first_sequence_number] { implementation_->archive_pin_ = first_sequence_number; });
+void Replica::pin_log(SequenceNumber first_sequence_number,
+                      SequenceNumber yielding_sequence_number) {
+  implementation_->thread_.post_event([this, first_sequence_number, yielding_sequence_number] {
+    implementation_->archive_pin_ = first_sequence_number;
+    implementation_->disk_maintenance_.set_yielding_pin(yielding_sequence_number);
+  });
 }
 
 }  // namespace quorate

@@ -119,7 +119,8 @@ class Replica {
   // the view. Gives up after quorum_loss_timeout. The callback always receives OK.
   void leave_group(StatusCallback callback);
   // Keeps the log from this entry on while disk space allows, for archiving. Zero removes the pin.
-  void pin_log(SequenceNumber first_sequence_number);
+  // The second pin is for an archiver that may never start, and yields before any query suffers.
+  void pin_log(SequenceNumber first_sequence_number, SequenceNumber yielding_sequence_number);
 
  private:
   class Implementation;

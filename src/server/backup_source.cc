@@ -111,7 +111,8 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
   } else {
     log_pins_.erase(request.archive_id & checkpoint_id_mask);
     log_pins_[request.archive_id] = {request.first_sequence_number,
-                                     clock_.get_monotonic_time() + log_pin_timeout};
+                                     clock_.get_monotonic_time() + log_pin_timeout,
+                                     /*has_archiver=*/true};
   }
   update_log_pin();
   // The archiver has synced every entry before the one that it requests.
@@ -141,10 +142,16 @@ void BackupSource::pin_log_for_backup(const CheckpointManifest& manifest, Durati
 }
 
 void BackupSource::update_log_pin() {
-  const auto oldest = std::ranges::min_element(
-      log_pins_, {}, [](const auto& entry) { return entry.second.first_sequence_number; });
-  replica_.pin_log(oldest != log_pins_.end() ? oldest->second.first_sequence_number
-                                             : SequenceNumber{});
+  const SequenceNumber base = log_.get_base_position().sequence_number;
+  SequenceNumber archive_pin;
+  SequenceNumber backup_pin;
+  for (const auto& [id, pin] : log_pins_) {
+    SequenceNumber& oldest = pin.has_archiver ? archive_pin : backup_pin;
+    if (pin.first_sequence_number > base && (!oldest || pin.first_sequence_number < oldest)) {
+      oldest = pin.first_sequence_number;
+    }
+  }
+  replica_.pin_log(archive_pin, backup_pin);
 }
 
 }  // namespace quorate

@@ -52,6 +52,7 @@ class BackupSource {
   struct LogPin {
     SequenceNumber first_sequence_number;
     MonotonicTime expiry_time;
+    bool has_archiver = false;
   };
 
   void pin_log_for_backup(const CheckpointManifest& manifest, Duration timeout);

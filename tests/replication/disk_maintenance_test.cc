@@ -30,6 +30,16 @@ TEST(DiskMaintenanceTest, APinYieldsOnlyBelowOneGibibyteOfFreeSpace) {
             configured_plan.first_required_sequence_number);
 }
 
+TEST(DiskMaintenanceTest, PinOfABackupYieldsWithTheRetention) {
+  const auto find_first_required = [](std::uint64_t free_size) {
+    return plan_eviction(configured_plan, std::nullopt, {.space = {100 * gibibyte, free_size}},
+                         pinned_sequence_number)
+        .first_required_sequence_number;
+  };
+  EXPECT_EQ(find_first_required(3 * gibibyte), pinned_sequence_number);
+  EXPECT_EQ(find_first_required(3 * gibibyte - 1), configured_plan.first_required_sequence_number);
+}
+
 TEST(DiskMaintenanceTest, TheLimitsAscendOnADiskOfAnySize) {
   for (std::uint64_t size = 100 * mebibyte; size < 100'000 * gibibyte; size += size / 3) {
     const DiskReserve reserve(size);
