@@ -3,6 +3,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/random.h"
 #include "transaction/commit/commit_protocol.h"
 #include "transaction/commit/fragment_pipeline.h"
@@ -76,10 +78,14 @@ class CommitDriver {
   }
 
   void perform_action(CommitProtocol::SubmitCommit& action) {
-    const AdmissionPermit staged_commit_permit =
-        staging_ ? services_.admission->acquire_staged_commit_permit(client_) : nullptr;
+    absl::Cleanup withdraw_commit = [this] { protocol_.handle_unsent_commit(); };
+    // A resubmission must not wait: its validation would go stale, and its implicit lock expire.
+    if (staging_ && !has_submitted_) {
+      permit_ = services_.admission->acquire_staged_commit_permit(client_);
+    }
     locks_.attach_claim(action.write_set.read_set, action.write_set.is_staged);
     await_commit([&](OutcomeCallback callback) {
+      std::move(withdraw_commit).Cancel();
       services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
     });
   }
@@ -115,7 +121,7 @@ class CommitDriver {
   }
 
   void perform_action(const CommitProtocol::AwaitLock& action) {
-    // The holder may need these bytes of the window for its own commit.
+    // The holder may need this permit for its own commit.
     permit_ = nullptr;
     if (action.key.empty()) {
       locks_.wait_for_grants();

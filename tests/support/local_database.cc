@@ -221,6 +221,10 @@ void LocalDatabase::set_cluster_version(ClusterVersion version) {
   state_->sequencer->cluster_version = version;
 }
 
+const Storage& LocalDatabase::get_storage() const {
+  return *state_->storage;
+}
+
 void LocalDatabase::advance_clock(Duration duration) {
   state_->sequencer->advance_clock(duration);
 }

@@ -16,6 +16,7 @@ class LocalDatabase {
   ~LocalDatabase();
 
   [[nodiscard]] TransactionManager& get_transaction_manager();
+  [[nodiscard]] const Storage& get_storage() const;
   // Moves the log's clock, which otherwise follows the system clock, ahead by `duration`.
   void advance_clock(Duration duration);
   void set_cluster_version(ClusterVersion version);

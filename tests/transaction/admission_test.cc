@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/fiber.h"
+#include "storage/storage.h"
 #include "support/local_database.h"
 #include "transaction/admission/admission_queue.h"
 #include "transaction/limits.h"
@@ -89,6 +90,17 @@ class AdmissionTest : public testing::Test {
       sleep_for(1ms);
     }
   }
+  void wait_until_staged() const {
+    while (admission.get_statistics().admitted_byte_count < 2 * staging_threshold) {
+      sleep_for(1ms);
+    }
+    wait_for_waiter_count(1);
+  }
+  std::vector<AdmissionPermit> acquire_all_staged_commit_permits() {
+    std::vector<AdmissionPermit> permits(AdmissionQueue::max_staged_commit_count);
+    std::ranges::generate(permits, [&] { return admission.acquire_staged_commit_permit(nullptr); });
+    return permits;
+  }
 
   LocalDatabase database;
   TransactionManager& manager = database.get_transaction_manager();
@@ -139,15 +151,29 @@ TEST_F(AdmissionTest, SmallerWaiterIsAdmittedBeforeAnEarlierLargerOne) {
   EXPECT_FALSE(is_larger_admitted);
 }
 
-TEST_F(AdmissionTest, StagedCommitWaitsForThePreviousOneAndForThePressure) {
-  AdmissionPermit previous_permit = admission.acquire_staged_commit_permit(nullptr);
-  const std::jthread staged([&] { commit_row("large", 2 * staging_threshold); });
-  while (admission.get_statistics().admitted_byte_count < 2 * staging_threshold) {
+TEST_F(AdmissionTest, StagedCommitThatIsCanceledBeforeItsLastEntryRemovesItsFragments) {
+  const std::vector<AdmissionPermit> permits = acquire_all_staged_commit_permits();
+  const auto has_fragments = [&] {
+    const std::string prefix(1, fragment_key_prefix);
+    const auto snapshot = database.get_storage().get_snapshot();
+    return snapshot->scan({prefix, key_space_end}, ScanDirection::forward)->read_next() != nullptr;
+  };
+  const std::jthread canceler([&] {
+    wait_until_staged();
+    client.is_canceled = true;
+  });
+  EXPECT_THROW(commit_row("large", 2 * staging_threshold), CanceledError);
+  while (has_fragments()) {
     sleep_for(1ms);
   }
-  wait_for_waiter_count(1);
+}
+
+TEST_F(AdmissionTest, StagedCommitWaitsForThePreviousOnesAndForThePressure) {
+  std::vector<AdmissionPermit> previous_permits = acquire_all_staged_commit_permits();
+  const std::jthread staged([&] { commit_row("large", 2 * staging_threshold); });
+  wait_until_staged();
   admission.set_cluster_load({.pressure = 1});
-  previous_permit = nullptr;
+  previous_permits.clear();
   commit_row("small", 1000);
   wait_for_waiter_count(1);
   EXPECT_FALSE(manager.begin().contains("large"));

@@ -45,8 +45,9 @@ void AdmissionQueue::admit_waiters() {
     entry.mapped()->admission.signal();
   }
   if (!staged_commit_waiters_.empty() && statistics_.load.pressure < 1 &&
-      current_time >= next_staged_commit_time_) {
-    next_staged_commit_time_ = MonotonicTime::max();
+      staged_commit_count_ < max_staged_commit_count && current_time >= next_staged_commit_time_) {
+    ++staged_commit_count_;
+    next_staged_commit_time_ = current_time + staged_commit_interval;
     staged_commit_waiters_.extract(staged_commit_waiters_.begin()).mapped()->admission.signal();
   }
 }
@@ -77,10 +78,10 @@ MonotonicTime AdmissionQueue::wait_for_admission(WaiterQueue& queue, std::size_t
 }
 
 AdmissionPermit AdmissionQueue::acquire_staged_commit_permit(TransactionClient* client) {
-  const MonotonicTime admission_time = wait_for_admission(staged_commit_waiters_, 0, client);
-  return {this, [queue = shared_from_this(), admission_time](void*) {
+  wait_for_admission(staged_commit_waiters_, 0, client);
+  return {this, [queue = shared_from_this()](void*) {
             const std::scoped_lock lock(queue->mutex_);
-            queue->next_staged_commit_time_ = admission_time + staged_commit_interval;
+            --queue->staged_commit_count_;
             queue->admit_waiters();
           }};
 }

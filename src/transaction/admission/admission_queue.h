@@ -30,6 +30,9 @@ struct AdmissionStatistics {
 // refuses writes for which the cluster has no disk space. Thread-safe. Owned by a shared_ptr.
 class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
  public:
+  // With one, a commit that is revalidated for long would delay all others.
+  static constexpr std::size_t max_staged_commit_count = 3;
+
   void set_cluster_load(ClusterLoad load);
 
   // Waits until a write-set of `byte_count` bytes may be submitted. Keep the permit until the
@@ -43,7 +46,8 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   [[nodiscard]] AdmissionPermit acquire_bulk_permit(std::size_t byte_count,
                                                     TransactionClient* client);
   // The same for the entry that ends a staged commit. It is small, but takes a table of every
-  // node's storage until that is flushed, and the load reports show that only later.
+  // node's storage until that is flushed, and the load reports show that only later. Keep the
+  // permit across resubmissions, but not while waiting for a lock.
   [[nodiscard]] AdmissionPermit acquire_staged_commit_permit(TransactionClient* client);
   // Throws DiskFullError unless a transaction of `byte_count` bytes fits on the disks of a quorum.
   // Only one that adds no rows may use their reserve.
@@ -81,7 +85,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   BulkPacer pacer_;
   WaiterQueue waiters_;
   WaiterQueue staged_commit_waiters_;
-  // The greatest time while a staged commit awaits its outcome.
+  std::size_t staged_commit_count_ = 0;
   MonotonicTime next_staged_commit_time_;
   // The key of the last admitted waiter.
   std::uint64_t virtual_time_ = 0;

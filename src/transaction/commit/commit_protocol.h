@@ -75,6 +75,8 @@ class CommitProtocol {
   // Reads the write buffer. Both throw TransactionLimitError.
   [[nodiscard]] Action take_action();
   void handle_outcome(Outcome outcome);
+  // Instead of handle_outcome(), if the caller gives up before it performs a SubmitCommit.
+  void handle_unsent_commit() { may_have_committed_ = false; }
 
   // Returns a write-set that removes the fragments, unless they have committed or still may.
   [[nodiscard]] std::optional<WriteSet> make_fragment_cleanup() const;
