@@ -18,9 +18,15 @@ namespace {
 
 constexpr std::size_t max_generation_size = std::size_t{512} << 10U;
 constexpr std::size_t min_generation_count = 8;
+// About 14 bits per short key.
+constexpr std::size_t generation_filter_divisor = 32;
 constexpr std::size_t max_filter_line_count = 8192;
 // A write-set is searched once for each of them that follows its snapshot.
 constexpr std::size_t max_span_commit_count = 16;
+
+std::uint64_t compute_key_hash(std::string_view key) {
+  return XXH3_64bits(key.data(), key.size());
+}
 
 // An upper bound on each key's last write: the lesser of two slots of one cache line, chosen by
 // hash. It clears almost every key of a recent snapshot with one memory access.
@@ -30,13 +36,13 @@ class LastWriteFilter {
       : lines_(std::bit_floor(
             std::clamp<std::size_t>(memory_limit / sizeof(Line), 1, max_filter_line_count))) {}
 
-  void record(std::string_view key, SequenceNumber sequence_number) {
-    const Position position = locate_key(key);
+  void record(std::uint64_t key_hash, SequenceNumber sequence_number) {
+    const Position position = locate_key(key_hash);
     Line& line = lines_[position.line_index];
     line.first[position.first_index] = line.second[position.second_index] = sequence_number;
   }
-  [[nodiscard]] SequenceNumber get_upper_bound(std::string_view key) const {
-    const Position position = locate_key(key);
+  [[nodiscard]] SequenceNumber get_upper_bound(std::uint64_t key_hash) const {
+    const Position position = locate_key(key_hash);
     const Line& line = lines_[position.line_index];
     return std::min(line.first[position.first_index], line.second[position.second_index]);
   }
@@ -53,8 +59,7 @@ class LastWriteFilter {
     std::size_t second_index;
   };
 
-  [[nodiscard]] Position locate_key(std::string_view key) const {
-    const std::uint64_t hash = XXH3_64bits(key.data(), key.size());
+  [[nodiscard]] Position locate_key(std::uint64_t hash) const {
     return {(hash / 16) & (lines_.size() - 1), hash % 4, hash / 4 % 4};
   }
 
@@ -99,28 +104,27 @@ class IndexedHistory final : public CommitHistory {
  private:
   // Each of these returns a key that conflicts, or null.
   const RecordedKey* find_key_conflict(std::string_view key, SequenceNumber RecordedKey::* change) {
-    if (unwritten_range_.contains(key) || filter_.get_upper_bound(key) <= snapshot_) {
+    const std::uint64_t key_hash = compute_key_hash(key);
+    if (filter_.get_upper_bound(key_hash) <= snapshot_) {
       return nullptr;
     }
     const Generation::SearchKey search_key(key);
-    std::string_view next_key = key_space_end;
-    const RecordedKey* conflict = search_generations([&](const Generation::KeySet& keys) {
-      const auto found = keys.lower_bound(search_key);
-      if (found == keys.end()) {
-        return static_cast<RecordedKey*>(nullptr);
+    return search_generations([&](const Generation& generation) -> const RecordedKey* {
+      if (!generation.may_contain(key_hash)) {
+        return nullptr;
       }
-      next_key = std::min(next_key, found->get_key());
-      return found->get_key() == key && found->recorded->*change > snapshot_ ? found->recorded
-                                                                             : nullptr;
+      const auto found = generation.get_keys().find(search_key);
+      return found != generation.get_keys().end() && found->recorded->*change > snapshot_
+                 ? found->recorded
+                 : nullptr;
     });
-    unwritten_range_ = {key, next_key};
-    return conflict;
   }
 
   // Only the one generation that spans the snapshot can hold keys in `range` that do not conflict.
   [[nodiscard]] const RecordedKey* find_range_conflict(KeyRange range) const {
     const Generation::SearchKey begin(range.begin);
-    return search_generations([&](const Generation::KeySet& keys) -> const RecordedKey* {
+    return search_generations([&](const Generation& generation) -> const RecordedKey* {
+      const Generation::KeySet& keys = generation.get_keys();
       for (auto found = keys.lower_bound(begin);
            found != keys.end() && found->get_key() < range.end; ++found) {
         if (found->recorded->last_write > snapshot_) {
@@ -135,7 +139,7 @@ class IndexedHistory final : public CommitHistory {
     for (auto generation = generations_.rbegin();
          generation != generations_.rend() && generation->get_last_sequence_number() > snapshot_;
          ++generation) {
-      if (const RecordedKey* conflict = search(generation->get_keys())) {
+      if (const RecordedKey* conflict = search(*generation)) {
         return conflict;
       }
     }
@@ -146,8 +150,6 @@ class IndexedHistory final : public CommitHistory {
   const std::deque<SpanCommit>& span_commits_;
   const LastWriteFilter& filter_;
   SequenceNumber snapshot_;
-  // Learned from the last search. It lets the consecutive keys of a bulk load skip theirs.
-  KeyRange unwritten_range_{.end = {}};
 };
 
 // Such a commit would evict its own first keys, so recording the others would only take time.
@@ -192,7 +194,7 @@ struct ConflictIndex::State {
 
   void begin_generation() {
     sealed_memory_usage += generations.back().get_memory_usage();
-    generations.emplace_back();
+    generations.emplace_back(generation_size / generation_filter_divisor);
     while (generations.size() > 1 &&
            sealed_memory_usage + span_memory_usage + generation_size + filter.get_memory_usage() >
                memory_limit) {
@@ -205,7 +207,7 @@ struct ConflictIndex::State {
 
 ConflictIndex::ConflictIndex(SequenceNumber horizon, std::size_t memory_limit)
     : state_(new State{.horizon = horizon, .memory_limit = memory_limit}) {
-  state_->generations.emplace_back();
+  state_->generations.emplace_back(state_->generation_size / generation_filter_divisor);
 }
 
 ConflictIndex::ConflictIndex(ConflictIndex&&) noexcept = default;
@@ -257,8 +259,9 @@ void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_n
     if (state_->generations.back().get_memory_usage() > state_->generation_size) {
       state_->begin_generation();
     }
-    state_->generations.back().record(mutation, sequence_number);
-    state_->filter.record(mutation.key, sequence_number);
+    const std::uint64_t key_hash = compute_key_hash(mutation.key);
+    state_->generations.back().record(mutation, key_hash, sequence_number);
+    state_->filter.record(key_hash, sequence_number);
   }
 }
 

@@ -20,7 +20,9 @@ std::size_t Generation::get_memory_usage_of(std::string_view key) {
   return sizeof(RecordedKey) + key.size() + overhead_per_key;
 }
 
-void Generation::record(const Mutation& mutation, SequenceNumber sequence_number) {
+void Generation::record(const Mutation& mutation, std::uint64_t key_hash,
+                        SequenceNumber sequence_number) {
+  filter_words_[get_filter_index(key_hash)] |= get_filter_mask(key_hash);
   const std::size_t size = sizeof(RecordedKey) + mutation.key.size();
   auto* candidate = new (arena_.allocate(size, alignof(RecordedKey)))
       RecordedKey{.key_size = static_cast<std::uint32_t>(mutation.key.size())};

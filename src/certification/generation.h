@@ -1,9 +1,12 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory_resource>
 #include <string_view>
+#include <vector>
 
 #include <absl/container/btree_set.h>
 
@@ -56,18 +59,38 @@ class Generation {
 
   [[nodiscard]] static std::size_t get_memory_usage_of(std::string_view key);
 
-  void record(const Mutation& mutation, SequenceNumber sequence_number);
+  // `filter_size` is in bytes.
+  explicit Generation(std::size_t filter_size)
+      : filter_words_(std::bit_floor(std::max<std::size_t>(filter_size / 8, 1))),
+        memory_usage_(8 * filter_words_.size()) {}
+
+  // `key_hash` is as for may_contain().
+  void record(const Mutation& mutation, std::uint64_t key_hash, SequenceNumber sequence_number);
+  // A Bloom filter, so that a key of an old snapshot is not searched in every generation.
+  [[nodiscard]] bool may_contain(std::uint64_t key_hash) const {
+    const std::uint64_t mask = get_filter_mask(key_hash);
+    return (filter_words_[get_filter_index(key_hash)] & mask) == mask;
+  }
 
   [[nodiscard]] const KeySet& get_keys() const { return keys_; }
   [[nodiscard]] SequenceNumber get_last_sequence_number() const { return last_sequence_number_; }
   [[nodiscard]] std::size_t get_memory_usage() const { return memory_usage_; }
 
  private:
+  static std::uint64_t get_filter_mask(std::uint64_t key_hash) {
+    return std::uint64_t{1} << (key_hash >> 58U) | std::uint64_t{1} << (key_hash >> 52U) % 64 |
+           std::uint64_t{1} << (key_hash >> 46U) % 64;
+  }
+  [[nodiscard]] std::size_t get_filter_index(std::uint64_t key_hash) const {
+    return (key_hash >> 24U) & (filter_words_.size() - 1);
+  }
+
+  std::vector<std::uint64_t> filter_words_;
   std::pmr::monotonic_buffer_resource arena_{4096};
   KeySet keys_;
   KeySet::iterator last_recorded_ = keys_.end();
   SequenceNumber last_sequence_number_;
-  std::size_t memory_usage_ = 0;
+  std::size_t memory_usage_;
 };
 
 }  // namespace quorate

@@ -1,5 +1,6 @@
 #include "certification/conflict_index.h"
 
+#include <ctime>
 #include <random>
 #include <set>
 
@@ -110,6 +111,36 @@ TEST(ConflictIndexTest, VerdictsMatchALinearSearchWithinTheMemoryLimit) {
 
 // A cleanup that runs periodically over the whole index pauses certification, and makes the
 // snapshots in flight too old.
+// The protocol thread certifies a write-set in one step, and sends no heartbeat meanwhile.
+TEST(ConflictIndexTest, OldSnapshotCostsLittleMoreThanRecordingItsKeys) {
+  const auto make_mutations = [](std::uint64_t first_index, std::uint64_t key_count) {
+    std::set<std::string> keys;
+    for (std::uint64_t index = first_index; index < first_index + key_count; ++index) {
+      keys.insert(fmt::format("k{:07}", index * 618'033 % 1'000'003));
+    }
+    std::string mutations;
+    for (const std::string& key : keys) {
+      append_mutation(mutations, {.key = key});
+    }
+    return mutations;
+  };
+  constexpr std::uint64_t commit_count = 800;
+  constexpr std::uint64_t commit_key_count = 500;
+  ConflictIndex index({}, std::size_t{32} << 20U);
+  std::clock_t record_time = 0;
+  for (std::uint64_t number = 0; number < commit_count; ++number) {
+    const std::string mutations = make_mutations(number * commit_key_count, commit_key_count);
+    record_time -= std::clock();
+    index.record(mutations, SequenceNumber{number + 1});
+    record_time += std::clock();
+  }
+  const std::string mutations = make_mutations(commit_count * commit_key_count, 100'000);
+  const std::clock_t start_time = std::clock();
+  EXPECT_EQ(index.certify(begin_read_set({}), mutations, {}).kind, VerdictKind::commit);
+  const std::clock_t certify_time = std::clock() - start_time;
+  EXPECT_LT(certify_time, 2 * record_time);
+}
+
 TEST(ConflictIndexTest, SustainedCommitsEvictInSmallStepsAndKeepRecentSnapshots) {
   constexpr std::size_t memory_limit = std::size_t{8} << 20U;
   constexpr std::size_t max_eviction_size = std::size_t{1} << 20U;
