@@ -15,7 +15,7 @@ namespace {
 
 constexpr const char* identity_file_name = "identity";
 constexpr const char* temporary_directory_name = "temporary";
-constexpr int directory_format = 2;
+constexpr int directory_format = 3;
 
 const char* get_flag_file_name(DirectoryFlag flag) {
   constexpr const char* names[] = {"recovery-incomplete", "diverged", "discarded",
@@ -62,7 +62,8 @@ DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfi
     write_identity();
   }
   const std::string identity = read_identity();
-  if (identity != format_identity(directory_format) && identity != format_identity(1)) {
+  if (identity != format_identity(directory_format) && identity != format_identity(1) &&
+      identity != format_identity(2)) {
     throw OperationError("{} holds {:?}, expected {:?}; check data_directory",
                          root_files_->get_path(identity_file_name), identity,
                          format_identity(directory_format));
