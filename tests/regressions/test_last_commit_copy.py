@@ -17,11 +17,12 @@ from node_operations import (
     start_node,
     wait_until_synced,
 )
-from outcomes import SUCCESS, poll_until
+from outcomes import poll_until
 from sql_workloads import select_ids
 from volume import Volume
 
 DIVERGENCE_ERROR = re.compile(r"^\S+ error the logs have diverged.* entries \d+ to \d+", re.M)
+BATCH_HEADER_SIZE = 42
 # For Volume.lose_power: no unsynced page survives.
 PAGE_DISCARDING_GENERATOR = SimpleNamespace(random=lambda: 1.0)
 
@@ -36,18 +37,23 @@ def kill_one_follower(cluster):
 
 
 def insert_row(cluster, node):
-    statement = "INSERT INTO t VALUES (1, 'acknowledged') ON CONFLICT DO NOTHING"
-    assert poll_until(lambda: cluster.try_execute(node, statement).sqlstate == SUCCESS, 60)
+    assert wait_until_synced(cluster, [node]), cluster.get_states()
+    cluster.open_connection(node).execute("INSERT INTO t VALUES (1, 'acknowledged')")
 
 
 def wait_for_row(cluster):
     for node in range(3):
-        assert poll_until(lambda node=node: select_ids(cluster, node) == [1], 60), (
+        assert poll_until(lambda node=node: select_ids(cluster, node) == [1], 20), (
             f"{node=} {select_ids(cluster, node)=} {cluster.get_states()=}"
         )
 
 
-def test_commit_survives_power_loss_and_corruption_of_last_log_write(start_cluster):
+@pytest.mark.parametrize(
+    ("is_corrupted", "loses_power"),
+    [(True, True), (True, False), (False, True)],
+    ids=["corruption_and_power_loss", "control_corruption", "control_power_loss"],
+)
+def test_commit_survives_corruption_of_last_log_write(start_cluster, is_corrupted, loses_power):
     require_root()
     cluster = start_cluster()
     cluster.run_dev("down")
@@ -59,15 +65,22 @@ def test_commit_survives_power_loss_and_corruption_of_last_log_write(start_clust
     cluster.run_dev("up")
     sequencer, follower, stale_node = kill_one_follower(cluster)
     insert_row(cluster, sequencer)
+    cluster.send_signal(sequencer, signal.SIGKILL)
     signal_until_exit(cluster, follower, signal.SIGKILL)
-    signal_until_exit(cluster, sequencer, signal.SIGKILL)
-    volumes[follower].lose_power(PAGE_DISCARDING_GENERATOR)
+    if loses_power:
+        volumes[follower].lose_power(PAGE_DISCARDING_GENERATOR)
     segment_path = max(get_data_directory(cluster, follower).glob("log/*.segment"))
-    flip_bit(segment_path, segment_path.read_bytes().rindex(b"acknowledged"))
+    contents = segment_path.read_bytes().rstrip(b"\0")
+    offset = contents.rindex(b"acknowledged")
+    assert len(contents) - offset < len("acknowledged") + BATCH_HEADER_SIZE, "a later write exists"
+    if is_corrupted:
+        flip_bit(segment_path, offset)
 
     start_node(cluster, follower)
     start_node(cluster, stale_node)
-    assert not wait_until_synced(cluster, [follower, stale_node], timeout_s=5)
+    timeout_s = 5 if is_corrupted else 20
+    assert bool(wait_until_synced(cluster, [follower, stale_node], timeout_s)) != is_corrupted
+    assert poll_until(lambda: cluster.get_status(sequencer)["state"] == "exited", 20)
     start_node(cluster, sequencer)
     wait_for_row(cluster)
 
@@ -112,4 +125,24 @@ def test_commit_survives_rollback_in_place(
     name = cluster.nodes[intact_node]["name"]
     run_command(cluster, "recover", "--node", name, "--confirm", "dev")
     cluster.run_dev("up")
+    wait_for_row(cluster)
+
+
+def test_commit_survives_rollback_to_new_inodes(start_cluster, tmp_path):
+    """The control: a copy is recognised, so it completes no quorum."""
+    cluster = start_cluster()
+    intact_node, rolled_back_node, stale_node = kill_one_follower(cluster)
+    data_directory = get_data_directory(cluster, rolled_back_node)
+    cluster.send_signal(rolled_back_node, signal.SIGSTOP)
+    shutil.copytree(data_directory, tmp_path / "snapshot")
+    cluster.send_signal(rolled_back_node, signal.SIGCONT)
+    insert_row(cluster, intact_node)
+    for node in (intact_node, rolled_back_node):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+    data_directory.rename(data_directory.with_name("replaced"))
+    shutil.copytree(tmp_path / "snapshot", data_directory)
+    start_node(cluster, rolled_back_node)
+    start_node(cluster, stale_node)
+    assert not wait_until_synced(cluster, [rolled_back_node, stale_node], timeout_s=5)
+    start_node(cluster, intact_node)
     wait_for_row(cluster)

@@ -10,6 +10,7 @@ from disk_damage import invert_table_file_byte
 from node_operations import (
     evict_closed_segments,
     get_data_directory,
+    get_log_path,
     get_sequencer_and_followers,
     read_log_tail,
     run_command,
@@ -96,7 +97,9 @@ def test_verify_keeps_vote_of_node_that_quorum_needs(start_cluster):
     time.sleep(0.3)
     signal_until_exit(cluster, stopped_node)
     cluster.send_signal(damaged_node, signal.SIGCONT)
-    wait_for_scan(cluster, damaged_node, "58030")
+    # The node may or may not start its repair before it notices that the other one has stopped.
+    log_path = get_log_path(cluster, damaged_node)
+    assert poll_until(lambda: "storage is damaged" in log_path.read_text(), 60)
     wait_for_commit(cluster, sequencer)
     start_node(cluster, stopped_node)
     check_repair(cluster, incarnations)
