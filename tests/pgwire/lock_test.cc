@@ -65,6 +65,13 @@ TEST_F(LockTest, ClusterOfVersionOneRefusesLocksThatItCannotEnforce) {
   EXPECT_THAT(client.run_query("SELECT 1"), HasSubstr("E(40001)"));
 }
 
+TEST_F(LockTest, BlockThatLockedNothingAtVersionOneDoesNotCommitLater) {
+  node.database.set_cluster_version(ClusterVersion::v1);
+  client.run_query("BEGIN;" + lock_parent);
+  node.database.set_cluster_version(ClusterVersion::v2);
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
 TEST_F(LockTest, ReadOfARetryStopsWaitingForAnExplicitLock) {
   for (int index = 0; index < 2; ++index) {
     client.run_query("BEGIN; UPDATE parents SET n = n + 1 WHERE id = 1");
