@@ -100,7 +100,7 @@ bool CommandDispatcher::try_handle_message(const Message& message) {
     session_.forbid_restart();
   }
   const bool ends_request = message.type == 'S' || message.type == 'Q' || message.type == 'F';
-  is_between_requests_ = is_between_requests_ && message.type == 'H';
+  is_between_requests_ = is_between_requests_ && (message.type == 'H' || message.type == 'C');
   try {
     dispatch_message(message);
   } catch (const FatalError&) {

@@ -22,7 +22,7 @@ class CommandDispatcher {
   // Reports SQL errors to the client. Throws FatalError or sql::ConnectionClosedError.
   // Returns false after Terminate.
   [[nodiscard]] bool handle_message(const Message& message);
-  // True if the last message other than Flush was answered with ReadyForQuery.
+  // True if the last message other than Flush or Close was answered with ReadyForQuery.
   [[nodiscard]] bool is_between_requests() const { return is_between_requests_; }
 
  private:

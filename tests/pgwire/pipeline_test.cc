@@ -98,5 +98,13 @@ TEST_F(PipelineTest, IndexBeforeAnotherStatementIsBuiltBesideWritersAndAtomic) {
   }
 }
 
+// A drain closes a connection only between requests.
+TEST_F(PipelineTest, CloseAndFlushBeginNoRequest) {
+  client.exchange(make_message('C', std::string("Ss") + '\0') + flush_message);
+  EXPECT_TRUE(client.dispatcher.is_between_requests());
+  client.exchange(make_statement("COMMIT") + flush_message);
+  EXPECT_FALSE(client.dispatcher.is_between_requests());
+}
+
 }  // namespace
 }  // namespace quorate::pgwire
