@@ -330,8 +330,14 @@ void FaultInjector::back_up_all_disks() {
   }
 }
 
-void FaultInjector::restore_all_disks(bool keeps_identity) {
-  for (const std::size_t index : list_node_indexes(operator_.get_provisioned_nodes())) {
+LogPosition FaultInjector::read_last_position(std::size_t node_index) const {
+  return inspect_log(nodes_[node_index]->get_disk().log_directory->copy_contents())
+      .log_state.last_position;
+}
+
+void FaultInjector::restore_all_disks(bool keeps_identity, NodeSet skipped_nodes) {
+  for (const std::size_t index :
+       list_node_indexes(operator_.get_provisioned_nodes() & ~skipped_nodes)) {
     nodes_[index]->crash(false);
     restore_backup(*nodes_[index], keeps_identity);
     // A heartbeat in flight would expose the rollback to some nodes, which then wait for the rest.

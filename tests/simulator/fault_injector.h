@@ -26,7 +26,9 @@ class FaultInjector {
   void repair_nodes(NodeSet nodes);
   // Both stop every node. The second puts back what the first has copied.
   void back_up_all_disks();
-  void restore_all_disks(bool keeps_identity);
+  void restore_all_disks(bool keeps_identity, NodeSet skipped_nodes = {});
+  // The last entry of the node's log.
+  [[nodiscard]] LogPosition read_last_position(std::size_t node_index) const;
 
  private:
   struct Backup {

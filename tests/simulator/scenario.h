@@ -51,6 +51,8 @@ struct Scenario {
   bool forces_staging_and_expiry = false;
   // At the end, the cluster runs twice from one copy of all disks.
   bool starts_second_history = false;
+  // The same in place, but one node keeps its disk, and returns later.
+  bool keeps_one_disk = false;
 };
 
 const std::vector<Scenario>& list_scenarios();

@@ -164,18 +164,49 @@ class Simulation {
 
   // The model reports a position that both histories use.
   void check_second_history() {
-    const auto wait_until_synced = [&] {
+    const auto wait_until_synced = [&](NodeSet skipped_nodes = {}) {
       wait_until("every node is synced", [&] {
-        return std::ranges::all_of(list_node_indexes(operator_.get_configured_nodes()),
-                                   [&](std::size_t index) { return nodes_[index]->is_synced(); });
+        return std::ranges::all_of(
+            list_node_indexes(operator_.get_configured_nodes() & ~skipped_nodes),
+            [&](std::size_t index) { return nodes_[index]->is_synced(); });
       });
     };
+    // Earlier versions record no epoch history.
+    const bool can_detect_divergence =
+        model_.get_decided_view().cluster_version >= ClusterVersion::v3;
     fault_injector_.back_up_all_disks();
     absl::AnyInvocable<void()> restore_history = model_.save_history();
     wait_until_synced();
-    fault_injector_.restore_all_disks(scheduler_.get_random().draw_percent(50));
+    const NodeSet kept_nodes = NodeSet().set(0);
+    if (!scenario_.keeps_one_disk || !can_detect_divergence ||
+        !operator_.is_voting_quorum(~kept_nodes)) {
+      fault_injector_.restore_all_disks(scheduler_.get_random().draw_percent(50));
+      restore_history();
+      wait_until_synced();
+      return;
+    }
+    const LogPosition kept_position = stop_node_with_flushed_log(0);
+    fault_injector_.restore_all_disks(/*keeps_identity=*/true, kept_nodes);
     restore_history();
-    wait_until_synced();
+    wait_until_synced(kept_nodes);
+    scheduler_.run_for(draw_duration(scheduler_.get_random(), 1s, 20s));
+    operator_.set_restart_time(0, 0s);
+    scheduler_.run_for(10s);
+    QUORATE_EXPECT(
+        fault_injector_.read_last_position(0) == kept_position && !nodes_[0]->is_synced(), "P1",
+        "n0 held the only copy of the entries through {}, and follows another log", kept_position);
+  }
+
+  // The model has one history, so the node must have nothing left to apply when it returns.
+  LogPosition stop_node_with_flushed_log(std::size_t node_index) {
+    Storage& storage = *nodes_[node_index]->get_disk().storage;
+    wait_until("the node has applied its log", [&] {
+      return storage.get_applied_state().position == fault_injector_.read_last_position(node_index);
+    });
+    storage.flush().IgnoreError();
+    nodes_[node_index]->crash(false);
+    operator_.set_restart_time(node_index, Duration::max());
+    return storage.get_applied_state().position;
   }
 
   void wait_for_commits(std::string_view goal, NodeSet nodes, bool requires_each_node) {
