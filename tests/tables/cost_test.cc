@@ -182,9 +182,22 @@ TEST_F(CostTest, MergeOfRunsWithWideRowsKeepsTheNewestVersions) {
     }
     ASSERT_OK(flush_rows(rows));
   }
+  expect_model_rows();
+  RowList reversed_rows = scan_rows(*take_snapshot(), {}, ScanDirection::reverse).value();
+  std::ranges::reverse(reversed_rows);
+  EXPECT_TRUE(reversed_rows == model.list_live_rows());
   merge_until_idle();
   EXPECT_EQ(store->get_layout()->find_partition("a").runs.size(), 1U);
   expect_model_rows();
+}
+
+TEST_F(CostTest, OpenScansShareABlockThatIsTooLargeForTheCache) {
+  write_rows(0, 1, {std::string(2'000'000, 'v'), make_version()});
+  const auto snapshot = take_snapshot();
+  const auto first_scan = snapshot->scan({}, ScanDirection::forward);
+  const auto second_scan = snapshot->scan({}, ScanDirection::forward);
+  EXPECT_TRUE(first_scan->read_next()->value.data() == second_scan->read_next()->value.data());
+  EXPECT_LT(store->get_statistics().memory_byte_count, cache_size);
 }
 
 TEST_F(CostTest, MergeKeepsTheExpiredRowsOfAnEarlierSnapshotOfTheSameFlush) {

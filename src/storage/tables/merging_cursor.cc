@@ -6,7 +6,7 @@ namespace quorate::tables {
 
 MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDirection direction,
                              ReadPolicy policy)
-    : is_forward_(direction == ScanDirection::forward), releases_wide_blocks_(policy.is_bulk_read) {
+    : is_forward_(direction == ScanDirection::forward) {
   cursors_.reserve(runs.size());
   absl::InlinedVector<ChunkRead, 16> reads;
   std::size_t started_count = 0;
@@ -19,7 +19,7 @@ MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDire
         order_.insert(order_.begin(), &cursor);
         restore_order(0);
       }
-      if (releases_wide_blocks_) {
+      if (runs.size() > 1) {
         cursor.release_wide_block();
       }
     }
@@ -28,8 +28,7 @@ MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDire
     if (const auto read =
             cursors_.emplace_back(run, range, direction, policy).prepare_first_read()) {
       reads.push_back(*read);
-      if (releases_wide_blocks_ &&
-          read->chunk->get_memory_size() > RunCursor::max_retained_chunk_size) {
+      if (read->chunk->get_memory_size() > RunCursor::max_retained_chunk_size) {
         start_cursors();
       }
     }
@@ -70,7 +69,7 @@ void MergingCursor::advance_cursor(std::size_t position) {
     order_.erase(order_.begin() + position);
     is_first_key_unique_ = false;
   }
-  if (releases_wide_blocks_ && (order_.empty() || order_[0] != &cursor)) {
+  if (order_.empty() || order_[0] != &cursor) {
     cursor.release_wide_block();
   }
 }

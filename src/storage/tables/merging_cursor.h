@@ -34,11 +34,10 @@ class MergingCursor {
   void restore_order(std::size_t position);
 
   std::vector<RunCursor> cursors_;
-  // The cursors that have a row: by key in the scan's direction, and newest first.
+  // The cursors that have a row: by key in the scan's direction, and newest first. Only the first
+  // holds a wide block, and the others read theirs again.
   absl::InlinedVector<RunCursor*, 16> order_;
   bool is_forward_;
-  // Only the first cursor then holds a wide row, and the others read theirs twice.
-  bool releases_wide_blocks_;
   bool is_started_ = false;
   // Set if it is known that no other cursor has the first one's key.
   bool is_first_key_unique_ = false;

@@ -53,6 +53,10 @@ std::optional<ChunkRead> RunCursor::prepare_block() {
                       ? file_->find_cached_block(section)
                       : nullptr;
   if (is_read || cached_chunk_ != nullptr) {
+    if (!is_read && read_chunk_ != nullptr &&
+        read_chunk_->get_memory_size() > max_retained_chunk_size) {
+      read_chunk_ = nullptr;
+    }
     return std::nullopt;
   }
   const std::uint64_t max_size =
@@ -70,8 +74,7 @@ std::optional<ChunkRead> RunCursor::prepare_block() {
   return ChunkRead{file_, read_chunk_.get()};
 }
 
-// Returns false if the block has no row within the bounds.
-bool RunCursor::enter_block() {
+void RunCursor::open_block() {
   const Section block = index_->locate_block(block_index_);
   if (cached_chunk_ != nullptr) {
     reader_.open_block(cached_chunk_->get_bytes({block.begin, block.end - checksum_size}));
@@ -81,6 +84,11 @@ bool RunCursor::enter_block() {
       file_->cache_block(block, extract_block(read_chunk_, block));
     }
   }
+}
+
+// Returns false if the block has no row within the bounds.
+bool RunCursor::enter_block() {
+  open_block();
   ++visited_block_count_;
   is_in_block_ = true;
   if (block_index_ != first_block_index_) {
@@ -93,16 +101,13 @@ bool RunCursor::enter_block() {
 }
 
 void RunCursor::read_released_block() {
-  is_released_ = false;
-  if (cached_chunk_ != nullptr) {
-    return;
-  }
-  const Section block = index_->locate_block(block_index_);
-  read_chunk_ = std::make_shared<Chunk>(block);
-  read_chunks({{{file_, read_chunk_.get()}}});
   const std::string key(get_row().key);
-  reader_.open_block(file_->verify_section(*read_chunk_, block));
+  if (const std::optional<ChunkRead> read = prepare_block()) {
+    read_chunks({&*read, 1});
+  }
+  open_block();
   reader_.seek_first_at_or_after(key);
+  is_released_ = false;
 }
 
 bool RunCursor::advance_to_next_block() {

@@ -38,7 +38,9 @@ class RunCursor {
   // Frees the current block if it has a wide row. Only the key and version of the row stay valid,
   // and restore_block() must precede any other use.
   void release_wide_block() {
-    if (read_chunk_ != nullptr && read_chunk_->get_memory_size() > max_retained_chunk_size) {
+    const Chunk* chunk = cached_chunk_ != nullptr ? cached_chunk_.get() : read_chunk_.get();
+    if (chunk != nullptr && chunk->get_memory_size() > max_retained_chunk_size) [[unlikely]] {
+      cached_chunk_ = nullptr;
       read_chunk_ = nullptr;
       is_released_ = true;
     }
@@ -62,6 +64,7 @@ class RunCursor {
   bool advance_to_next_block();
   void open_next_extent();
   std::optional<ChunkRead> prepare_block();
+  void open_block();
   bool enter_block();
 
   Run remaining_extents_;

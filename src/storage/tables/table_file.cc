@@ -13,6 +13,9 @@
 namespace quorate::tables {
 namespace {
 
+// Each shard of the block cache keeps its newest block, whatever the capacity.
+constexpr std::size_t always_cached_size = std::size_t{64} << 10U;
+
 bool read_from_page_cache(int descriptor, const Chunk& chunk) {
   const std::span<char> bytes = chunk.buffer.get_bytes();
   const iovec buffer{bytes.data(), bytes.size()};
@@ -139,15 +142,25 @@ std::string_view TableFile::verify_section(const Chunk& chunk, Section section) 
 }
 
 std::shared_ptr<const Chunk> TableFile::find_cached_block(Section block) const {
-  return context_.block_cache.find({descriptor_.number, block.begin});
+  const std::pair key(descriptor_.number, block.begin);
+  std::shared_ptr<const Chunk> chunk = context_.block_cache.find(key);
+  if (chunk == nullptr && block.get_size() > always_cached_size) [[unlikely]] {
+    const std::scoped_lock lock(context_.shared_blocks_mutex);
+    const auto entry = context_.shared_blocks.find(key);
+    return entry != context_.shared_blocks.end() ? entry->second.lock() : nullptr;
+  }
+  return chunk;
 }
 
 void TableFile::cache_block(Section block, std::shared_ptr<const Chunk> chunk) const {
-  // Each shard keeps its newest block, whatever the capacity.
-  constexpr std::size_t always_cached_size = std::size_t{64} << 10U;
+  const std::pair key(descriptor_.number, block.begin);
   if (block.get_size() <= std::max(always_cached_size, context_.block_cache.get_shard_capacity())) {
-    context_.block_cache.insert({descriptor_.number, block.begin}, std::move(chunk));
+    context_.block_cache.insert(key, std::move(chunk));
+    return;
   }
+  const std::scoped_lock lock(context_.shared_blocks_mutex);
+  std::erase_if(context_.shared_blocks, [](const auto& entry) { return entry.second.expired(); });
+  context_.shared_blocks.try_emplace(key, chunk);
 }
 
 std::shared_ptr<const BlockIndex> TableFile::load_index() const {

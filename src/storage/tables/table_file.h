@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <shared_mutex>
 #include <span>
 #include <string>
@@ -22,6 +24,9 @@ struct TableContext {
 
   // By file and offset. Only verified blocks.
   LruCache<std::pair<FileNumber, std::uint64_t>, Chunk, 32> block_cache;
+  // The blocks that are too large for it, while a reader holds them.
+  std::map<std::pair<FileNumber, std::uint64_t>, std::weak_ptr<const Chunk>> shared_blocks;
+  std::mutex shared_blocks_mutex;
   LruCache<FileNumber, BlockIndex, 8> index_cache;
   FileSystem& file_system;
   // Shared to probe any filter, exclusive to add or remove planes. Never held during I/O.
