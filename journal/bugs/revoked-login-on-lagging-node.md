@@ -9,6 +9,8 @@
 - **Fix:** A login on a synced node waits for a barrier. One without a quorum keeps its credentials:
   each later snapshot must accept them, and the first statement on a synced node checks them after a
   barrier. A revoked session gets 28000 and is closed.
-- **Cost:** One round trip between sites for each login.
+- **Cost:** One round trip between sites for each login. The waits overlap: 4,000 simultaneous logins
+  on a follower took 1.35 to 1.59 s, against 1.60 to 1.70 s before (three runs each, over loopback
+  without TLS, with a cheap verifier, on a loaded machine). Emulated links were not measured.
 - **Tests:** `tests/regressions/test_revoked_logins.py`, and
   `test_login_without_quorum_obeys_allow_stale_reads`.
