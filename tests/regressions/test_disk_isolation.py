@@ -33,13 +33,19 @@ def mount_storage_volume(cluster, node, image_path):
     return path
 
 
-def fill_disk_of_last_node(cluster, free_mib):
-    """The other nodes get 2 GiB, so that they never refuse the import."""
-    for node in (0, 1):
-        path = get_data_directory(cluster, node)
-        subprocess.run(["mount", "-o", "remount,size=2g", path], check=True)
+def fill_last_disk_and_import(cluster, free_mib):
+    """The import of 170 MiB takes nearly all of the other nodes' room, so 53100 is retried."""
     with open(get_data_directory(cluster, 2) / "other-program", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, (1024 - free_mib) * MEBIBYTE)
+    connection = cluster.open_connection()
+    statement = "INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)"
+
+    def try_import():
+        sqlstate = try_execute(connection, statement).sqlstate
+        assert sqlstate in {SUCCESS, "53100"}
+        return sqlstate == SUCCESS
+
+    assert poll_until(try_import, 120)
 
 
 @pytest.mark.parametrize("free_mib", [425, pytest.param(700, id="control_700")])
@@ -51,8 +57,7 @@ def test_one_full_disk_does_not_block_writes_on_other_nodes(start_cluster, free_
         "CREATE TABLE imports (id int PRIMARY KEY, body text)",
         "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
     )
-    fill_disk_of_last_node(cluster, free_mib)
-    connection.execute("INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)")
+    fill_last_disk_and_import(cluster, free_mib)
     connection.execute("TRUNCATE imports")
 
     statement = (
@@ -75,8 +80,7 @@ def test_node_with_full_disk_discards_its_data_and_rejoins(start_cluster, free_m
         "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
         "INSERT INTO parcels SELECT generate_series(1, 1000), repeat('y', 1500)",
     )
-    fill_disk_of_last_node(cluster, free_mib)
-    connection.execute("INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)")
+    fill_last_disk_and_import(cluster, free_mib)
     connection.execute("TRUNCATE imports")
 
     def update_row(writer):
@@ -145,9 +149,8 @@ def test_stalled_flush_on_one_node_does_not_block_other_nodes(start_cluster, tmp
 def test_node_whose_flush_has_no_space_stops_cleanly(start_cluster):
     cluster = start_cluster(node_count=3, **SETTINGS)
     cluster.limit_disk_size(1024)
-    connection = cluster.execute_setup("CREATE TABLE imports (id int PRIMARY KEY, body text)")
-    fill_disk_of_last_node(cluster, 425)
-    connection.execute("INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)")
+    cluster.execute_setup("CREATE TABLE imports (id int PRIMARY KEY, body text)")
+    fill_last_disk_and_import(cluster, 425)
     assert poll_until(lambda: "No space left" in read_log_tail(cluster, 2, 50), 60)
 
     signal_until_exit(cluster, 2)
