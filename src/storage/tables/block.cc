@@ -60,13 +60,13 @@ char* BlockBuilder::reserve_bytes(std::size_t byte_count) {
   return buffer_.data() + size_;
 }
 
-bool BlockBuilder::try_add_row(const StoredRow& row, std::size_t shared_size) {
+bool BlockBuilder::try_add_row(const StoredRow& row, std::size_t shared_size, bool omits_value) {
   const bool starts_group = trailer_.row_count % rows_per_group == 0;
   const std::string_view suffix = row.key.substr(starts_group ? 0 : shared_size);
   const RowKind kind = !row.version.is_present()         ? removal
                        : row.version.expiry == no_expiry ? permanent
                                                          : expiring;
-  const std::string_view value = kind == removal ? std::string_view() : row.value;
+  const std::string_view value = kind == removal || omits_value ? std::string_view() : row.value;
   char* output = reserve_bytes(max_row_overhead + suffix.size() + value.size());
   output = write_varint(output, row.key.size() - suffix.size());
   output = write_varint(output, suffix.size() << row_kind_bit_count | kind);
@@ -85,7 +85,7 @@ bool BlockBuilder::try_add_row(const StoredRow& row, std::size_t shared_size) {
       }
       output = write_varint(output, encode_difference(expiry, trailer_.base_expiry));
     }
-    output = write_varint(output, value.size());
+    output = write_varint(output, row.value.size());
   }
   const std::size_t new_size = output - buffer_.data() + value.size();
   // The index holds the shared bytes of each block's first key.
@@ -100,6 +100,8 @@ bool BlockBuilder::try_add_row(const StoredRow& row, std::size_t shared_size) {
     group_offsets_.push_back(static_cast<std::uint32_t>(size_));
   }
   size_ = new_size;
+  // Only the padding depends on it.
+  file_offset_ += omits_value ? row.value.size() : 0;
   ++trailer_.row_count;
   return true;
 }

@@ -28,7 +28,9 @@ class BlockBuilder {
   // `file_offset` is where the block will start.
   void begin_block(std::uint64_t file_offset);
   // Returns false if the block is full. shared_size is relative to the previous row's key.
-  bool try_add_row(const StoredRow& row, std::size_t shared_size);
+  // With omits_value, the block must be empty and be finished next, and the caller inserts the
+  // value after the first get_size() bytes of the contents.
+  bool try_add_row(const StoredRow& row, std::size_t shared_size, bool omits_value = false);
   // Returns the section's contents, valid until begin_block().
   std::string_view finish_block();
   [[nodiscard]] std::size_t get_size() const { return size_; }

@@ -25,7 +25,21 @@ std::uint32_t compute_prefix_rule_id(const KeyPrefixRule& rule) {
 
 std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
                                        std::string_view contents) {
-  return XXH3_64bits(contents.data(), contents.size()) ^ std::rotl(number, 32) ^ offset;
+  return compute_section_checksum(number, offset, std::span(&contents, 1));
+}
+
+std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
+                                       std::span<const std::string_view> pieces) {
+  const std::uint64_t position_mask = std::rotl(number, 32) ^ offset;
+  if (pieces.size() == 1) {
+    return XXH3_64bits(pieces[0].data(), pieces[0].size()) ^ position_mask;
+  }
+  XXH3_state_t state{};
+  XXH3_64bits_reset(&state);
+  for (const std::string_view piece : pieces) {
+    XXH3_64bits_update(&state, piece.data(), piece.size());
+  }
+  return XXH3_64bits_digest(&state) ^ position_mask;
 }
 
 std::size_t count_shared_bytes(std::string_view left, std::string_view right) {

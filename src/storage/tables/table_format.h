@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -94,6 +95,10 @@ struct TableDescriptor {
 // Depends on the section's position, so that a misdirected or stale write is detected.
 [[nodiscard]] std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
                                                      std::string_view contents);
+
+// The same for contents in several pieces.
+[[nodiscard]] std::uint64_t compute_section_checksum(FileNumber number, std::uint64_t offset,
+                                                     std::span<const std::string_view> pieces);
 
 [[nodiscard]] std::size_t count_shared_bytes(std::string_view left, std::string_view right);
 // The least key after `key`.

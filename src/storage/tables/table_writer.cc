@@ -1,5 +1,6 @@
 #include "storage/tables/table_writer.h"
 
+#include <array>
 #include <utility>
 
 #include <fcntl.h>
@@ -19,10 +20,12 @@ SectionWriter::SectionWriter(TableContext& context, FileNumber number, WritePace
   set_direct_io(*file_, uses_direct_io_);
 }
 
-Section SectionWriter::append_section(std::string_view contents) {
+Section SectionWriter::append_pieces(std::span<const std::string_view> pieces) {
   const std::uint64_t offset = get_size();
-  const std::uint64_t checksum = compute_section_checksum(number_, offset, contents);
-  append_bytes(contents);
+  const std::uint64_t checksum = compute_section_checksum(number_, offset, pieces);
+  for (const std::string_view piece : pieces) {
+    append_bytes(piece);
+  }
   append_bytes({reinterpret_cast<const char*>(&checksum), sizeof(checksum)});
   return {offset, get_size()};
 }
@@ -82,18 +85,34 @@ void TableWriter::add_row(const StoredRow& row) {
   }
   key_hashes_.emplace_back(row.key);
   add_prefixes(row.key, shared_size);
-  if (!block_.try_add_row(row, shared_size)) {
+  // A wide value is written at once, in a block of its own, instead of being copied.
+  constexpr std::size_t max_copied_value_size = std::size_t{1} << 20U;
+  const bool is_wide = row.version.is_present() && row.value.size() > max_copied_value_size;
+  if (is_wide || block_.get_size() == 0 || !block_.try_add_row(row, shared_size)) {
     write_block();
-    separators_.emplace_back(row.key.substr(0, shared_size + 1));
-    block_.try_add_row(row, shared_size);
+    if (key_hashes_.size() > 1) {
+      separators_.emplace_back(row.key.substr(0, shared_size + 1));
+    }
+    block_.try_add_row(row, shared_size, is_wide);
+    if (is_wide) {
+      write_block(row.value);
+    }
   }
   descriptor_.removal_count += row.version.is_present() ? 0 : 1;
   add_samples(row);
   last_key_ = row.key;
 }
 
-void TableWriter::write_block() {
-  const std::uint64_t end_offset = sections_.append_section(block_.finish_block()).end;
+void TableWriter::write_block(std::string_view omitted_value) {
+  const std::size_t rows_size = block_.get_size();
+  if (rows_size == 0) {
+    return;
+  }
+  const std::string_view contents = block_.finish_block();
+  const std::array pieces{contents.substr(0, rows_size), omitted_value, contents.substr(rows_size)};
+  const std::uint64_t end_offset =
+      (omitted_value.empty() ? sections_.append_section(contents) : sections_.append_pieces(pieces))
+          .end;
   QUORATE_ASSERT(std::in_range<std::uint32_t>(end_offset), "end_offset={}", end_offset);
   block_offsets_.push_back(static_cast<std::uint32_t>(end_offset));
   block_.begin_block(end_offset);

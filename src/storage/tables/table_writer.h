@@ -17,7 +17,9 @@ class SectionWriter {
   // `pacer` may be null.
   SectionWriter(TableContext& context, FileNumber number, WritePacer* pacer);
 
-  Section append_section(std::string_view contents);
+  Section append_section(std::string_view contents) { return append_pieces({&contents, 1}); }
+  // Appends one section.
+  Section append_pieces(std::span<const std::string_view> pieces);
   [[nodiscard]] std::uint64_t get_size() const { return written_size_ + buffered_size_; }
   // Syncs the contents, but not the name. Precondition: the size is a multiple of page_size.
   std::shared_ptr<File> finish_file();
@@ -54,7 +56,8 @@ class TableWriter {
   Extent finish_table(SequenceNumber sequence_number);
 
  private:
-  void write_block();
+  // `omitted_value` is that of the block's only row.
+  void write_block(std::string_view omitted_value = {});
   void add_prefixes(std::string_view key, std::size_t shared_size);
   void end_current_table();
   void add_samples(const StoredRow& row);
