@@ -15,12 +15,11 @@
   explicit locks.
 - **Failed attempts:** Independent testing of locks (a model) found two. Checking every staged
   commit as removals made an origin of the previous release resubmit in a loop, so only the new
-  claim asks for that. A reference to a unique column named only its index entry; it now names the
-  parent's row too.
+  claim asks for that. A reference to a unique column named only its index entry; certifying the parent's row too made large loads conflict
+  with every update of the parents, so the claim now names that row for the lock check alone.
 - **Cost:** A new claim format, from cluster version 3; below it a staged commit still waits for
   every lock in its spans. New children wait for `FOR UPDATE` on their parent, as in PostgreSQL.
   References beyond about 384 KiB merge into ranges, which are not held against locks.
-  A child conflicts with a change of its parent's primary key, whichever column it references. Its
-  commit can complete a deadlock that PostgreSQL's earlier lock would have avoided.
+  A child's commit can complete a deadlock that PostgreSQL's earlier lock would have avoided.
 - **Tests:** `tests/regressions/test_staged_commit_locks.py`, `test_lock_coverage.py`,
   `LockTest.NewChild*` and `LockTest.StagedCommit*`.

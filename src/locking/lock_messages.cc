@@ -9,7 +9,7 @@ namespace {
 
 // Both differ from every format version with which a read-set starts.
 constexpr char claim_tag = 'L';
-constexpr char staged_claim_tag = 'M';
+constexpr char extended_claim_tag = 'M';
 constexpr std::uint8_t stored_lock_format_version = 1;
 
 void validate_request(const LockRequest& request) {
@@ -29,17 +29,19 @@ void validate_request(const LockRequest& request) {
 }  // namespace
 
 void attach_lock_claim(std::string& read_set, const LockClaim& claim) {
-  read_set.insert(0, claim.staged_keys ? staged_claim_tag + encode(claim, *claim.staged_keys)
-                                       : claim_tag + encode(claim));
+  const bool is_extended = claim.staged_keys || !claim.referenced_rows.empty();
+  read_set.insert(
+      0, is_extended ? extended_claim_tag + encode(claim, claim.staged_keys, claim.referenced_rows)
+                     : claim_tag + encode(claim));
 }
 
 LockClaim detach_lock_claim(std::string_view& read_set) {
   LockClaim claim;
-  if (read_set.starts_with(claim_tag) || read_set.starts_with(staged_claim_tag)) {
+  if (read_set.starts_with(claim_tag) || read_set.starts_with(extended_claim_tag)) {
     Decoder decoder(read_set.substr(1));
     decoder(claim);
-    if (read_set.starts_with(staged_claim_tag)) {
-      decoder(claim.staged_keys.emplace());
+    if (read_set.starts_with(extended_claim_tag)) {
+      decoder(claim.staged_keys, claim.referenced_rows);
     }
     read_set = decoder.get_remaining();
   }

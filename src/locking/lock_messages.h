@@ -74,8 +74,10 @@ struct LockClaim {
   std::vector<std::uint64_t> required_numbers;
   // These end with the commit, so that the next grant is ordered directly after it.
   std::vector<std::uint64_t> released_numbers;
-  // From cluster version 3. attach_lock_claim() encodes it.
+  // Both exist from cluster version 3. attach_lock_claim() encodes them.
   std::optional<StagedKeys> staged_keys;
+  // Rows that are held against locks like a foreign key's references, but not certified.
+  std::vector<std::string> referenced_rows;
 
   void serialize(auto& archive) { archive(owner, required_numbers, released_numbers); }
 };

@@ -208,6 +208,11 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
     return holder.get_owner() != claim.owner && holder.is_explicit() &&
            do_modes_conflict(holder.mode, LockMode::row_share);
   };
+  for (const std::string& key : claim.referenced_rows) {
+    if (queues.find_held_key({key, {}}, blocks_reference)) {
+      return {VerdictKind::locked, key};
+    }
+  }
   Decoder reads(read_set);
   for (decode_read_set_header(reads); !reads.is_at_end();) {
     if (const CertifiedRead read = decode_read(reads);

@@ -147,5 +147,19 @@ TEST_F(LockTest, StagedUpdatePassesKeyShareAtClusterVersionTwo) {
   EXPECT_EQ(other.run_query("UPDATE wide SET note = repeat('x', 200)"), "C(UPDATE 15000) Z(I)");
 }
 
+TEST_F(LockTest, ChildrenOfAUniqueColumnDoNotConflictWithUpdatesOfOtherColumns) {
+  other.run_query(
+      "CREATE TABLE shipments (id bigint PRIMARY KEY, code text UNIQUE, state int);"
+      "CREATE TABLE parcels (code text REFERENCES shipments (code));"
+      "INSERT INTO shipments SELECT g, md5(g::text), 0 FROM generate_series(1, 40000) g");
+  for (const auto& [row_count, assignment] :
+       {std::pair(40'000, "state = 1"), std::pair(1, "id = -id")}) {
+    client.run_query(fmt::format(
+        "BEGIN; INSERT INTO parcels SELECT md5(g::text) FROM generate_series(1, {}) g", row_count));
+    other.run_query(fmt::format("UPDATE shipments SET {} WHERE id <= 1000", assignment));
+    EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)") << assignment;
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

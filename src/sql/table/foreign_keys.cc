@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
-#include <tuple>
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
@@ -14,6 +13,7 @@
 #include "sql/table/violations.h"
 #include "sql/types/comparison.h"
 #include "sql/types/scoped_assignment.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -49,12 +49,13 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   if (intent != ReadIntent::existence || index.storage_id == row_storage_id) {
     return key.size() <= max_key_size && transaction.contains(key, mode);
   }
-  // A lock on the parent names its row, so the commit must reference that too.
+  // A lock on the parent names its row, not this entry.
   std::string clustered_key;
   if (key.size() > max_key_size || !transaction.get(key, clustered_key, mode)) {
     return false;
   }
-  std::ignore = transaction.contains(make_storage_prefix(row_storage_id) + clustered_key, mode);
+  transaction.get_locks().get_implicit_locks().add_referenced_row(
+      make_storage_prefix(row_storage_id) + clustered_key);
   return true;
 }
 

@@ -20,6 +20,8 @@ constexpr std::size_t min_large_key_count = 1024;
 constexpr std::size_t max_compared_key_count = 16;
 // Every node's applier indexes the intervals of a request in one step.
 constexpr std::size_t max_cover_size = std::size_t{64} << 10U;
+// About as many keys as a read-set keeps exact.
+constexpr std::size_t max_referenced_rows_size = std::size_t{256} << 10U;
 // A client that pauses between statements delays other writers by at most this much.
 constexpr Duration max_client_lifetime = 10s;
 constexpr Duration max_rerun_lifetime = 60s;
@@ -144,7 +146,7 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
     return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
   };
   std::string blocked_key(key);
-  const bool has_staged_keys = is_staged && can_send_staged_keys();
+  const bool has_staged_keys = is_staged && can_extend_claim();
   bool is_write_blocked = is_staged || writes.find(key, writes.get_position()) != nullptr;
   if (has_staged_keys) {
     const WriteConflicts conflicts = find_write_conflicts(
@@ -180,7 +182,7 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   }
 }
 
-bool ImplicitLocks::can_send_staged_keys() const {
+bool ImplicitLocks::can_extend_claim() const {
   return transaction_.services.channel->get_cluster_version() >= ClusterVersion::v3;
 }
 
@@ -199,7 +201,7 @@ void ImplicitLocks::reserve_write_cover() {
 }
 
 std::optional<StagedKeys> ImplicitLocks::make_staged_keys() {
-  if (!can_send_staged_keys()) {
+  if (!can_extend_claim()) {
     return std::nullopt;
   }
   if (!was_blocked_) {
@@ -211,8 +213,25 @@ std::optional<StagedKeys> ImplicitLocks::make_staged_keys() {
                         .compatible_ids};
 }
 
+void ImplicitLocks::add_referenced_row(std::string key) {
+  if (const std::size_t size = key.size(); referenced_rows_size_ < max_referenced_rows_size &&
+                                           referenced_rows_.insert(std::move(key)).second) {
+    referenced_rows_size_ += size;
+  }
+}
+
+std::vector<std::string> ImplicitLocks::list_referenced_rows() const {
+  if (referenced_rows_.empty() || !can_extend_claim()) {
+    return {};
+  }
+  return {referenced_rows_.begin(), referenced_rows_.end()};
+}
+
 std::vector<KeyInterval> ImplicitLocks::list_references() const {
   std::vector<KeyInterval> references;
+  for (const std::string& key : referenced_rows_) {
+    references.push_back(KeyInterval::from_read({.key = key}));
+  }
   transaction_.reads.visit_recorded_reads([&references](const CertifiedRead& read) {
     if (read.kind == ReadKind::existence) {
       references.push_back(KeyInterval::from_read(read));

@@ -2,6 +2,8 @@
 
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -36,6 +38,10 @@ class ImplicitLocks {
   }
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
+  // The commit waits for FOR UPDATE on the row `key`, up to a limit on the size of such keys.
+  void add_referenced_row(std::string key);
+  // For the claim. Empty below cluster version 3.
+  [[nodiscard]] std::vector<std::string> list_referenced_rows() const;
   // For the claim of a staged commit. Nullopt below cluster version 3.
   [[nodiscard]] std::optional<StagedKeys> make_staged_keys();
   // Keeps other commits away from the intervals until this attempt ends. Waits, but
@@ -66,7 +72,7 @@ class ImplicitLocks {
   // Makes later requests within the write cover queue behind this commit, without waiting for the
   // earlier ones, which may be on rows that it does not write.
   void reserve_write_cover();
-  [[nodiscard]] bool can_send_staged_keys() const;
+  [[nodiscard]] bool can_extend_claim() const;
   void adopt_matching_history(KeyRange range);
   void lock_history(AdvancePoint point);
   [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
@@ -86,6 +92,8 @@ class ImplicitLocks {
   std::unique_ptr<LockHandle> write_turn_;
   std::unique_ptr<LockHandle> cover_reservation_;
   std::optional<KeyIntervalSet> write_cover_;
+  std::set<std::string> referenced_rows_;
+  std::size_t referenced_rows_size_ = 0;
 };
 
 }  // namespace quorate

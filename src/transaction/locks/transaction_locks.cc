@@ -298,10 +298,14 @@ bool TransactionLocks::try_refresh_snapshot() {
 void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   std::optional<StagedKeys> staged_keys =
       is_staged ? implicit_locks_.make_staged_keys() : std::nullopt;
-  if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys) {
+  std::vector<std::string> referenced_rows = implicit_locks_.list_referenced_rows();
+  if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys &&
+      referenced_rows.empty()) {
     return;
   }
-  LockClaim claim{.owner = requester_.get_owner(), .staged_keys = std::move(staged_keys)};
+  LockClaim claim{.owner = requester_.get_owner(),
+                  .staged_keys = std::move(staged_keys),
+                  .referenced_rows = std::move(referenced_rows)};
   for (const auto& [number, lock] : locks_) {
     claim.required_numbers.push_back(number);
     lock.handle->stop_reporting_loss();
