@@ -229,6 +229,7 @@ std::vector<std::string> ImplicitLocks::list_referenced_rows() const {
 
 std::vector<KeyInterval> ImplicitLocks::list_references() const {
   std::vector<KeyInterval> references;
+  references.reserve(referenced_rows_.size());
   for (const std::string& key : referenced_rows_) {
     references.push_back(KeyInterval::from_read({.key = key}));
   }
