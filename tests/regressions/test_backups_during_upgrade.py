@@ -1,0 +1,29 @@
+"""A successful backup from a node of the previous release can be restored."""
+
+import shutil
+
+import pytest
+from disk_damage import invert_table_file_byte
+from node_operations import run_command
+from second_release import start_second_release, start_second_release_nodes
+from sql_workloads import load_keyed_rows
+
+
+@pytest.mark.known_bug("only the source node verifies a backup", strict=False)
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_block", "control"])
+def test_backup_from_second_release_can_be_restored(start_cluster, tmp_path, is_damaged):
+    cluster = start_second_release(start_cluster, node_count=1)
+    load_keyed_rows(cluster, 5)
+    cluster.run_dev("down")
+    if is_damaged:
+        invert_table_file_byte(cluster, 0)
+    start_second_release_nodes(cluster)
+    arguments = ["--node", cluster.nodes[0]["name"], "--directory", tmp_path / "backup"]
+
+    backup = run_command(cluster, "backup", *arguments, check=not is_damaged)
+
+    if backup.returncode == 0:
+        cluster.run_dev("down")
+        shutil.rmtree(cluster.directory / "data")
+        restore = run_command(cluster, "restore", *arguments, check=False)
+        assert restore.returncode == 0, f"{backup.stdout=}, {restore.stderr=}"

@@ -1,0 +1,28 @@
+"""A write statement that is still scanning is refused after the loss of the quorum."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
+
+
+@pytest.mark.known_bug("only a written row or the commit checks the quorum", strict=False)
+def test_scanning_write_is_refused_within_5_seconds(start_cluster):
+    """The scan takes 10 s, and only its last row is written."""
+    cluster = start_cluster()
+    writer = cluster.execute_setup("CREATE TABLE scans (id int)")
+    observer = cluster.open_connection()
+    insert = (
+        "INSERT INTO scans SELECT id FROM generate_series(1, 100) id"
+        " WHERE pg_sleep(0.1)::text || id = '100'"
+    )
+    activity_query = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'INSERT%'"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(try_execute, writer, insert)
+        assert poll_until(lambda: fetch_value(observer, activity_query), 10)
+        for node in (1, 2):
+            cluster.send_signal(node, signal.SIGSTOP)
+        is_answered = poll_until(future.done, 5)
+
+    assert is_answered and future.result().sqlstate != SUCCESS, future.result()

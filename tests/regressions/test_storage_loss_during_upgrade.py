@@ -1,0 +1,27 @@
+"""A node that loses its storage during an upgrade keeps its vote and its log."""
+
+import shutil
+
+import pytest
+from node_operations import get_data_directory, signal_until_exit, start_node, wait_until_synced
+from outcomes import poll_until
+from release_upgrades import upgrade_nodes
+from second_release import start_second_release
+from sql_workloads import load_keyed_rows
+
+
+@pytest.mark.known_bug("below cluster version 3, the log's metadata lacks the view", strict=False)
+def test_upgraded_node_without_storage_keeps_incarnation(start_cluster):
+    """Node 2 stays on the second release. No log can restore the storage of node 0."""
+    cluster = start_second_release(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")
+    load_keyed_rows(cluster, 70)
+    upgrade_nodes(cluster, [0, 1])
+    assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 30)
+    expected_incarnation = cluster.get_status(0)["incarnation"]
+
+    signal_until_exit(cluster, 0)
+    shutil.rmtree(get_data_directory(cluster, 0) / "storage")
+    start_node(cluster, 0)
+
+    assert wait_until_synced(cluster, [0], 60), cluster.get_states()
+    assert cluster.get_status(0)["incarnation"] == expected_incarnation
