@@ -46,6 +46,9 @@ EpollLoop::~EpollLoop() {
     std::exchange(pending_tasks_, {}).clear();
     std::exchange(delayed_tasks_, {}).clear();
   }
+  while (waker_count_ > 0) {
+    std::this_thread::yield();
+  }
   close(wake_descriptor_);
   close(epoll_descriptor_);
 }
@@ -100,12 +103,14 @@ EpollLoop* EpollLoop::get_current() {
 }
 
 void EpollLoop::wake_and_unlock(std::unique_lock<std::mutex>& lock) {
-  const bool was_waiting = std::exchange(is_waiting_, false);
-  const int wake_descriptor = wake_descriptor_;
-  lock.unlock();
-  if (was_waiting) {
-    eventfd_write(wake_descriptor, 1);
+  if (!std::exchange(is_waiting_, false)) {
+    lock.unlock();
+    return;
   }
+  ++waker_count_;
+  lock.unlock();
+  eventfd_write(wake_descriptor_, 1);
+  --waker_count_;
 }
 
 // Returns the timeout for epoll_wait() in milliseconds.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -64,6 +65,8 @@ class EpollLoop : public Executor {
   // Not guarded by mutex_.
   std::multimap<MonotonicTime, Task> long_tasks_;
   bool is_waiting_ = false;
+  // Threads that are writing to wake_descriptor_, although their task may already have run.
+  std::atomic<int> waker_count_ = 0;
   bool is_stopping_ = false;
   std::thread thread_;
 };

@@ -53,13 +53,10 @@ EventLoop::~EventLoop() {
 
 void EventLoop::post(Task task) {
   State& state = *state_;
-  bool is_first = false;
-  {
-    const std::lock_guard lock(state.mutex);
-    is_first = state.pending_tasks.empty();
-    state.pending_tasks.push_back(std::move(task));
-  }
-  if (is_first) {
+  // Held throughout, because the loop may be destroyed as soon as the task has run.
+  const std::lock_guard lock(state.mutex);
+  state.pending_tasks.push_back(std::move(task));
+  if (state.pending_tasks.size() == 1) {
     boost::asio::post(state.io_context, [&state] { state.run_pending_tasks(); });
   }
 }

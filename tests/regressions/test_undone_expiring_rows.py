@@ -1,0 +1,26 @@
+"""A block that outlasts a table's ttl commits, if it leaves no expired row in that table."""
+
+import pytest
+from outcomes import SUCCESS, try_execute
+
+STATEMENTS = {
+    "rolled_back": ["SAVEPOINT a", "INSERT INTO leases VALUES (1)", "ROLLBACK TO a", "{sleep}"],
+    "deleted": ["INSERT INTO leases VALUES (1)", "DELETE FROM leases WHERE id = 1", "{sleep}"],
+}
+
+
+@pytest.mark.known_bug("the deadline of an undone write stays certified", strict=False)
+@pytest.mark.parametrize("ttl", ["2 s", "1 hour"], ids=["shorter_than_block", "control"])
+@pytest.mark.parametrize("case", STATEMENTS)
+def test_block_commits_after_undoing_its_expiring_row(start_cluster, case, ttl):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        f"CREATE TABLE leases (id int PRIMARY KEY) WITH (ttl = '{ttl}')",
+        "CREATE TABLE parcels (id int)",
+    )
+    connection.execute("BEGIN")
+    for statement in STATEMENTS[case]:
+        connection.execute(statement.format(sleep="SELECT pg_sleep(3.5)"))
+    connection.execute("INSERT INTO parcels VALUES (1)")
+    outcome = try_execute(connection, "COMMIT")
+    assert outcome.sqlstate == SUCCESS, outcome
