@@ -6,7 +6,7 @@
 
 **Cause.** Quarantine kept the discarded files.
 
-**Fix.** The replacement starts only if a second copy fits, and never discards. Otherwise the node keeps serving and logs the manual step.
+**Fix.** The replacement starts only once the free space has been measured and a second copy fits, and never discards. Otherwise the node keeps serving and logs the manual step.
 
 **Cost.** Such a node needs an operator, as it did before.
 

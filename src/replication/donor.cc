@@ -132,9 +132,10 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
                             parts_.thread.current_time);
   pin.last_request_time = parts_.thread.current_time;
 
-  const std::size_t max_byte_count = pin.fetch_size.record_fetch(
-      choose_fetch_size(parts_.options, parts_.group.get_peers().at(joiner).get_round_trip_time()),
-      parts_.thread.current_time);
+  const Duration round_trip_time = parts_.group.get_peers().at(joiner).get_round_trip_time();
+  const std::size_t max_byte_count =
+      pin.fetch_size.record_fetch(choose_fetch_size(parts_.options, round_trip_time),
+                                  round_trip_time, parts_.thread.current_time);
   std::string cached_bytes;
   for (const Batch& batch :
        parts_.cache.read(first_sequence_number, last_sequence_number, max_byte_count)) {

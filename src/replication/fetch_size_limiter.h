@@ -15,11 +15,15 @@ namespace quorate {
 class FetchSizeLimiter {
  public:
   // Returns the size of the reply.
-  std::size_t record_fetch(std::size_t max_size, MonotonicTime current_time) {
+  std::size_t record_fetch(std::size_t max_size, Duration round_trip_time,
+                           MonotonicTime current_time) {
     fetch_times_.push_back(current_time);
     // The joiner sends this fetch only after the oldest one's reply.
     if (fetch_times_.size() > max_outstanding_fetch_count) {
-      const Duration reply_duration = current_time - fetch_times_.front();
+      // Each fetch also waits one round trip for the previous one's notice, at any size.
+      const Duration reply_duration =
+          current_time - fetch_times_.front() -
+          static_cast<Duration::rep>(max_outstanding_fetch_count) * round_trip_time;
       fetch_times_.pop_front();
       if (reply_duration < target_duration / 2) {
         size_ = std::max(size_, std::min(2 * size_, max_size));
@@ -31,7 +35,7 @@ class FetchSizeLimiter {
   }
 
  private:
-  static constexpr Duration target_duration = std::chrono::seconds(1);
+  static constexpr Duration target_duration = std::chrono::seconds(2);
   static constexpr std::size_t min_size = std::size_t{128} << 10U;
 
   std::size_t size_ = 2 * min_size;

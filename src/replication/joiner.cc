@@ -80,6 +80,9 @@ bool Joiner::can_suspend_storage() const {
 
 bool Joiner::check_disk_space() {
   const std::uint64_t free_size = parts_.group.get_service_status().load.new_data_capacity;
+  if (free_size == NodeLoad().new_data_capacity) {
+    return false;  // It has not been measured yet.
+  }
   const std::uint64_t storage_size = parts_.storage.get_statistics().disk_byte_count;
   if (free_size >= storage_size) {
     return true;

@@ -266,8 +266,8 @@ class AsioConnectionService final : public ConnectionService {
     }
     if (admission == PeerAdmission::duplicate) {
       return absl::AlreadyExistsError(fmt::format(
-          "another process runs as node {:?} at its configured address; stop the one at {:?}",
-          identity.name, hello->peer_address));
+          "another process runs as node {:?} at its configured address; stop the one on host {}",
+          identity.name, connection.get_remote_endpoint().address().to_string()));
     }
     return connection.encode_hello(hello_);
   }

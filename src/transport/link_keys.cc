@@ -24,9 +24,14 @@ void LinkKeys::set_send_key(const KeyAgreement& agreement, MonotonicTime now) {
   encryptor_.emplace(agreement.key);
   remote_address_ = agreement.remote_address;
   remote_boot_id_ = agreement.remote_boot_id;
-  std::erase_if(receive_keys_, [&](const ReceiveKey& key) {
-    return key.announced_address != agreement.announced_address;
-  });
+  const auto is_superseded = [&](const ReceiveKey& key) { return key.boot_id != remote_boot_id_; };
+  if (const auto key = std::ranges::find_if(receive_keys_, is_superseded);
+      key != receive_keys_.end()) {
+    superseded_boot_id_ = key->boot_id;
+    std::erase_if(receive_keys_, is_superseded);
+  } else if (superseded_boot_id_ == remote_boot_id_) {
+    superseded_boot_id_ = {};
+  }
   renewal_time_ = now + key_lifetime;
   next_dial_time_ = now + dial_interval;
 }
@@ -36,7 +41,7 @@ void LinkKeys::add_receive_key(const KeyAgreement& agreement, MonotonicTime now)
     receive_keys_.pop_back();
   }
   receive_keys_.insert(receive_keys_.begin(),
-                       {PacketDecryptor(agreement.key), now, agreement.announced_address});
+                       {PacketDecryptor(agreement.key), now, agreement.remote_boot_id});
   if (agreement.remote_boot_id != remote_boot_id_) {
     // The peer has restarted and does not know the send key.
     expire_send_key();

@@ -15,7 +15,7 @@ namespace quorate {
 // a key for sending, so each direction has a handshake of its own. Not thread-safe.
 class LinkKeys {
  public:
-  // Also drops the receive keys of any process that announced another address.
+  // Also drops the receive keys of any other process than the one that has answered.
   void set_send_key(const KeyAgreement& agreement, MonotonicTime now);
   void add_receive_key(const KeyAgreement& agreement, MonotonicTime now);
 
@@ -28,6 +28,8 @@ class LinkKeys {
   // Returns true if the caller must dial now. `is_neighbor` says that the send key is known to
   // work.
   bool begin_dial_if_due(bool is_neighbor, MonotonicTime now);
+  // A process of the peer that has dialed, while another one answers at its address; or zero.
+  [[nodiscard]] BootId get_superseded_boot_id() const { return superseded_boot_id_; }
   // Makes a dial due.
   void expire_send_key() { renewal_time_ = next_dial_time_ = MonotonicTime(); }
 
@@ -35,12 +37,13 @@ class LinkKeys {
   struct ReceiveKey {
     PacketDecryptor decryptor;
     MonotonicTime agreement_time;
-    std::string announced_address;
+    BootId boot_id;
   };
 
   std::optional<PacketEncryptor> encryptor_;
   SocketAddress remote_address_;
   BootId remote_boot_id_;
+  BootId superseded_boot_id_;
   MonotonicTime renewal_time_;
   MonotonicTime next_dial_time_;
   // Most recently used or added first. Concurrent handshakes may finish in either order.

@@ -167,6 +167,8 @@ class UdpPeerNetwork final : public PeerNetwork,
     std::string configured_address;
     // What the process that answers this node's dials has announced; empty if none is running.
     std::string running_address;
+    // See LinkKeys. Zero if no process is running.
+    BootId superseded_boot_id;
   };
   struct Link {
     PeerAddress address;
@@ -207,8 +209,10 @@ class UdpPeerNetwork final : public PeerNetwork,
     const SharedPeer& known = position->second;
     const bool has_other_address =
         !peer.address.empty() && peer.address != known.configured_address;
-    if (has_other_address && !known.running_address.empty() &&
-        peer.address != known.running_address) {
+    // Two hosts announce the same address if it is a host name that has been reassigned.
+    if ((known.superseded_boot_id && agreement.remote_boot_id == known.superseded_boot_id) ||
+        (has_other_address && !known.running_address.empty() &&
+         peer.address != known.running_address)) {
       return PeerAdmission::duplicate;
     }
     const bool has_moved = has_other_address && can_discover && known.running_address.empty();
@@ -453,6 +457,8 @@ class UdpPeerNetwork final : public PeerNetwork,
         const bool is_running = protocol_.get_routes().is_neighbor(peer) ||
                                 now - link.dial_success_time < dial_success_validity;
         position->second.running_address = is_running ? link.announced_address : "";
+        position->second.superseded_boot_id =
+            is_running ? link.keys.get_superseded_boot_id() : BootId{};
       }
     }
   }

@@ -110,3 +110,31 @@ def test_incremental_catch_up_sends_each_entry_once(start_cluster):
     restart_node(cluster, 2)
     assert wait_for_state(cluster, 2, timeout_s=120), get_transfer(cluster, 2)
     assert sum(cluster.get_status(node)["donated_byte_count"] for node in (0, 1)) < 15e6
+
+
+def test_node_catches_up_over_long_round_trip(start_cluster):
+    """Clients write 5 MB/s. Node 2 (site west) is down for 15 s, and has 40 s to catch up."""
+    cluster = start_cluster(emulate_network=True)
+    cluster.set_network("--site", "west", "--round-trip-ms", "180")
+    cluster.execute_setup("CREATE TABLE blobs (id int PRIMARY KEY, body bytea)")
+    upsert = "INSERT INTO blobs VALUES (%s, %b) ON CONFLICT(id) DO UPDATE SET body = excluded.body"
+    counter, start_time = itertools.count(), time.monotonic()
+
+    def write_row(connection):
+        index = next(counter)
+        time.sleep(max(0, start_time + index * 0.005 - time.monotonic()))
+        return try_execute(connection, upsert, [index % 1000, os.urandom(25_000)]).sqlstate
+
+    with cluster.run_loops(write_row, [0, 1] * 8):
+        time.sleep(4)
+        assert wait_for_state(cluster, 2)
+        stop_node(cluster, 2)
+        time.sleep(15)
+        restart_node(cluster, 2)
+        lags = []
+        for _ in range(4):
+            if wait_for_state(cluster, 2, timeout_s=10):
+                return
+            applied = [cluster.get_status(node)["applied_sequence_number"] for node in (0, 2)]
+            lags.append(applied[0] - applied[1])
+    pytest.fail(f"lag in entries, every 10 s: {lags}, {get_transfer(cluster, 2)=}")

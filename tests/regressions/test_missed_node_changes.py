@@ -1,8 +1,12 @@
 """A node that missed a node change still forms a quorum."""
 
 import signal
+import subprocess
+import time
 
 import pytest
+from cluster import BINARY_DIRECTORY, reserve_loopback_address
+from dev_cluster import require_root
 from node_operations import (
     add_node,
     change_node,
@@ -112,3 +116,50 @@ def test_replaced_host_does_not_displace_its_replacement(start_cluster):
     with run_node(old_config_path, name):
         assert poll_until(lambda: has_refused_old_host(0) and has_refused_old_host(1), 60)
         assert wait_until_synced(cluster, range(3)), cluster.get_states()
+
+
+def test_replaced_host_with_host_name_is_refused(start_cluster, tmp_path):
+    """The host name in peer_address moves to the replacement, in a private /etc/hosts."""
+    require_root()
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.1 localhost\n")
+    script = f'mount --bind {hosts_path} /etc/hosts && exec "$@"'
+    prefix = ["unshare", "-m", "sh", "-c", script, "-"]
+    cluster = start_cluster(command_prefix=prefix)
+    name, host, port = (cluster.nodes[2][key] for key in ("name", "host", "port"))
+    new_host, reservation = reserve_loopback_address()
+    cluster.cleanup_stack.enter_context(reservation)
+    hosts_path.write_text(f"127.0.0.1 localhost\n{host} db3\n")
+    stop_node(cluster, 2)
+    text = cluster.config_path.read_text().replace(f'"{host}:{port + 10}"', f'"db3:{port + 10}"')
+    cluster.config_path.write_text(text)
+    run_command(cluster, "node", "update", "--node", name)
+    restart_node(cluster, 2)
+    assert wait_for_state(cluster, 2)
+
+    cluster.send_signal(2, signal.SIGSTOP)
+    hosts_path.write_text(f"127.0.0.1 localhost\n{new_host} db3\n")
+    new_config_path = cluster.directory / "new-host.toml"
+    new_config_path.write_text(
+        text.replace(f"data/{name}", "data/new-host")
+        .replace(f':{port}"', f':{port + 1}"')
+        .replace(f':{port + 20}"', f':{port + 21}"')
+    )
+    arguments = ["--config", new_config_path, "--node", name]
+    cluster.nodes.append(dict(cluster.nodes[2], port=port + 1, http_port=port + 21))
+    with (tmp_path / "new-host.log").open("w") as log_file:
+        process = subprocess.Popen(
+            [*prefix, BINARY_DIRECTORY / "quorate", "start", *arguments], stderr=log_file
+        )
+    try:
+        assert wait_for_state(cluster, 3, timeout_s=40)
+        time.sleep(65)  # Longer than key_overlap.
+        assert wait_for_state(cluster, 3)
+        cluster.send_signal(2, signal.SIGCONT)
+        time.sleep(15)
+        assert "another process runs as node" in get_log_path(cluster, 0).read_text()
+        assert wait_for_state(cluster, 3), cluster.get_states()
+    finally:
+        process.kill()
+        process.wait()
+        cluster.nodes.pop()
