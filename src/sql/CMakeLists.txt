@@ -6,7 +6,8 @@ find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(IDN REQUIRED IMPORTED_TARGET libidn)
-pkg_check_modules(RE2 REQUIRED IMPORTED_TARGET re2)
+# The shared library does not export the hooks by which a long search is abandoned.
+find_library(RE2_LIBRARY libre2.a REQUIRED)
 
 quorate_add_module(
   quorate_runtime
@@ -26,7 +27,7 @@ quorate_add_module(
   nlohmann_json::nlohmann_json
   OpenSSL::Crypto
   PkgConfig::IDN
-  PkgConfig::RE2
+  ${RE2_LIBRARY}
   spdlog::spdlog)
 set_source_files_properties(session/setting_definitions.cc PROPERTIES COMPILE_DEFINITIONS
                             QUORATE_VERSION="${PROJECT_VERSION}")

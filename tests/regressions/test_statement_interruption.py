@@ -55,22 +55,31 @@ def test_long_statement_yields_to_other_clients(start_cluster, statement):
     assert outcome.duration_s < 3 and outcome.sqlstate in expected_sqlstates
 
 
+@pytest.mark.parametrize("pattern", [".{0,80}damaged.{0,80}", ".{1,255}xyz"])
+def test_long_pattern_over_long_texts_stays_fast(start_cluster, pattern):
+    """RE2's DFA takes milliseconds, and the automaton about a minute."""
+    connection = start_cluster(node_count=1).execute_setup("SET statement_timeout = '10s'")
+    query = "SELECT FROM generate_series(1, 500) g WHERE repeat('abc def ', 4000) || g ~* %s"
+    assert connection.execute(query, [pattern]).rowcount == 0
+
+
 def test_interruptible_search_finds_same_matches(start_cluster):
-    """The alternative never matches. Its size makes the search run without RE2."""
+    """The last alternative never matches, but makes RE2's DFA fail on the text's first part."""
     connection = start_cluster(node_count=1).open_connection()
     generator = random.Random(0)
-    atoms = ["a", "b", "é", ".", "[ab]", "(a|ab)", "(b*)", "^", "$", r"\m", "(?=b)", "(?<!a)"]
+    prefix = "".join(generator.choices("01", k=60_000))
+    atoms = ["a", "b", "é", "[^01]", "[ab]", "(a|ab)", "(b*)", "^", "$", r"\m", "(?=b)", "(?<!a)"]
     query = "SELECT %(text)s ~ %(pattern)s, regexp_replace(%(text)s, %(pattern)s, '<\\&,\\1>', 'g')"
     for _ in range(60):
         parts = generator.choices(atoms, k=generator.randint(1, 4))
-        pattern = "".join(
+        pattern = "(?:a|b| )" + "".join(
             part + generator.choice(["", "*", "+?", "?"] if part in atoms[:7] else [""])
             for part in parts
         )
-        text = "".join(generator.choices("aabbé ", k=generator.randrange(12))) + "#" * 17_000
+        text = prefix + "".join(generator.choices("aabbé ", k=generator.randrange(12)))
         results = [
             connection.execute(query, {"text": text, "pattern": f"{pattern}|{other}"}).fetchall()
-            for other in ("z", "(?:z{250}){4}")
+            for other in ("z", "0[01]{24}2(?:z{250}){4}")
         ]
         assert results[0] == results[1], f"{pattern=}, {text=}"
 

@@ -1,11 +1,13 @@
 #include "sql/functions/regular_expression.h"
 
 #include <algorithm>
+#include <mutex>
 #include <vector>
 
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 
@@ -17,15 +19,35 @@ constexpr std::size_t cache_capacity = 16;
 // RE2's limit on the product of nested repetition counts.
 constexpr int max_nested_repetition_count = 1000;
 constexpr std::int64_t max_program_memory = 2 << 20;
-// RE2 cannot be interrupted, and takes at worst 7 ns per instruction and byte. Above this product
-// of both, the automaton searches instead.
+// RE2 cannot be interrupted, and without its DFA takes up to 7 ns per instruction and byte. Above
+// this product of both, it may search only as long as the DFA works.
 constexpr std::size_t max_search_work = std::size_t{16} << 20U;
+constexpr int max_cache_reset_count = 4;
 constexpr std::size_t max_unchecked_search_work = std::size_t{128} << 10U;
 
 std::string_view consume_one_character(std::string_view& input) {
   const std::string_view character = input.substr(0, get_character_size(input[0]));
   input.remove_prefix(character.size());
   return character;
+}
+
+// Thrown through RE2, which has no other way to end a search. It holds its locks in scoped objects.
+struct SearchAbandonedError : std::exception {};
+
+// Set during a search that may be abandoned.
+thread_local std::optional<int> remaining_reset_count;
+
+void install_search_hooks() {
+  re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
+    if (remaining_reset_count && --*remaining_reset_count < 0) {
+      throw SearchAbandonedError();
+    }
+  });
+  re2::hooks::SetDFASearchFailureHook([](const re2::hooks::DFASearchFailure&) {
+    if (remaining_reset_count) {
+      throw SearchAbandonedError();
+    }
+  });
 }
 
 struct CacheEntry {
@@ -40,6 +62,8 @@ RegularExpression::RegularExpression(ParsedRegex parsed)
     : capture_count_(parsed.capture_count),
       prefers_shortest_(parsed.root.traits.preference == MatchPreference::shortest),
       root_(std::move(parsed.root)) {
+  static std::once_flag hooks_flag;
+  std::call_once(hooks_flag, install_search_hooks);
   std::string pattern = "(?m)";
   append_search_pattern(pattern, root_, max_nested_repetition_count);
   re2::RE2::Options options;
@@ -102,28 +126,43 @@ void RegularExpression::append_search_pattern(std::string& output, const RegexNo
   }
 }
 
-bool RegularExpression::prepare_search(std::size_t byte_count,
-                                       absl::FunctionRef<void()> check_interrupts) const {
-  const std::size_t work = byte_count * search_->ProgramSize();
+std::optional<bool> RegularExpression::try_search(
+    std::string_view text, std::size_t offset, std::string_view* match,
+    absl::FunctionRef<void()> check_interrupts) const {
+  const std::size_t work = (text.size() - offset) * search_->ProgramSize();
   if (work > max_unchecked_search_work) {
     check_interrupts();
   }
-  if (work > max_search_work && !automaton_) {
-    automaton_.emplace(root_);
+  try {
+    const ScopedAssignment limit(remaining_reset_count, work > max_search_work
+                                                            ? std::optional(max_cache_reset_count)
+                                                            : std::nullopt);
+    re2::StringPiece candidate;
+    const bool is_found = search_->Match(text, offset, text.size(), re2::RE2::UNANCHORED,
+                                         &candidate, match != nullptr ? 1 : 0);
+    if (match != nullptr) {
+      *match = {candidate.data(), candidate.size()};
+    }
+    return is_found;
+  } catch (const SearchAbandonedError&) {
+    if (!automaton_) {
+      automaton_.emplace(root_);
+    }
+    return std::nullopt;
   }
-  return work <= max_search_work;
 }
 
 bool RegularExpression::has_match(std::string_view text,
                                   absl::FunctionRef<void()> check_interrupts) const {
-  if (!prepare_search(text.size(), check_interrupts)) {
-    return RegexSimulator(automaton_.value(), text, check_interrupts)
-        .find_match_start(0)
-        .has_value();
+  if (is_search_approximate_) {
+    std::string_view match;
+    return find_match(text, 0, {&match, 1}, check_interrupts);
   }
-  std::string_view match;
-  return is_search_approximate_ ? find_match(text, 0, {&match, 1}, check_interrupts)
-                                : re2::RE2::PartialMatch(text, *search_);
+  const std::optional<bool> is_found = try_search(text, 0, nullptr, check_interrupts);
+  return is_found ? *is_found
+                  : RegexSimulator(automaton_.value(), text, check_interrupts)
+                        .find_match_start(0)
+                        .has_value();
 }
 
 bool RegularExpression::find_match(std::string_view text, std::size_t offset,
@@ -136,18 +175,21 @@ bool RegularExpression::find_match(std::string_view text, std::size_t offset,
       simulator.find_captures(begin, end, groups);
     }
   };
-  if (!prepare_search(text.size() - std::min(offset, text.size()), check_interrupts)) {
-    RegexSimulator simulator(automaton_.value(), text, check_interrupts);
-    const std::optional<std::size_t> begin = simulator.find_match_start(offset);
-    if (begin) {
-      set_groups(simulator, *begin, simulator.find_match_end(*begin).value());
-    }
-    return begin.has_value();
-  }
   const bool is_end_known = !prefers_shortest_ && !is_search_approximate_;
-  re2::StringPiece candidate;
-  while (offset <= text.size() &&
-         search_->Match(text, offset, text.size(), re2::RE2::UNANCHORED, &candidate, 1)) {
+  while (offset <= text.size()) {
+    std::string_view candidate;
+    const std::optional<bool> is_found = try_search(text, offset, &candidate, check_interrupts);
+    if (!is_found) {
+      RegexSimulator simulator(automaton_.value(), text, check_interrupts);
+      const std::optional<std::size_t> begin = simulator.find_match_start(offset);
+      if (begin) {
+        set_groups(simulator, *begin, simulator.find_match_end(*begin).value());
+      }
+      return begin.has_value();
+    }
+    if (!*is_found) {
+      return false;
+    }
     const auto begin = static_cast<std::size_t>(candidate.data() - text.data());
     if (is_end_known && groups.size() == 1) {
       groups[0] = text.substr(begin, candidate.size());

@@ -33,9 +33,11 @@ class RegularExpression {
                                 absl::FunctionRef<void()> check_interrupts) const;
 
  private:
-  // Returns whether RE2 may search that many bytes. Otherwise automaton_ exists.
-  [[nodiscard]] bool prepare_search(std::size_t byte_count,
-                                    absl::FunctionRef<void()> check_interrupts) const;
+  // Searches with RE2. `match` may be null. Nullopt if that would take long; automaton_ then
+  // exists.
+  [[nodiscard]] std::optional<bool> try_search(std::string_view text, std::size_t offset,
+                                               std::string_view* match,
+                                               absl::FunctionRef<void()> check_interrupts) const;
   void append_search_pattern(std::string& output, const RegexNode& node, int max_count);
 
   std::size_t capture_count_;
