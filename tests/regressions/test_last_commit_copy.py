@@ -85,6 +85,15 @@ def test_commit_survives_corruption_of_last_log_write(start_cluster, is_corrupte
     wait_for_row(cluster)
 
 
+def copy_data_directory(cluster, node, copy_directory):
+    """Returns the node's data directory, which it copies while the node is paused."""
+    data_directory = get_data_directory(cluster, node)
+    cluster.send_signal(node, signal.SIGSTOP)
+    shutil.copytree(data_directory, copy_directory)
+    cluster.send_signal(node, signal.SIGCONT)
+    return data_directory
+
+
 @pytest.mark.parametrize(
     ("sequencer_signal", "is_epoch_forgotten"),
     [(signal.SIGKILL, False), (signal.SIGTERM, False), (signal.SIGKILL, True)],
@@ -96,10 +105,7 @@ def test_commit_survives_rollback_in_place(
     """Two nodes commit a row. One of them is rolled back, and forms a quorum with the third."""
     cluster = start_cluster()
     intact_node, rolled_back_node, stale_node = kill_one_follower(cluster)
-    data_directory = get_data_directory(cluster, rolled_back_node)
-    cluster.send_signal(rolled_back_node, signal.SIGSTOP)
-    shutil.copytree(data_directory, tmp_path / "snapshot")
-    cluster.send_signal(rolled_back_node, signal.SIGCONT)
+    data_directory = copy_data_directory(cluster, rolled_back_node, tmp_path / "snapshot")
     if is_epoch_forgotten:
         signal_until_exit(cluster, intact_node, signal.SIGKILL)
         start_node(cluster, intact_node)
@@ -132,10 +138,7 @@ def test_commit_survives_rollback_to_new_inodes(start_cluster, tmp_path):
     """The control: a copy is recognised, so it completes no quorum."""
     cluster = start_cluster()
     intact_node, rolled_back_node, stale_node = kill_one_follower(cluster)
-    data_directory = get_data_directory(cluster, rolled_back_node)
-    cluster.send_signal(rolled_back_node, signal.SIGSTOP)
-    shutil.copytree(data_directory, tmp_path / "snapshot")
-    cluster.send_signal(rolled_back_node, signal.SIGCONT)
+    data_directory = copy_data_directory(cluster, rolled_back_node, tmp_path / "snapshot")
     insert_row(cluster, intact_node)
     for node in (intact_node, rolled_back_node):
         signal_until_exit(cluster, node, signal.SIGKILL)
