@@ -62,14 +62,7 @@ def test_left_join_to_subquery_takes_linear_time(start_cluster, subquery):
     assert connection.execute(query).fetchone() == (1000,)
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT n FROM depots, LATERAL (SELECT id, n FROM (SELECT nextval('labels') n) s) s",
-        "SELECT (SELECT n FROM (SELECT nextval('labels') n ORDER BY 1) s WHERE id > 0) FROM depots",
-    ],
-    ids=["lateral", "scalar"],
-)
-def test_uncorrelated_input_of_correlated_query_runs_once(start_cluster, query):
+def test_uncorrelated_input_of_simple_lateral_query_runs_once(start_cluster):
     connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
+    query = "SELECT n FROM depots, LATERAL (SELECT id, n FROM (SELECT nextval('labels') n) s) s"
     assert connection.execute(query).fetchall() == [(1,)] * 3

@@ -47,6 +47,29 @@ ScopeColumn take_join_column(std::vector<ScopeColumn>& columns, std::string_view
   return column;
 }
 
+// Whether PostgreSQL merges such a subquery into the query that has it in FROM.
+bool is_simple_query(const PgQuery__SelectStmt& select, const FunctionRegistry& functions) {
+  bool is_simple = select.op == PG_QUERY__SET_OPERATION__SETOP_NONE &&
+                   select.limit_count == nullptr && select.limit_offset == nullptr &&
+                   select.having_clause == nullptr &&
+                   select.n_group_clause + select.n_distinct_clause + select.n_sort_clause == 0;
+  const auto is_plain_function = [](const FunctionDefinition* function) {
+    return function->kind == FunctionKind::scalar &&
+           function->options.volatility != Volatility::volatile_call;
+  };
+  for (const Node* target : QUORATE_NODES(select, target_list)) {
+    visit_nodes(*target, [&](const Node& node) {
+      if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+        is_simple &= std::ranges::all_of(
+            functions.get_overloads(get_string(*QUORATE_NODES(*node.func_call, funcname).back())),
+            is_plain_function);
+      }
+      return is_simple && node.node_case != PG_QUERY__NODE__NODE_SUB_LINK;
+    });
+  }
+  return is_simple;
+}
+
 // A condition that is true unless it raises an error for a JSON value that is not an object.
 ExpressionPtr make_json_object_check(const ExpressionPtr& json_type_name) {
   static const FunctionDefinition definition{
@@ -212,9 +235,11 @@ Binder::OpenView::OpenView(Binder& binder, const Relation& view)
 
 Binder::FromItem Binder::bind_view(const Relation& view, std::string_view alias) {
   const std::optional<RowLockClause> lock_clause = scope_->find_lock_clause(alias);
+  const bool is_rescanned = scope_->rescans_input;
   const OpenView open_view(*this, view);
-  BoundQuery query =
-      bind_query(*open_view.get_query().select_stmt, {.inherited_lock = lock_clause});
+  scope_->rescans_input = is_rescanned;
+  BoundQuery query = bind_query(*open_view.get_query().select_stmt,
+                                {.inherited_lock = lock_clause, .is_rescanned = is_rescanned});
   convert_view_columns(query.columns, view);
   FromItem item = make_derived_table(std::move(query), alias);
   item.entries[0].relation = &view;
@@ -250,7 +275,7 @@ Binder::FromItem Binder::make_derived_table(BoundQuery query, std::string_view a
   }
   PlanNodePtr root =
       projection.assignments.empty() ? query.root : make_node(projection, {query.root});
-  if (root->is_volatile && root->free_slots.empty() && !is_lateral) {
+  if (root->is_volatile && root->free_slots.empty() && !is_lateral && !scope_->rescans_input) {
     projection.runs_once = true;
     root = make_node(std::move(projection), {query.root});
   }
@@ -262,7 +287,12 @@ Binder::FromItem Binder::bind_from_subquery(const PgQuery__RangeSubselect& range
   const std::string_view alias = get_alias(range.alias, "unnamed_subquery");
   const ScopedAssignment hidden(scope_->hides_entries, range.lateral == 0);
   FromItem item = make_derived_table(
-      bind_query(*range.subquery->select_stmt, {.inherited_lock = scope_->find_lock_clause(alias)}),
+      bind_query(
+          *range.subquery->select_stmt,
+          {.inherited_lock = scope_->find_lock_clause(alias),
+           .is_rescanned = scope_->rescans_input ||
+                           (range.lateral != 0 &&
+                            !is_simple_query(*range.subquery->select_stmt, *context_.functions))}),
       alias, range.lateral != 0);
   item.entries[0].is_subquery = true;
   apply_alias(item.entries[0], range.alias);

@@ -284,17 +284,18 @@ ExpressionPtr Binder::bind_null_if(const PgQuery__AExpr& operation) {
   });
 }
 
-BoundQuery Binder::bind_subquery_body(const Node& select) {
+BoundQuery Binder::bind_subquery_body(const Node& select, bool is_rescanned) {
   if (is_standalone_ || is_in_stored_expression_) {
     throw_sql_error(SqlState::feature_not_supported, "cannot use subquery in {}",
                     scope_->clause.name);
   }
   const ScopedAssignment depth(subquery_depth_, subquery_depth_ + 1);
-  return bind_query(*select.select_stmt);
+  return bind_query(*select.select_stmt, {.is_rescanned = is_rescanned});
 }
 
 ExpressionPtr Binder::bind_subquery(const PgQuery__SubLink& link) {
-  const BoundQuery query = bind_subquery_body(*link.subselect);
+  const BoundQuery query = bind_subquery_body(
+      *link.subselect, link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK);
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
     return make_subquery({.kind = SubqueryKind::exists, .root = query.root}, types::boolean);
   }

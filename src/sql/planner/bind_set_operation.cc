@@ -51,9 +51,9 @@ void add_append_input(SetOperationNode& node, std::vector<PlanNodePtr>& children
 }  // namespace
 
 BoundQuery Binder::bind_set_operation(const PgQuery__SelectStmt& select) {
-  BoundQuery left = bind_query(*select.larg, {.keeps_unknown_types = true});
-  return combine_queries(select, std::move(left),
-                         bind_query(*select.rarg, {.keeps_unknown_types = true}));
+  const QueryOptions options{.keeps_unknown_types = true, .is_rescanned = scope_->rescans_input};
+  BoundQuery left = bind_query(*select.larg, options);
+  return combine_queries(select, std::move(left), bind_query(*select.rarg, options));
 }
 
 BoundQuery Binder::combine_queries(const PgQuery__SelectStmt& select, BoundQuery left,

@@ -29,6 +29,9 @@ struct QueryOptions {
   // Leaves untyped literals and parameters in the select list for the consumer to convert.
   bool keeps_unknown_types = false;
   std::optional<RowLockClause> inherited_lock;
+  // PostgreSQL executes the query anew for each row that it is correlated with, where it would turn
+  // others into a join.
+  bool is_rescanned = false;
 };
 
 // Resolves the names and types of one statement, and builds its unoptimized tree. The methods are
@@ -213,7 +216,7 @@ class Binder {
   ExpressionPtr bind_between(const PgQuery__AExpr& operation);
   ExpressionPtr bind_null_if(const PgQuery__AExpr& operation);
   ExpressionPtr bind_subquery(const PgQuery__SubLink& link);
-  BoundQuery bind_subquery_body(const Node& select);
+  BoundQuery bind_subquery_body(const Node& select, bool is_rescanned = true);
   ExpressionPtr make_subquery(Subquery subquery, Type type, ExpressionList operands = {});
   ExpressionPtr make_quantified_subquery(std::string_view name, ExpressionList operands,
                                          const BoundQuery& query, bool is_any);

@@ -118,7 +118,8 @@ struct FilterNode {
 
 struct ProjectNode {
   std::vector<Assignment> assignments;
-  // The top of a volatile subquery in FROM that is not correlated, so every reader sees one result.
+  // The top of a volatile subquery in FROM that is neither correlated nor rescanned, so every
+  // reader sees one result.
   bool runs_once = false;
 };
 
