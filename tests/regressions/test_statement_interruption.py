@@ -63,6 +63,14 @@ def test_long_pattern_over_long_texts_stays_fast(start_cluster, pattern):
     assert connection.execute(query, [pattern]).rowcount == 0
 
 
+def test_long_alternation_matches_long_text(start_cluster):
+    connection = start_cluster(node_count=1).open_connection()
+    pattern = "|".join(f"TVF{number * 7:012}DE" for number in range(1, 4001))
+    text = "abc def " * 400 + "TVF000000000014DE"
+    rows = connection.execute("SELECT regexp_substr(%s, %s)", [text, pattern]).fetchall()
+    assert rows == [("TVF000000000014DE",)]
+
+
 def test_interruptible_search_finds_same_matches(start_cluster):
     """The last alternative never matches, but makes RE2's DFA fail on the text's first part."""
     connection = start_cluster(node_count=1).open_connection()

@@ -9,7 +9,6 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::size_t max_state_count = 100'000;
 constexpr std::size_t max_range_count = 500'000;
 constexpr std::size_t interrupt_check_work = 1U << 14U;
 
@@ -19,12 +18,13 @@ bool is_word_byte(char byte) {
 
 }  // namespace
 
-RegexAutomaton::RegexAutomaton(const RegexNode& root) {
+RegexAutomaton::RegexAutomaton(const RegexNode& root, std::size_t max_state_count)
+    : max_state_count_(max_state_count) {
   root_ = add_node(root);
 }
 
 RegexAutomaton::StateIndex RegexAutomaton::add_state() {
-  if (states_.size() == max_state_count || range_count_ > max_range_count) {
+  if (states_.size() == max_state_count_ || range_count_ > max_range_count) {
     throw_invalid_regex("regular expression is too complex");
   }
   states_.emplace_back();

@@ -23,7 +23,7 @@ namespace quorate::sql {
 class RegexAutomaton {
  public:
   // Throws 2201B if the automaton would be too large.
-  explicit RegexAutomaton(const RegexNode& root);
+  explicit RegexAutomaton(const RegexNode& root, std::size_t max_state_count = 100'000);
 
  private:
   friend class RegexSimulator;
@@ -76,6 +76,7 @@ class RegexAutomaton {
   Part add_copies(const RegexNode& atom, int min_count, int max_count);
   void add_label(const RegexNode& node, Fragment fragment);
 
+  std::size_t max_state_count_;
   std::vector<State> states_;
   std::vector<Label> labels_;
   std::size_t range_count_ = 0;

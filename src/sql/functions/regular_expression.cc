@@ -23,6 +23,8 @@ constexpr std::int64_t max_program_memory = 2 << 20;
 // this product of both, it may search only as long as the DFA works.
 constexpr std::size_t max_search_work = std::size_t{16} << 20U;
 constexpr int max_cache_reset_count = 4;
+// Enough for a pattern that fits max_program_memory. Such an automaton lasts for one search.
+constexpr std::size_t max_search_state_count = 400'000;
 constexpr std::size_t max_unchecked_search_work = std::size_t{128} << 10U;
 
 std::string_view consume_one_character(std::string_view& input) {
@@ -145,9 +147,6 @@ std::optional<bool> RegularExpression::try_search(
     }
     return is_found;
   } catch (const SearchAbandonedError&) {
-    if (!automaton_) {
-      automaton_.emplace(root_);
-    }
     return std::nullopt;
   }
 }
@@ -159,10 +158,11 @@ bool RegularExpression::has_match(std::string_view text,
     return find_match(text, 0, {&match, 1}, check_interrupts);
   }
   const std::optional<bool> is_found = try_search(text, 0, nullptr, check_interrupts);
-  return is_found ? *is_found
-                  : RegexSimulator(automaton_.value(), text, check_interrupts)
-                        .find_match_start(0)
-                        .has_value();
+  return is_found
+             ? *is_found
+             : RegexSimulator(RegexAutomaton(root_, max_search_state_count), text, check_interrupts)
+                   .find_match_start(0)
+                   .has_value();
 }
 
 bool RegularExpression::find_match(std::string_view text, std::size_t offset,
@@ -180,7 +180,8 @@ bool RegularExpression::find_match(std::string_view text, std::size_t offset,
     std::string_view candidate;
     const std::optional<bool> is_found = try_search(text, offset, &candidate, check_interrupts);
     if (!is_found) {
-      RegexSimulator simulator(automaton_.value(), text, check_interrupts);
+      const RegexAutomaton automaton(root_, max_search_state_count);
+      RegexSimulator simulator(automaton, text, check_interrupts);
       const std::optional<std::size_t> begin = simulator.find_match_start(offset);
       if (begin) {
         set_groups(simulator, *begin, simulator.find_match_end(*begin).value());

@@ -17,7 +17,7 @@ class RE2;
 
 namespace quorate::sql {
 
-// Not thread-safe.
+// Immutable.
 class RegularExpression {
  public:
   explicit RegularExpression(ParsedRegex parsed);
@@ -33,8 +33,7 @@ class RegularExpression {
                                 absl::FunctionRef<void()> check_interrupts) const;
 
  private:
-  // Searches with RE2. `match` may be null. Nullopt if that would take long; automaton_ then
-  // exists.
+  // Searches with RE2. `match` may be null. Nullopt if that would take long.
   [[nodiscard]] std::optional<bool> try_search(std::string_view text, std::size_t offset,
                                                std::string_view* match,
                                                absl::FunctionRef<void()> check_interrupts) const;
@@ -46,7 +45,7 @@ class RegularExpression {
   // The search pattern also matches texts that the expression does not.
   bool is_search_approximate_ = false;
   std::unique_ptr<const re2::RE2> search_;
-  mutable std::optional<RegexAutomaton> automaton_;
+  std::optional<RegexAutomaton> automaton_;
 };
 
 // Recent patterns are cached per thread. See parse_regex() for `flags` and the errors.
