@@ -39,13 +39,14 @@ def test_large_query_spills_to_temporary_files(start_cluster, query, row_count, 
         " FROM {} GROUP BY 1",
         "SELECT g / 7 % 300, array_agg(g ORDER BY g DESC) FILTER (WHERE g % 5 > 0)"
         " FROM {} GROUP BY 1",
+        "SELECT g % 8, md5(string_agg(repeat('x', 10) || g, ',')) FROM {} GROUP BY 1",
         "SELECT g % 20, g % 31, count(DISTINCT g / 3) FROM {} GROUP BY CUBE (1, 2)",
         "SELECT g % 50, percentile_cont(ARRAY[0, 0.37, NULL, 1]) WITHIN GROUP"
         " (ORDER BY nullif(g % 977, 3)) FROM {} GROUP BY 1",
         "SELECT g, rank() OVER (ORDER BY g / 2),"
         " count(*) OVER (ORDER BY g / 2 GROUPS 1 PRECEDING) FROM {}",
     ],
-    ids=["input_order", "ordered", "grouping_sets", "percentiles", "peer_groups"],
+    ids=["input_order", "ordered", "few_groups", "grouping_sets", "percentiles", "peer_groups"],
 )
 def test_spilled_result_equals_result_in_memory(start_cluster, query):
     connection = start_cluster(node_count=1).open_connection()

@@ -119,8 +119,6 @@ class AggregateOperator final : public Operator {
   enum class Phase : std::uint8_t { hashing, emitting, streaming };
 
   static constexpr std::size_t max_retained_state_count = 256;
-  // So few states spill well by themselves.
-  static constexpr std::size_t max_unsuspended_group_count = 8;
 
   [[nodiscard]] std::span<const Value> get_group() const {
     return std::span(row_).first(layout_.group_width);
@@ -174,7 +172,7 @@ class AggregateOperator final : public Operator {
   // Returns true if the row starts a group.
   bool hash_row() {
     const bool suspends_groups =
-        !is_suspended_.empty() || (groups_.get_row_count() > max_unsuspended_group_count &&
+        !is_suspended_.empty() || (groups_.get_row_count() > max_unsuspended_group_count_ &&
                                    instance.memory.should_spill(state_growth_));
     has_overflow_ = has_overflow_ || suspends_groups || charge_.should_spill();
     const auto [index, is_new] = has_overflow_ ? std::pair(groups_.find_row(row_), false)
@@ -319,6 +317,9 @@ class AggregateOperator final : public Operator {
   std::string encoded_key_;
   MemoryCharge charge_;
 
+  // A few states with DISTINCT spill by themselves, and mostly have small results.
+  std::size_t max_unsuspended_group_count_ =
+      std::ranges::all_of(aggregate_.calls, &AggregateCall::is_distinct) ? 8 : 1;
   // The bytes that rows have added to the states of hashed groups.
   std::size_t state_growth_ = 0;
   // By group. Empty until memory is short.
