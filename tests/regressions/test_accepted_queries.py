@@ -59,9 +59,19 @@ def test_prepared_select_into_infers_parameter_type(start_cluster):
             [("north!", "north")],
         ),
         ("SELECT {0}, {0} FROM parcels p GROUP BY depot_id HAVING {0} > 's'", [("south", "south")]),
+        (
+            "SELECT {1}, id + 1 FROM parcels WHERE id = 10"
+            " GROUP BY id, depot_id, ROLLUP (({1})::int, (id + 1)::bigint)",
+            [(True, 11)] * 3,
+        ),
+        (
+            "SELECT EXISTS {0} FROM parcels p WHERE id = 10 GROUP BY depot_id,"
+            " ROLLUP (EXISTS {0}::int)",
+            [(True,)] * 2,
+        ),
         ("SELECT {1}, count(*) FROM parcels GROUP BY {1} ORDER BY 1", [(False, 1), (True, 1)]),
     ],
-    ids=["distinct_on", "every_clause", "above_grouping", "row_list"],
+    ids=["distinct_on", "every_clause", "above_grouping", "cast_keys", "cast_exists", "row_list"],
 )
 def test_repeated_subquery_in_other_clauses(start_cluster, query, expected_rows):
     connection = start_cluster(node_count=1).execute_setup(*PARCEL_TABLES)

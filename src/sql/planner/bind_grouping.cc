@@ -43,6 +43,19 @@ void reject_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets)
   }
 }
 
+// Whether a cast that keeps the representation has changed the type of a call or a subquery.
+bool is_relabeled(const Expression& expression) {
+  if (expression.kind == ExpressionKind::function) {
+    return !expression.type.is(expression.function.result_type);
+  }
+  if (expression.subquery == nullptr || expression.subquery->kind == SubqueryKind::array) {
+    return false;
+  }
+  return !expression.type.is(expression.subquery->kind == SubqueryKind::scalar
+                                 ? expression.subquery->outputs[0]->type
+                                 : types::boolean);
+}
+
 // The primary key of the table that `slot` belongs to, if the keys include it. Otherwise null.
 const Constraint* find_determining_key(Slot slot, const SlotSet& common_key_slots,
                                        const Scope& scope) {
@@ -212,9 +225,16 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
   const auto rewrite_above_grouping = [&](ExpressionPtr& expression) {
     expression = rewrite_expression(expression, [&](const ExpressionPtr& part) -> ExpressionPtr {
       // A constant key is replaced only in its own column, as in GROUP BY 1.
-      const std::optional<std::size_t> position =
-          part->is_constant() ? std::nullopt : find_expression(grouping.keys, *part);
-      return position ? key_references[*position] : nullptr;
+      for (std::size_t position = 0; position < grouping.keys.size() && !part->is_constant();
+           ++position) {
+        // A grouping set that omits a cast does not set its operand to NULL.
+        const Expression& key = *grouping.keys[position];
+        if (are_expressions_equal(key, *part) &&
+            (grouping.sets.size() == 1 || !is_relabeled(key) || is_relabeled(*part))) {
+          return key_references[position];
+        }
+      }
+      return nullptr;
     });
     for (const Slot slot : expression->slots) {
       if (!input->produced_slots.contains(slot) || available_slots.contains(slot)) {
