@@ -96,11 +96,14 @@ def test_nextval_does_not_repeat_after_rolled_back_alter_sequence(start_cluster,
     "query",
     [
         "SELECT (SELECT id * 0 + g * 0 + nextval('labels') FROM pair ORDER BY 1 LIMIT 1) FROM ids",
+        "SELECT (SELECT n FROM (SELECT nextval('labels') n) s WHERE id > 0) FROM ids",
+        "SELECT (SELECT max(n + 0 * id) FROM pair, (SELECT nextval('labels') n FROM pair) s)"
+        " FROM ids",
         "SELECT n FROM ids, LATERAL (SELECT max(id + g), nextval('labels') n FROM pair) s",
         "WITH RECURSIVE r (i, n) AS (SELECT 1, 0::bigint UNION ALL SELECT i + 1, s.n"
         " FROM r, LATERAL (SELECT nextval('labels') n) s WHERE i < 5) SELECT n FROM r",
     ],
-    ids=["sorted", "unread_aggregate", "recursion"],
+    ids=["sorted", "filter", "inner_join", "unread_aggregate", "recursion"],
 )
 def test_volatile_input_runs_again_for_each_outer_row(start_cluster, query):
     connection = start_cluster(node_count=1).execute_setup(

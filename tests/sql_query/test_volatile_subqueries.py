@@ -8,6 +8,9 @@ SCHEMA = """CREATE SEQUENCE labels; CREATE VIEW next_label AS SELECT nextval('la
 INPUTS = [
     "(SELECT nextval('labels') n) s",
     "next_label",
+    "nextval('labels') n",
+    "unnest(ARRAY[nextval('labels')]) n",
+    "(SELECT n FROM nextval('labels') n LIMIT 1) s",
     "(SELECT nextval('labels') n ORDER BY 1) s",
     "(SELECT max(nextval('labels')) n FROM generate_series(1, 3)) s",
     "(SELECT * FROM (SELECT n FROM next_label LIMIT 1) t) s",

@@ -327,7 +327,12 @@ Binder::FromItem Binder::bind_from_function(const PgQuery__RangeFunction& range)
         {"ordinality", make_slot_reference(*node.ordinality_slot, types::int8)});
   }
   apply_alias(entry, range.alias);
-  return {make_node(std::move(node), {make_node(SingleRowNode{})}), {std::move(entry)}};
+  PlanNodePtr root = make_node(std::move(node), {make_node(SingleRowNode{})});
+  // PostgreSQL calls the function again only if an argument has changed.
+  if (root->is_volatile && root->free_slots.empty()) {
+    root = make_node(ProjectNode{.runs_once = true}, {root});
+  }
+  return {std::move(root), {std::move(entry)}};
 }
 
 // json_to_record(set) extracts each defined column from the object, or from each element.

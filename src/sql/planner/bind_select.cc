@@ -24,9 +24,9 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
   Scope& scope = *scope_;
   scope.locking_clauses = QUORATE_NODES(select, locking_clause);
   scope.inherited_lock = options.inherited_lock;
-  scope.rescans_input = options.is_rescanned && select.n_from_clause <= 1 &&
-                        (select.n_from_clause == 0 ||
-                         select.from_clause[0]->node_case != PG_QUERY__NODE__NODE_JOIN_EXPR);
+  scope.rescans_input = options.is_rescanned &&
+                        std::ranges::count(QUORATE_NODES(select, from_clause),
+                                           PG_QUERY__NODE__NODE_JOIN_EXPR, &Node::node_case) == 0;
   scope.window_definitions = QUORATE_NODES(select, window_clause);
   bind_with_clause(select.with_clause);
 

@@ -112,7 +112,7 @@ struct Scope {
   std::optional<RowLockClause> inherited_lock;
   std::vector<LockedTable> locked_tables;
   bool has_recursive_reference = false;
-  // The query is rescanned (QueryOptions) and has no join, which could keep its input's rows.
+  // The query is rescanned (QueryOptions) and has no JOIN, which could keep its input's rows.
   bool rescans_input = false;
   // Expressions compare subqueries by identity. While the clauses that GROUP BY and DISTINCT match
   // are bound, equal syntax therefore gives one expression.
