@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "locking/lock_messages.h"
 #include "support/memory_storage.h"
 
 namespace quorate {
@@ -46,6 +47,16 @@ TEST_F(CommitProtocolTest, FragmentsStayAfterAnUnknownOutcome) {
     protocol.handle_outcome({.kind = kind});
     EXPECT_EQ(protocol.make_fragment_cleanup().has_value(), kind != OutcomeKind::unknown);
   }
+}
+
+TEST_F(CommitProtocolTest, StagedCommitThatHasLostALockEnds) {
+  CommitProtocol protocol(workspace, hot_keys, {}, StagingOptions{.expiry = no_expiry});
+  ASSERT_TRUE(std::holds_alternative<CommitProtocol::SubmitFragments>(protocol.take_action()));
+  protocol.handle_outcome({.kind = OutcomeKind::committed});
+  ASSERT_TRUE(std::holds_alternative<CommitProtocol::SubmitCommit>(protocol.take_action()));
+  protocol.handle_outcome(
+      {OutcomeKind::conflict, {}, {VerdictKind::conflict, std::string(lost_lock_key)}});
+  EXPECT_TRUE(std::holds_alternative<CommitProtocol::Finish>(protocol.take_action()));
 }
 
 }  // namespace

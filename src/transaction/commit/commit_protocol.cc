@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "locking/lock_messages.h"
 #include "transaction/commit/replay_request.h"
 #include "transaction/limits.h"
 
@@ -237,7 +238,7 @@ void CommitProtocol::handle_commit_outcome(Outcome outcome) {
     phase_ = Phase::revalidating;
   } else if (outcome.kind != OutcomeKind::conflict) {
     finish_commit(std::move(outcome));
-  } else if (!staged_) {
+  } else if (!staged_ || outcome.verdict.conflicting_key == lost_lock_key) {
     handle_conflict(std::move(outcome.verdict));
   } else if (outcome.verdict.conflicting_key.empty()) {
     staged_->throw_if_fragments_expire_first();
