@@ -387,5 +387,14 @@ TEST_F(RerunTest, ConcurrentAutocommitSetvalsSucceed) {
   advance_sequence(client);
 }
 
+TEST_F(RerunTest, RetryAfterAnotherSetvalTakesNoImplicitLock) {
+  for (int index = 0; index < 3; ++index) {
+    client.run_query("BEGIN; SELECT nextval('events_id_seq')");
+    ASSERT_EQ(winner.run_query("SELECT FROM pg_locks"), "T C(SELECT 0) Z(I)");
+    commit_winner("SELECT setval('events_id_seq', 100)");
+    EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

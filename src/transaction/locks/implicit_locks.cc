@@ -315,7 +315,9 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
   SessionLocks* session = requester_.find_session();
   const bool is_client_retriable = kind_ == AttemptKind::client_retriable;
   // No lock prevents the expiry of a row, which has no key.
-  if (session == nullptr || conflict.key.empty() || conflict.key == lost_lock_key) {
+  // One on a sequence would block the session's own setval, which commits under another owner.
+  if (session == nullptr || conflict.key.empty() ||
+      (conflict.key < first_row_key && conflict.key.front() != catalog_key_prefix)) {
     return;
   }
   const bool is_large = transaction_.writes.get_index().estimate_key_count() >= min_large_key_count;
