@@ -11,7 +11,8 @@
   to the new catalog, in which its own look-ups are validated as unchanged.
 - **Failed attempt:** It first advanced beside a cursor after every grant. Independent testing of locks
   (a model) found that a job which locks each fetched row then got 40001 when an earlier row changed.
-  Only a wait or a restart advances beside a cursor now.
+  Skipping the advance brought the stale reads back for a lock that was free. That advance is now
+  tried up to 64 times, and its failure leaves the later reads to certification.
 - **Cost:** None.
 - **Tests:** `CursorTest.SnapshotAdvances*`, `CursorTest.RestartedWrite*` and
   `tests/regressions/test_false_errors.py`.

@@ -53,6 +53,13 @@ bool RunningTransaction::try_advance_snapshot(AdvancePoint point) {
   return true;
 }
 
+void RunningTransaction::validate_catalog_reads() const {
+  std::string catalog_reads;
+  reads.append_untraced_reads(catalog_reads);
+  SnapshotComparison(*snapshot, *services.storage.get_snapshot(), own_entries)
+      .validate_reads(catalog_reads);
+}
+
 bool RunningTransaction::has_row_changed(std::string_view key) const {
   return read_row(*services.storage.get_snapshot(), key, nullptr) !=
          read_row(*snapshot, key, nullptr);

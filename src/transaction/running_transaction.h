@@ -27,6 +27,8 @@ struct RunningTransaction : Workspace {
   // Throws ConflictError if anything that it has read or written differs there, at every isolation
   // level. Returns false, without an effect, if the catalog prevents it.
   [[nodiscard]] bool try_advance_snapshot(AdvancePoint point);
+  // Throws ConflictError if a read of anything but a row differs in this node's latest snapshot.
+  void validate_catalog_reads() const;
   // Whether the row differs between `snapshot` and this node's latest one.
   [[nodiscard]] bool has_row_changed(std::string_view key) const;
 

@@ -164,5 +164,12 @@ TEST_F(CursorTest, BoundQueryFollowsAReplacedSnapshot) {
   EXPECT_EQ(client.run_query("LOCK added; FETCH ALL p"), "C(LOCK TABLE) T D(9) C(FETCH 1) Z(T)");
 }
 
+TEST_F(CursorTest, ReadUnderAFreeLockSeesThePreviousHolderBesideACursor) {
+  client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
+  other.run_query("SELECT pg_advisory_xact_lock(1); INSERT INTO notes VALUES (9)");
+  client.run_query("SELECT pg_try_advisory_xact_lock(1)");
+  EXPECT_EQ(client.run_query("TABLE notes"), "T D(9) C(SELECT 1) Z(T)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -161,5 +161,14 @@ TEST_F(LockTest, ChildrenOfAUniqueColumnDoNotConflictWithUpdatesOfOtherColumns) 
   }
 }
 
+TEST_F(LockTest, LockOfATruncatedTableFailsAtOnce) {
+  client.run_query("BEGIN; SELECT 1");
+  other.run_query("TRUNCATE children");
+  EXPECT_EQ(client.run_query("LOCK parents"), "C(LOCK TABLE) Z(T)");
+  client.run_query("ROLLBACK; BEGIN; SELECT 1");
+  other.run_query("TRUNCATE children");
+  EXPECT_EQ(client.run_query("LOCK children"), "E(40001) Z(E)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -8,6 +8,8 @@ namespace {
 
 // The statement then gets ConflictError.
 constexpr int max_restart_count = 64;
+// Of the advances without a wait beside an open cursor, each of which compares its passed rows.
+constexpr std::uint64_t max_cursor_advance_count = 64;
 
 std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
   std::vector<KeyInterval> intervals;
@@ -218,6 +220,10 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
   }
   add_lock({std::move(handle), mode});
   advance_past_grants(AdvancePoint::within_command);
+  // If the catalog has prevented the advance, the range may no longer be the table's.
+  if (pending_advance_ != PendingAdvance::none) {
+    transaction_.validate_catalog_reads();
+  }
 }
 
 bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
@@ -247,11 +253,13 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
 }
 
 void TransactionLocks::advance_past_grants(AdvancePoint point) {
-  if (pending_advance_ != PendingAdvance::unconditional && transaction_.has_open_cursor()) {
+  const bool is_beside_cursor =
+      pending_advance_ != PendingAdvance::unconditional && transaction_.has_open_cursor();
+  if (is_beside_cursor && ++cursor_advance_count_ > max_cursor_advance_count) {
     transaction_.requires_certification |= point == AdvancePoint::between_commands;
     return;
   }
-  const bool is_required = pending_advance_ >= PendingAdvance::required;
+  const bool is_required = pending_advance_ >= PendingAdvance::required && !is_beside_cursor;
   try {
     if (transaction_.try_advance_snapshot(point)) {
       transaction_.certifies_queries = false;
@@ -259,6 +267,7 @@ void TransactionLocks::advance_past_grants(AdvancePoint point) {
     }
   } catch (const ConflictError& conflict) {
     pending_advance_ = PendingAdvance::none;
+    transaction_.requires_certification |= is_beside_cursor;
     if (is_required) {
       ++transaction_.services.counters.conflict_count;
       implicit_locks_.record_conflict(conflict);

@@ -98,7 +98,7 @@ class TransactionLocks {
   void finish_commit();
 
  private:
-  // Only the last, after a wait or for a restart, takes place beside an open cursor.
+  // Only the last, after a wait or for a restart, must succeed beside an open cursor.
   enum class PendingAdvance : std::uint8_t { none, optional, required, unconditional };
   struct HeldLock {
     std::unique_ptr<LockHandle> handle;
@@ -131,6 +131,7 @@ class TransactionLocks {
   std::uint64_t statement_position_ = 0;
   // LockClient::get_loss_count() when no lock of the transaction had been lost.
   std::uint64_t checked_loss_count_ = 0;
+  std::uint64_t cursor_advance_count_ = 0;
   int restart_count_ = 0;
   // It has returned rows as locked before the cluster had locks.
   bool has_skipped_row_lock_ = false;
