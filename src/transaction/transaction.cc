@@ -356,6 +356,10 @@ void Transaction::require_certification() {
   }
 }
 
+void Transaction::check_primary() const {
+  require_primary(*state_);
+}
+
 void Transaction::wait_for_barrier() {
   std::ignore = state_->wait_for_barrier();
 }

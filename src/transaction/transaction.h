@@ -144,6 +144,8 @@ class Transaction {
   // that it has read and will read, even if nothing is written. Throws NotPrimaryError outside the
   // primary component.
   void require_certification();
+  // Throws NotPrimaryError outside the primary component.
+  void check_primary() const;
   // Reverses require_certification(), for a linearizable transaction whose client has seen nothing
   // of it yet: without writes, it is then as good as a read-only one.
   void waive_certification();

@@ -172,3 +172,16 @@ def test_sort_on_stalled_disk_does_not_block_other_connections(start_cluster, ro
 
         is_answered = poll_until(outcome.done, 20)
         assert is_answered, f"INSERT has no answer after 20 s: {cluster.get_states()=}"
+
+
+def test_running_write_that_adds_no_row_is_refused_without_quorum(start_cluster):
+    cluster = start_cluster()
+    client = cluster.execute_setup("CREATE TABLE totals (n bigint); SET statement_timeout = '30s'")
+    insert = "INSERT INTO totals SELECT count(*) FROM (SELECT generate_series(1, 1e12::bigint)) s"
+    running = "SELECT FROM pg_stat_activity WHERE query LIKE 'INSERT%'"
+    with ThreadPoolExecutor(1) as executor:
+        outcome = executor.submit(try_execute, client, insert)
+        assert poll_until(lambda: cluster.try_execute(0, running).message == "SELECT 1", 10)
+        for node in (1, 2):
+            cluster.send_signal(node, signal.SIGKILL)
+    assert outcome.result().sqlstate == "25006"

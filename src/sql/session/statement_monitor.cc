@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/fiber.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -21,6 +22,10 @@ StatementMonitor::StatementMonitor(StatementEnvironment& environment)
   environment.get_evaluation().check_interrupts = [this] {
     check_time_slice();
     throw_if_interrupted();
+    if (const Transaction* transaction = environment_.get_context().transaction;
+        transaction != nullptr && running_statement_ && running_statement_->is_writing) {
+      transaction->check_primary();
+    }
     memory_.check_usage(0);
   };
   environment.get_evaluation().check_memory = [this](std::size_t upcoming_size) {
