@@ -83,6 +83,11 @@ class CommitDriver {
     if (staging_ && !has_submitted_) {
       permit_ = services_.admission->acquire_staged_commit_permit(client_);
     }
+    // A commit that is rejected again and again must not keep the others out.
+    constexpr int max_admitted_submission_count = 8;
+    if (staging_ && ++staged_submission_count_ > max_admitted_submission_count) {
+      permit_ = nullptr;
+    }
     locks_.attach_claim(action.write_set.read_set, action.write_set.is_staged);
     await_commit([&](OutcomeCallback callback) {
       std::move(withdraw_commit).Cancel();
@@ -180,6 +185,7 @@ class CommitDriver {
   std::unique_ptr<Revalidator> revalidator_;
   std::unique_ptr<FragmentPipeline> fragments_;
   std::size_t staged_size_ = 0;
+  int staged_submission_count_ = 0;
   bool has_submitted_ = false;
   std::optional<CommitResult> result_;
 };

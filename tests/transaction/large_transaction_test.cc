@@ -8,6 +8,7 @@
 #include "locking/lock_service.h"
 #include "support/local_database.h"
 #include "support/memory_storage.h"
+#include "transaction/admission/admission_queue.h"
 #include "transaction/commit_channel.h"
 #include "transaction/limits.h"
 #include "transaction/transaction_manager.h"
@@ -140,6 +141,23 @@ TEST_F(LargeTransactionTest, OutlastsAnyNumberOfExpiredSnapshots) {
   begin_load(1100, 1).commit();
   EXPECT_EQ(channel->submission_count, 61);
   EXPECT_GT(channel->log_read_count, 0);
+}
+
+// Taking every permit would never return while the commit held one.
+TEST_F(LargeTransactionTest, StagedCommitThatIsRejectedOftenReleasesItsPermit) {
+  std::vector<AdmissionPermit> permits;
+  channel->overtake = [&](int submission_number) {
+    if (submission_number < 10) {
+      channel->append_mutation_entry({.key = "other"});
+      channel->forget_commits();
+      return;
+    }
+    while (permits.size() < AdmissionQueue::max_staged_commit_count) {
+      permits.push_back(manager.get_admission_queue().acquire_staged_commit_permit(nullptr));
+    }
+  };
+  begin_load(100, staging_threshold / 50).commit();
+  EXPECT_EQ(channel->submission_count, 10);
 }
 
 TEST_F(LargeTransactionTest, SubmitsRejectedFragmentsAgainBeforeTheCommit) {
