@@ -48,12 +48,19 @@ def issue_certificate(directory, name, subject, extensions, issuer_name=None):
     return (directory / f"{name}.crt").read_text()
 
 
-@pytest.mark.parametrize(
-    "socket_count", [50, 1000, 10], ids=["max_connections", "beyond_socket_limit", "control"]
-)
+@pytest.mark.parametrize("socket_count", [50, 10], ids=["max_connections", "control"])
 def test_unauthenticated_connections_do_not_block_login(start_cluster, socket_count):
     cluster = start_cluster(node_count=1, max_connections=50)
     for _ in range(socket_count):
+        open_socket(cluster, 0, "port")
+    time.sleep(2)
+    outcome = cluster.try_execute(0, "SELECT 1")
+    assert outcome.sqlstate == SUCCESS, outcome
+
+
+def test_idle_sockets_beyond_the_limit_are_closed_for_a_login(start_cluster):
+    cluster = start_cluster(node_count=1, max_connections=50)
+    for _ in range(1000):
         open_socket(cluster, 0, "port")
     # The idle sockets' own authentication timeout is 30 s.
     assert poll_until(lambda: cluster.try_execute(0, "SELECT 1").sqlstate == SUCCESS, 15)
