@@ -4,5 +4,5 @@
 - **Symptoms:** 24 loaders of one indexed table took 27 s instead of 6 s, and an import beside them never committed. A commit that was cancelled in the queue left its fragments for an hour.
 - **Causes:** every resubmission queued again for the node's only permit, so its validation went stale and its implicit lock expired. The protocol assumed that a commit it had built was sent.
 - **Fix:** a transaction takes one of three permits once, and keeps it until it ends or waits for a lock. A commit that is not sent is withdrawn, so its fragments are removed.
-- **Cost:** commits that have waited for a lock are not admitted again; the applier's spare tables absorb them.
+- **Cost:** a staged commit can wait behind three others of its node.
 - **Tests:** `test_import_is_not_starved_by_loaders_of_another_table`, `AdmissionTest.StagedCommitThatIsCanceledBeforeItsLastEntryRemovesItsFragments`.

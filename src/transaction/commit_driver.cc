@@ -16,6 +16,9 @@
 namespace quorate {
 namespace {
 
+// A staged commit that is rejected more often releases its permit, so as not to keep others out.
+constexpr int max_admitted_submission_count = 8;
+
 std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction) {
   if (transaction.writes.get_encoded_size() <=
       (transaction.allows_revalidation ? staging_threshold : max_direct_mutations_size)) {
@@ -83,8 +86,6 @@ class CommitDriver {
     if (staging_ && !has_submitted_) {
       permit_ = services_.admission->acquire_staged_commit_permit(client_);
     }
-    // A commit that is rejected again and again must not keep the others out.
-    constexpr int max_admitted_submission_count = 8;
     if (staging_ && ++staged_submission_count_ > max_admitted_submission_count) {
       permit_ = nullptr;
     }
@@ -127,11 +128,15 @@ class CommitDriver {
 
   void perform_action(const CommitProtocol::AwaitLock& action) {
     // The holder may need this permit for its own commit.
-    permit_ = nullptr;
+    const bool had_permit = std::exchange(permit_, nullptr) != nullptr;
     if (action.key.empty()) {
       locks_.wait_for_grants();
     } else {
       locks_.get_implicit_locks().wait_for_writers_turn(action.key, staging_.has_value());
+    }
+    // Any number of commits may have waited for one lock.
+    if (staging_ && had_permit) {
+      permit_ = services_.admission->acquire_staged_commit_permit(client_, /*has_waited=*/true);
     }
     protocol_.handle_outcome({});
   }

@@ -1,6 +1,8 @@
 """The admission of staged commits starves none of them."""
 
 import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from outcomes import SUCCESS, poll_until, try_execute
 
@@ -38,3 +40,23 @@ def test_import_is_not_starved_by_loaders_of_another_table(start_cluster):
         assert poll_until(lambda: len(batches) >= 6, 60)
         outcome = insert_batch(cluster.open_connection(0), "scans")
     assert {batch.sqlstate for batch in [outcome, *batches]} == {SUCCESS}, f"{outcome=}"
+
+
+def test_commit_that_waited_for_a_lock_is_admitted_again(start_cluster):
+    """One lock releases 12 staged commits. Admission spaces them by 25 ms, so most must queue."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=2048)
+    tables = [f"batch_{index}" for index in range(12)]
+    job = cluster.execute_setup(*(f"CREATE TABLE {table} (label text)" for table in tables))
+    loaders = [cluster.open_connection() for _ in tables]
+    for loader, table in zip(loaders, tables, strict=True):
+        loader.execute(f"BEGIN; INSERT INTO {table} VALUES (repeat('x', 3000000))")
+        loader.execute("SET LOCAL lock_timeout = '60s'")
+    job.execute(f"BEGIN; LOCK {', '.join(tables)} IN SHARE MODE")
+    count_waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+    with ThreadPoolExecutor(len(loaders)) as executor:
+        outcomes = executor.map(lambda loader: try_execute(loader, "COMMIT"), loaders)
+        assert poll_until(lambda: cluster.try_execute(0, count_waiters).rows == [(12,)], 50)
+        start_time = time.monotonic()
+        job.execute("COMMIT")
+    assert {outcome.sqlstate for outcome in outcomes} == {SUCCESS}
+    assert time.monotonic() - start_time >= 11 * 0.025

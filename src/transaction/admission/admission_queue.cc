@@ -44,11 +44,13 @@ void AdmissionQueue::admit_waiters() {
     statistics_.admitted_byte_count += entry.mapped()->byte_count;
     entry.mapped()->admission.signal();
   }
-  if (!staged_commit_waiters_.empty() && statistics_.load.pressure < 1 &&
+  WaiterQueue& commits =
+      returning_commit_waiters_.empty() ? staged_commit_waiters_ : returning_commit_waiters_;
+  if (!commits.empty() && statistics_.load.pressure < 1 &&
       staged_commit_count_ < max_staged_commit_count && current_time >= next_staged_commit_time_) {
     ++staged_commit_count_;
     next_staged_commit_time_ = current_time + staged_commit_interval;
-    staged_commit_waiters_.extract(staged_commit_waiters_.begin()).mapped()->admission.signal();
+    commits.extract(commits.begin()).mapped()->admission.signal();
   }
 }
 
@@ -77,8 +79,9 @@ MonotonicTime AdmissionQueue::wait_for_admission(WaiterQueue& queue, std::size_t
   return admission_time;
 }
 
-AdmissionPermit AdmissionQueue::acquire_staged_commit_permit(TransactionClient* client) {
-  wait_for_admission(staged_commit_waiters_, 0, client);
+AdmissionPermit AdmissionQueue::acquire_staged_commit_permit(TransactionClient* client,
+                                                             bool has_waited) {
+  wait_for_admission(has_waited ? returning_commit_waiters_ : staged_commit_waiters_, 0, client);
   return {this, [queue = shared_from_this()](void*) {
             const std::scoped_lock lock(queue->mutex_);
             --queue->staged_commit_count_;
@@ -118,7 +121,8 @@ void AdmissionQueue::require_reserved_disk_space(std::size_t byte_count, bool ad
 AdmissionStatistics AdmissionQueue::get_statistics() const {
   const std::scoped_lock lock(mutex_);
   AdmissionStatistics statistics = statistics_;
-  statistics.waiter_count = waiters_.size() + staged_commit_waiters_.size();
+  statistics.waiter_count =
+      waiters_.size() + staged_commit_waiters_.size() + returning_commit_waiters_.size();
   statistics.window_size = pacer_.get_window_size();
   return statistics;
 }

@@ -47,8 +47,10 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
                                                     TransactionClient* client);
   // The same for the entry that ends a staged commit. It is small, but takes a table of every
   // node's storage until that is flushed, and the load reports show that only later. Keep the
-  // permit across resubmissions, but not while waiting for a lock.
-  [[nodiscard]] AdmissionPermit acquire_staged_commit_permit(TransactionClient* client);
+  // permit across resubmissions, but not while waiting for a lock. A commit that has_waited for
+  // one goes first, because its turn expires.
+  [[nodiscard]] AdmissionPermit acquire_staged_commit_permit(TransactionClient* client,
+                                                             bool has_waited = false);
   // Throws DiskFullError unless a transaction of `byte_count` bytes fits on the disks of a quorum.
   // Only one that adds no rows may use their reserve.
   void require_disk_space(std::size_t byte_count, bool adds_rows) {
@@ -85,6 +87,8 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   BulkPacer pacer_;
   WaiterQueue waiters_;
   WaiterQueue staged_commit_waiters_;
+  // Those that have waited for a lock.
+  WaiterQueue returning_commit_waiters_;
   std::size_t staged_commit_count_ = 0;
   MonotonicTime next_staged_commit_time_;
   // The key of the last admitted waiter.
