@@ -6,7 +6,7 @@
 
 **Cause.** The new limit on the size of replies took the three round trips between fetches for a slow link, so the size never grew.
 
-**Fix.** It subtracts them, and tolerates twice the delay.
+**Fix.** It subtracts them. Tolerating twice the delay as well brought duplicates back at 10 Mbit/s.
 
 **Cost.** None.
 

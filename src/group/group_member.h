@@ -32,7 +32,10 @@ class GroupMember {
 
   // Peers are never removed: a node outside the configuration may still hold the latest log.
   void add_peer(const std::string& node_name);
-  void set_file_nodes(const std::vector<NodeDescriptor>& nodes) { election_.set_file_nodes(nodes); }
+  void set_file_nodes(const std::vector<NodeDescriptor>& nodes) {
+    election_.set_file_nodes(nodes);
+    membership_.set_file_nodes(nodes);
+  }
   // Precondition: current_time never decreases. Every other call happens at this time.
   void advance_clock(MonotonicTime current_time, WallTime wall_time);
   // Acts on timeouts. Call it several times per heartbeat interval.

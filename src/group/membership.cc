@@ -16,13 +16,24 @@ void add_reason(View& view, const ViewNode& node, std::string_view change) {
   add_reason(view, fmt::format("{} {}", node.descriptor.name, change));
 }
 
-void assign_node_indexes(View& view) {
+void assign_node_indexes(View& view, const std::vector<NodeDescriptor>& file_nodes) {
+  const auto assign_if_free = [&](ViewNode& node, std::uint8_t index) {
+    if (!node.index && std::ranges::none_of(view.nodes, [&](const ViewNode& other) {
+          return other.index == index;
+        })) {
+      node.index = index;
+    }
+  };
+  for (ViewNode& node : view.nodes) {
+    const auto file_node =
+        std::ranges::find(file_nodes, node.descriptor.name, &NodeDescriptor::name);
+    if (file_node != file_nodes.end()) {
+      assign_if_free(node, static_cast<std::uint8_t>(file_node - file_nodes.begin()));
+    }
+  }
   for (ViewNode& node : view.nodes) {
     for (std::uint8_t index = 0; !node.index; ++index) {
-      if (std::ranges::none_of(view.nodes,
-                               [&](const ViewNode& other) { return other.index == index; })) {
-        node.index = index;
-      }
+      assign_if_free(node, index);
     }
   }
 }
@@ -194,7 +205,7 @@ Batch Membership::encode_next_view(View view) const {
         view.epoch_history,
         {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot},
         std::ranges::any_of(view.nodes, [](const ViewNode& node) { return !node.member_boot; }));
-    assign_node_indexes(view);
+    assign_node_indexes(view, file_nodes_);
   }
   return encode_view_batch(view, context_.get_promised_epoch(),
                            context_.disk.get_log().get_timestamp());

@@ -19,6 +19,10 @@ class Membership {
   // The node is no longer the sequencer.
   void reset();
 
+  // The configuration file's nodes. Their positions are the preferred ViewNode::index, because
+  // sessions from before cluster version 3 have those prefixes.
+  void set_file_nodes(const std::vector<NodeDescriptor>& nodes) { file_nodes_ = nodes; }
+
   void update_streams();
   // Call it for every batch that is sent live.
   void record_streamed_bytes(std::size_t byte_count) { streamed_byte_count_ += byte_count; }
@@ -57,6 +61,7 @@ class Membership {
   [[nodiscard]] Batch encode_next_view(View view) const;
 
   GroupContext& context_;
+  std::vector<NodeDescriptor> file_nodes_;
   std::map<NodeId, Stream> streams_;
   std::map<NodeId, StreamPause> stream_pauses_;
   std::uint64_t streamed_byte_count_ = 0;

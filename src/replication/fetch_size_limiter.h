@@ -35,7 +35,7 @@ class FetchSizeLimiter {
   }
 
  private:
-  static constexpr Duration target_duration = std::chrono::seconds(2);
+  static constexpr Duration target_duration = std::chrono::seconds(1);
   static constexpr std::size_t min_size = std::size_t{128} << 10U;
 
   std::size_t size_ = 2 * min_size;

@@ -170,7 +170,7 @@ void Joiner::advance_snapshot() {
     spdlog::warn("snapshot transfer failed: donor={} error=\"{}\"",
                  parts_.group.get_node_name(snapshot_->get_donor()), result->ToString());
     histories_[snapshot_->get_donor()].failure_time = parts_.thread.current_time;
-    // Quarantine would keep the files of a damaged storage, which meanwhile serves most reads.
+    // A damaged storage that is current serves most reads, so it is worth more than the space.
     const bool is_suspended = applier_.get_checkpoint_floor() && !applier_.is_storage_lost();
     if (snapshot_->is_blocked_by_current_data() && !is_suspended &&
         !progress_.is_needed_for_quorum() && request_data_discard_) {

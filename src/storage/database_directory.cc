@@ -133,13 +133,13 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with_staged
     io_->remover.remove_directory(staging_.get_path());
     return absl::DataLossError("staged checkpoint is unusable: " + std::string(status.message()));
   }
+  if (preserve_damaged_database_ && has_damage_marker(get_database_path())) {
+    preserve_damaged_database_(get_database_path());
+  }
   return replace_with(staging_.get_path());
 }
 
 absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const fs::path& source) {
-  if (preserve_damaged_database_ && has_damage_marker(get_database_path())) {
-    preserve_damaged_database_(get_database_path());
-  }
   ++database_number_;
   std::error_code error;
   fs::rename(source, get_database_path(), error);

@@ -61,7 +61,7 @@ struct DiskStorageOptions {
   // next opening fails with DataLoss, unless the block has become readable.
   std::function<void()> handle_damage;
   // Optional. With it, that opening succeeds and sets StorageStatistics::is_damaged. It receives
-  // the directory of a damaged database before that is replaced, to preserve the files.
+  // the directory of a damaged database before a checkpoint replaces that, to preserve the files.
   std::function<void(const std::filesystem::path&)> preserve_damaged_database;
 };
 

@@ -162,3 +162,43 @@ def test_failed_sync_of_a_staged_file_stops_the_node(start_cluster, tmp_path):
     start_node(cluster, 2, environment={"LD_PRELOAD": str(tmp_path / "sync.so")})
     log_path = get_log_path(cluster, 2)
     assert poll_until(lambda: "stopping after a disk failure" in log_path.read_text(), 60)
+
+
+def test_discard_of_an_outdated_damaged_storage_makes_room(start_cluster):
+    cluster = start_cluster(log_retention_size="1MiB")
+    cluster.limit_disk_size(4096)
+    load_keyed_rows(cluster, 200)
+    cluster.run_dev("down")
+    invert_table_file_byte(cluster, 2)
+    cluster.run_dev("up")
+    field = "first_retained_sequence_number"
+    assert poll_until(lambda: cluster.get_status(2)[field] > 1, 60)
+    directory = get_data_directory(cluster, 2)
+    (database_directory,) = directory.glob("storage/database-*")
+    table_size = sum(path.stat().st_size for path in list_table_files(cluster, 2))
+    signal_until_exit(cluster, 1)  # Without a synced quorum of peers, no repair starts.
+    assert poll_until(lambda: cluster.try_execute(2, SCAN_BULK).sqlstate == "58030", 60)
+    signal_until_exit(cluster, 2)
+    assert (database_directory / "DAMAGED").exists()
+    start_node(cluster, 1)
+    assert wait_until_synced(cluster, [0, 1], 60)
+    size = shutil.disk_usage(directory).used + table_size
+    subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
+
+    last_sequence_number = cluster.get_status(0)["applied_sequence_number"]
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE filler (body text)")
+    for _ in range(140):
+        connection.execute("INSERT INTO filler VALUES (repeat('x', 1000000))")
+    connection.execute("DROP TABLE filler")
+    for node in (0, 1):  # A restart flushes the storage, which allows the log's eviction.
+        signal_until_exit(cluster, node)
+        start_node(cluster, node)
+        assert wait_until_synced(cluster, [0, 1], 60)
+    assert poll_until(
+        lambda: all(cluster.get_status(node)[field] > last_sequence_number + 20 for node in (0, 1)),
+        60,
+    )
+    start_node(cluster, 2)
+    assert poll_until(lambda: cluster.try_execute(2, SCAN_BULK).sqlstate == SUCCESS, 90)
+    assert "discarding the outdated data" in get_log_path(cluster, 2).read_text()

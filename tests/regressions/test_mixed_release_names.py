@@ -3,8 +3,14 @@
 import signal
 
 import pytest
-from node_operations import remove_node, restart_node, run_command, wait_for_state
-from outcomes import fetch_value
+from node_operations import (
+    remove_node,
+    restart_node,
+    restart_until_synced,
+    run_command,
+    wait_for_state,
+)
+from outcomes import fetch_value, poll_until
 from release_upgrades import start_old_cluster
 from sql_workloads import select_ids
 
@@ -51,3 +57,18 @@ def test_process_identifiers_stay_unique_after_node_removal(start_cluster, is_re
     process_ids = [fetch_value(cluster.open_connection(node), query) for node in (1, 2, 3)]
 
     assert len(set(process_ids)) == 3, f"{process_ids=}"
+
+
+def test_process_identifiers_stay_unique_across_an_upgrade(start_cluster):
+    """The file lists the nodes in another order than the cluster's view."""
+    cluster = start_old_cluster(start_cluster, memory_budget_mib=256)
+    header, *tables = cluster.config_path.read_text().split("[[nodes]]")
+    tables = [f"{table}\n" for table in reversed(tables)]
+    cluster.config_path.write_text("[[nodes]]".join([header, *tables]))
+    for node in (0, 1):
+        restart_until_synced(cluster, node)
+    first_connection = cluster.open_connection(0)
+    restart_until_synced(cluster, 2)
+    assert poll_until(lambda: cluster.get_status(2).get("cluster_version") == 3, 30)
+    connections = [first_connection, cluster.open_connection(2)]
+    assert len({connection.info.backend_pid // 10_000_000 for connection in connections}) == 2
