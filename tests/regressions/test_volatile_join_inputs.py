@@ -66,3 +66,11 @@ def test_uncorrelated_input_of_simple_lateral_query_runs_once(start_cluster):
     connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
     query = "SELECT n FROM depots, LATERAL (SELECT id, n FROM (SELECT nextval('labels') n) s) s"
     assert connection.execute(query).fetchall() == [(1,)] * 3
+
+
+@pytest.mark.known_bug("PostgreSQL's plan for this query runs the volatile subquery per row")
+def test_filtered_input_of_simple_lateral_query_runs_again(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
+    subquery = "SELECT * FROM (SELECT nextval('labels') n) s WHERE id > 0"
+    rows = connection.execute(f"SELECT n FROM depots, LATERAL ({subquery}) s").fetchall()
+    assert len(set(rows)) == 3
