@@ -6,7 +6,7 @@
 
 **Cause.** Peers accepted its handshake, and its newer key ended the replacement's.
 
-**Fix.** While a process answers at the configured address, a handshake that announces another address is refused, and both ends log why. The test checks that refusal instead of waiting 65 s for the keys to age.
+**Fix.** While a process answers at the configured address, a handshake that announces another address is refused, and both ends log why.
 
 **Cost.** The old host must support cluster version 3 to be recognised.
 

@@ -62,7 +62,8 @@ def test_write_is_answered_while_disk_is_full_and_third_node_catches_up(
         assert outcome.duration_s < 10, f"{outcome}, {cluster.get_states()=}"
 
 
-def test_write_is_answered_while_follower_cannot_flush(start_cluster):
+@pytest.mark.parametrize("is_node_down", [True, False], ids=["third_node_down", "control"])
+def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_down):
     """The storage directory of one follower is on a full file system, so its applier stalls."""
     require_root()
     cluster = start_cluster(memory_budget_mib=256)
@@ -78,7 +79,8 @@ def test_write_is_answered_while_follower_cannot_flush(start_cluster):
     shutil.copytree(cluster.directory / "storage", path, dirs_exist_ok=True)
     restart_node(cluster, full_node)
     assert wait_for_state(cluster, full_node)
-    stop_node(cluster, stopped_node)
+    if is_node_down:
+        stop_node(cluster, stopped_node)
 
     def insert_row(connection):
         statement = "SET statement_timeout = '15s'; INSERT INTO t VALUES (repeat('x', 1700))"

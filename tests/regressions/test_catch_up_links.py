@@ -25,20 +25,21 @@ def start_snapshot_transfer(cluster, rate_mbit):
     assert get_transfer(cluster, 2)["kind"] == "snapshot"
 
 
-@pytest.mark.parametrize("slow_duration_s", [9])
+@pytest.mark.parametrize("slow_duration_s", [9, 0], ids=["slow_for_9_s", "control"])
 def test_snapshot_regains_its_rate_after_congestion(start_cluster, slow_duration_s):
     """The snapshot takes 45 s at 25 Mbit/s. The link has 0.5 Mbit/s for slow_duration_s."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True, log_retention_size="1MiB")
     start_snapshot_transfer(cluster, rate_mbit=25)
-    cluster.set_network("--site", "west", "--rate-mbit", "0.5")
-    time.sleep(slow_duration_s)
-    cluster.set_network("--site", "west", "--rate-mbit", "25")
+    if slow_duration_s:
+        cluster.set_network("--site", "west", "--rate-mbit", "0.5")
+        time.sleep(slow_duration_s)
+        cluster.set_network("--site", "west", "--rate-mbit", "25")
     is_synced = wait_for_state(cluster, 2, timeout_s=110)
     donated_byte_count = sum(cluster.get_status(node)["donated_byte_count"] for node in (0, 1))
     assert is_synced, f"{donated_byte_count=}, {get_transfer(cluster, 2)=}"
 
 
-@pytest.mark.parametrize("cut_duration_s", [5])
+@pytest.mark.parametrize("cut_duration_s", [5, 3], ids=["cut_for_5_s", "control"])
 def test_snapshot_completes_while_link_flaps(start_cluster, cut_duration_s):
     """The snapshot takes 13 s at 80 Mbit/s. The link is up for 8 s and cut for cut_duration_s."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True, log_retention_size="1MiB")
@@ -52,7 +53,7 @@ def test_snapshot_completes_while_link_flaps(start_cluster, cut_duration_s):
     pytest.fail(f"not synced after 8 cuts: {get_transfer(cluster, 2)=}")
 
 
-@pytest.mark.parametrize("downtime_s", [15])
+@pytest.mark.parametrize("downtime_s", [15, 2], ids=["down_for_15_s", "control"])
 def test_node_catches_up_over_link_with_spare_bandwidth(start_cluster, downtime_s):
     """Clients write 10 MB/s. The link to node 2 carries 17 MB/s, so 150 MB should take 22 s."""
     cluster = start_cluster(emulate_network=True)

@@ -1,5 +1,6 @@
 """A node that missed a node change still forms a quorum."""
 
+import contextlib
 import signal
 import subprocess
 import time
@@ -19,7 +20,6 @@ from node_operations import (
     set_weight,
     stop_node,
     wait_for_state,
-    wait_until_synced,
 )
 from outcomes import SUCCESS, poll_until
 
@@ -47,12 +47,14 @@ def move_sequencer(cluster, target, candidates):
     pytest.skip(f"{target=} did not become the sequencer")
 
 
-def test_replica_that_missed_node_add_follows_new_sequencer(start_cluster):
+@pytest.mark.parametrize("is_cut_during_add", [True, False], ids=["cut_during_add", "control"])
+def test_replica_that_missed_node_add_follows_new_sequencer(start_cluster, is_cut_during_add):
     """Node 4 (site west, weight 0) is cut off while an added node becomes the sequencer."""
     cluster = start_cluster(node_count=5, memory_budget_mib=256, emulate_network=True)
     set_weight(cluster, 4, 0)
-    cluster.set_network("--site", "west", "--cut")
-    assert wait_for_state(cluster, 4, "non_primary")
+    if is_cut_during_add:
+        cluster.set_network("--site", "west", "--cut")
+        assert wait_for_state(cluster, 4, "non_primary")
     new_node = add_node(cluster, "central-9", site_node=2, port_offset=5)
     cluster.set_network("--site", "west", "--cut")
     assert wait_for_state(cluster, 4, "non_primary")
@@ -63,12 +65,14 @@ def test_replica_that_missed_node_add_follows_new_sequencer(start_cluster):
     )
 
 
-def test_node_that_missed_node_add_forms_quorum_with_new_node(start_cluster):
+@pytest.mark.parametrize("is_cut_during_add", [True, False], ids=["cut_during_add", "control"])
+def test_node_that_missed_node_add_forms_quorum_with_new_node(start_cluster, is_cut_during_add):
     """east-2 replaces east-1. After central-1 crashes, east-2 and west-1 are 2 of 3 nodes."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
-    cluster.set_network("--site", "west", "--cut")
-    assert wait_for_state(cluster, 2, "non_primary")
+    if is_cut_during_add:
+        cluster.set_network("--site", "west", "--cut")
+        assert wait_for_state(cluster, 2, "non_primary")
     new_node = add_node(cluster, "east-2", port_offset=3)
     change_node(cluster, "remove", "east-1")
     stop_node(cluster, 0)
@@ -79,11 +83,13 @@ def test_node_that_missed_node_add_forms_quorum_with_new_node(start_cluster):
     ), f"{cluster.get_states()=}\n{read_log_tail(cluster, new_node)}"
 
 
-def test_node_that_missed_address_change_forms_quorum(start_cluster):
+@pytest.mark.parametrize("is_paused", [True, False], ids=["paused_during_change", "control"])
+def test_node_that_missed_address_change_forms_quorum(start_cluster, is_paused):
     """Nodes 0 and 1 get new addresses. After nodes 2 and 3 crash, nodes 0, 1 and 4 are 3 of 5."""
     cluster = start_cluster(node_count=5, memory_budget_mib=256)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
-    cluster.send_signal(4, signal.SIGSTOP)
+    if is_paused:
+        cluster.send_signal(4, signal.SIGSTOP)
     change_peer_port(cluster, 0)
     change_peer_port(cluster, 1)
     stop_node(cluster, 2, "KILL")
@@ -94,7 +100,8 @@ def test_node_that_missed_address_change_forms_quorum(start_cluster):
     ), f"{cluster.get_states()=}\n{read_log_tail(cluster, 4, 4)}"
 
 
-def test_replaced_host_does_not_displace_its_replacement(start_cluster):
+@pytest.mark.parametrize("is_old_running", [True, False], ids=["old_host", "control_no_old_host"])
+def test_replaced_host_does_not_displace_its_replacement(start_cluster, is_old_running):
     cluster = start_cluster()
     name, port = cluster.nodes[2]["name"], cluster.nodes[2]["port"]
     cluster.run_dev("kill", "--node", name)
@@ -109,13 +116,11 @@ def test_replaced_host_does_not_displace_its_replacement(start_cluster):
     cluster.config_path.write_text(text.replace(f':{port + 10}"', f':{port + 11}"'))
     run_command(cluster, "node", "update", "--node", name)
     cluster.run_dev("up")
+    time.sleep(65)  # The replacement's datagram keys are now older than key_overlap.
 
-    def has_refused_old_host(node):
-        return "another process runs as node" in get_log_path(cluster, node).read_text()
-
-    with run_node(old_config_path, name):
-        assert poll_until(lambda: has_refused_old_host(0) and has_refused_old_host(1), 60)
-        assert wait_until_synced(cluster, range(3)), cluster.get_states()
+    with run_node(old_config_path, name) if is_old_running else contextlib.nullcontext():
+        time.sleep(15)
+        cluster.assert_synced()
 
 
 def test_replaced_host_with_host_name_is_refused(start_cluster, tmp_path):
