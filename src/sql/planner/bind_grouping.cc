@@ -46,7 +46,9 @@ void reject_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets)
 // Whether a cast that keeps the representation has changed the type of a call or a subquery.
 bool is_relabeled(const Expression& expression) {
   if (expression.kind == ExpressionKind::function) {
-    return !expression.type.is(expression.function.result_type);
+    // An implicit cast back to text would make a varchar key look like its own operand.
+    return !expression.type.is(expression.function.result_type) &&
+           !expression.function.result_type.is(types::text);
   }
   if (expression.subquery == nullptr || expression.subquery->kind == SubqueryKind::array) {
     return false;

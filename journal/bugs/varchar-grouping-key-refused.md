@@ -1,0 +1,13 @@
+# A grouping key cast to `varchar` got 42803 under `ROLLUP`
+
+**Found by.** Independent testing of the last repairs (a model).
+
+**Symptom.** `SELECT lower(left(depot, 2)::varchar) ... GROUP BY ROLLUP (left(depot, 2)::varchar)` was refused. The release accepts it.
+
+**Cause.** An earlier fix stopped taking a cast's operand for the key. A cast that keeps the representation only overwrites the type, so the implicit cast back to text made the key look like its operand.
+
+**Fix.** That fix no longer applies to calls that return text. For those, the release's rarer bug stays open: if the uncast call is selected too, subtotal rows show NULL for it. A full fix must keep such casts in the expression.
+
+**Cost.** None.
+
+**Test.** `tests/regressions/test_varchar_grouping_keys.py`.

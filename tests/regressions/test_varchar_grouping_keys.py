@@ -1,0 +1,37 @@
+"""A grouping key that is a cast to varchar can be the operand of a text operator or function."""
+
+import pytest
+from outcomes import SUCCESS
+
+KEY = "left(depot, 2)::varchar"
+
+
+@pytest.mark.parametrize(
+    ("query", "row_count"),
+    [
+        (f"SELECT {KEY} || '-', count(*) FROM parcels GROUP BY {KEY}, ROLLUP (status)", 9),
+        (f"SELECT {KEY} FROM parcels GROUP BY {KEY}, ROLLUP (status) HAVING {KEY} = 'd1'", 3),
+        (f"SELECT lower({KEY}), count(*) FROM parcels GROUP BY ROLLUP ({KEY})", 4),
+        (f"SELECT {KEY} || '-', count(*) FROM parcels GROUP BY {KEY}, status", 6),
+    ],
+    ids=["concatenation", "having", "function", "control_one_grouping_set"],
+)
+def test_cast_key_is_recognized(start_cluster, query, row_count):
+    cluster = start_cluster(node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, depot text, status int)",
+        "INSERT INTO parcels SELECT g, 'd' || g % 3, g % 2 FROM generate_series(1, 12) g",
+    )
+
+    outcome = cluster.try_execute(0, query)
+
+    assert (outcome.sqlstate, len(outcome.rows)) == (SUCCESS, row_count), outcome
+
+
+@pytest.mark.known_bug("a text call is taken for the key that casts it to varchar")
+def test_operand_of_omitted_varchar_key_keeps_its_value(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE parcels AS SELECT 'd1x'::text AS depot"
+    )
+    query = f"SELECT left(depot, 2) FROM parcels GROUP BY depot, ROLLUP ({KEY})"
+    assert connection.execute(query).fetchall() == [("d1",), ("d1",)]
