@@ -13,3 +13,5 @@
 **Cost.** Such subtrees run once per outer row, as in PostgreSQL.
 
 **Test.** `tests/regressions/test_generated_values.py`.
+
+**Still open.** Independent testing of the last repairs (a model) showed that a volatile input joined by a comma in a correlated subquery runs for each outer row, unlike one under `CROSS JOIN`. PostgreSQL's answer there depends on its plan. `test_joined_values_are_evaluated_once` is an expected failure.

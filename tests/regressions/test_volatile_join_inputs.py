@@ -74,3 +74,23 @@ def test_filtered_input_of_simple_lateral_query_runs_again(start_cluster):
     subquery = "SELECT * FROM (SELECT nextval('labels') n) s WHERE id > 0"
     rows = connection.execute(f"SELECT n FROM depots, LATERAL ({subquery}) s").fetchall()
     assert len(set(rows)) == 3
+
+
+@pytest.mark.known_bug("only an explicit JOIN keeps a volatile input from running again")
+@pytest.mark.parametrize("join", [",", "CROSS JOIN"], ids=["comma", "control_cross_join"])
+def test_joined_values_are_evaluated_once(start_cluster, join):
+    cluster = start_cluster(node_count=1)
+    cluster.execute_setup(
+        "CREATE SEQUENCE labels",
+        "CREATE TABLE parcels (id int PRIMARY KEY, depot int)",
+        "INSERT INTO parcels SELECT g, g % 4 FROM generate_series(1, 20) g",
+    )
+
+    outcome = cluster.try_execute(
+        0,
+        f"SELECT DISTINCT (SELECT max(n) FROM parcels other {join}"
+        " (VALUES (nextval('labels')), (nextval('labels'))) x (n)"
+        " WHERE other.depot = parcels.depot) FROM parcels",
+    )
+
+    assert outcome.rows == [(2,)]
