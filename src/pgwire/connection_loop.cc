@@ -5,14 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
-#include "common/thread_priority.h"
-
 namespace quorate::pgwire {
-namespace {
-
-constexpr int tls_handshake_niceness = 10;
-
-}  // namespace
 
 sql::SqlError make_shutdown_error() {
   return {sql::SqlState::admin_shutdown, "terminating connection due to administrator command"};
@@ -48,9 +41,7 @@ bool ServerContext::wait_until_connections_close(Duration timeout) {
 }
 
 ConnectionLoop::ConnectionLoop(ServerContext& context, std::string thread_name)
-    : context_(context), loop_(std::move(thread_name)) {
-  tls_thread_.post([] { lower_thread_priority(tls_handshake_niceness); });
-}
+    : context_(context), loop_(std::move(thread_name)) {}
 
 ConnectionLoop::~ConnectionLoop() {
   loop_.stop();
