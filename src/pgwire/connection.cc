@@ -44,8 +44,13 @@ void Connection::schedule_handshake_check(Duration age) {
       return;
     }
     const ServerContext& context = loop.get_context();
-    if (context.open_connection_count > context.max_session_count &&
-        (!connection->has_received_input_ || age >= max_contended_handshake_duration)) {
+    const bool is_client_idle = !std::exchange(connection->has_handshake_progressed_, false) &&
+                                !connection->has_fiber_ && !connection->is_handshake_queued_;
+    const bool is_expired =
+        !connection->has_received_input_ || age >= max_contended_handshake_duration;
+    if (context.is_accept_deferred
+            ? is_client_idle || is_expired
+            : context.open_connection_count > context.max_session_count && is_expired) {
       connection->terminate(make_connection_limit_error());
     } else {
       connection->schedule_handshake_check(age + handshake_check_interval);
@@ -123,6 +128,7 @@ void Connection::process_input() {
 // Returns false if the connection ends.
 bool Connection::process_handshake() {
   const HandshakeResult result = handshake_->process_input();
+  has_handshake_progressed_ = true;
   if (result != HandshakeResult::authenticated) {
     return result == HandshakeResult::incomplete;
   }

@@ -47,6 +47,8 @@ class Connection final : public DescriptorHandler {
   bool is_closed_ = false;
   bool is_handshake_queued_ = false;
   bool has_received_input_ = false;
+  // Since the last handshake check.
+  bool has_handshake_progressed_ = false;
   // It counts against max_connections.
   bool is_admitted_ = false;
   SocketStream stream_;

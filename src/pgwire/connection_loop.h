@@ -36,6 +36,8 @@ struct ServerContext {
   std::uint64_t max_session_count = 0;
   std::atomic<std::uint64_t> session_count = 0;
   std::atomic<std::uint64_t> open_connection_count = 0;
+  // New connections wait in the listen backlog until a handshake ends.
+  std::atomic<bool> is_accept_deferred = false;
   std::atomic<std::uint64_t> accepted_connection_count = 0;
   std::atomic<std::uint64_t> refused_connection_count = 0;
   std::atomic<std::uint64_t> authentication_failure_count = 0;
@@ -71,7 +73,8 @@ class ConnectionLoop {
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
-  // A TLS handshake computes for milliseconds, and cannot yield.
+  // A TLS handshake computes for milliseconds, and cannot yield. At a lower priority, the thread
+  // would starve on saturated processors, and logins would time out.
   WorkerThread tls_thread_{"sql-tls"};
   EpollLoop loop_;
 };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netdb.h>
 #include <netinet/in.h>
@@ -18,6 +19,7 @@
 #include <unistd.h>
 
 #include "common/descriptor_reserve.h"
+#include "common/file_descriptor.h"
 #include "pgwire/connection_loop.h"
 
 namespace quorate {
@@ -29,6 +31,7 @@ constexpr std::size_t max_refusing_connection_count = 256;
 // The kernel lowers this to net.core.somaxconn.
 constexpr int listen_backlog = 65'535;
 constexpr Duration accept_retry_delay = std::chrono::milliseconds(200);
+constexpr Duration deferred_accept_delay = std::chrono::milliseconds(5);
 
 bool set_socket_option(int descriptor, int level, int option, int value) {
   return setsockopt(descriptor, level, option, &value, sizeof(value)) == 0;
@@ -106,6 +109,11 @@ struct SqlServer::State final : DescriptorHandler {
   void handle_events(std::uint32_t /*events*/) override {
     // The bound lets drain() stop this thread during a flood.
     for (int accepted_count = 0; accepted_count < 256; ++accepted_count) {
+      context.is_accept_deferred = must_defer_accept();
+      if (context.is_accept_deferred) {
+        schedule_accept(deferred_accept_delay);
+        return;
+      }
       sockaddr_storage address{};
       socklen_t address_size = sizeof(address);
       const int descriptor = accept4(listener, reinterpret_cast<sockaddr*>(&address), &address_size,
@@ -123,25 +131,43 @@ struct SqlServer::State final : DescriptorHandler {
   }
 
   void retry_accept_later(int error) {
+    if (!is_retry_pending) {
+      spdlog::warn("cannot accept SQL connections: error=\"{}\" open_connection_count={}",
+                   std::generic_category().message(error), context.open_connection_count.load());
+    }
+    schedule_accept(accept_retry_delay);
+  }
+
+  void schedule_accept(Duration delay) {
     if (std::exchange(is_retry_pending, true)) {
       return;
     }
-    spdlog::warn("cannot accept SQL connections: error=\"{}\" open_connection_count={}",
-                 std::generic_category().message(error), context.open_connection_count.load());
-    accept_loop.post_after(accept_retry_delay, [this] {
+    accept_loop.post_after(delay, [this] {
       is_retry_pending = false;
       handle_events(0);
     });
   }
 
+  [[nodiscard]] bool exceeds_socket_limit(int new_descriptor) const {
+    return context.open_connection_count >= context.max_session_count + refusing_count ||
+           descriptor_reserve.is_nearly_exhausted(std::max(new_descriptor - refusing_count, 0));
+  }
+
+  // While handshakes hold the last sockets, new connections wait in the listen backlog, which is
+  // FIFO. If they were closed, each free socket would go to the client that reconnects fastest.
+  [[nodiscard]] bool must_defer_accept() const {
+    if (context.open_connection_count < context.session_count + std::max(refusing_count, 1) ||
+        context.options.is_node_stalled()) {
+      return false;
+    }
+    const FileDescriptor lowest_free_descriptor(fcntl(listener, F_DUPFD_CLOEXEC, 0));
+    return exceeds_socket_limit(lowest_free_descriptor.get());
+  }
+
   void assign_connection(int descriptor, pgwire::ClientOrigin origin) {
     origin.is_same_host =
         origin.is_same_host || origin.address == describe_local_address(descriptor).address;
-    const std::uint64_t open_count = context.open_connection_count;
-    const auto refusing_count =
-        static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
-    if (open_count >= context.max_session_count + refusing_count ||
-        descriptor_reserve.is_nearly_exhausted(std::max(descriptor - refusing_count, 0))) {
+    if (exceeds_socket_limit(descriptor)) {
       ++context.refused_connection_count;
       close(descriptor);
       return;
@@ -157,6 +183,8 @@ struct SqlServer::State final : DescriptorHandler {
 
   pgwire::ServerContext context;
   const DescriptorReserve descriptor_reserve;
+  const int refusing_count =
+      static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
   // The last one gets only the connections that arrive while the node is stalled.
   std::vector<std::unique_ptr<pgwire::ConnectionLoop>> loops;
   int listener;

@@ -1,4 +1,4 @@
-"""A login is answered beside reconnecting unauthenticated sockets, and on a full disk."""
+"""Logins beside reconnecting unauthenticated sockets, on a full disk and on busy processors."""
 
 import os
 import shutil
@@ -6,24 +6,32 @@ import socket
 import struct
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from node_operations import get_data_directory
 from outcomes import SUCCESS
 
 SSL_REQUEST = struct.pack("!ii", 8, 80877103)
+STARTUP_PACKET = struct.pack("!ii", 20, 3 << 16) + b"user\0admin\0\0"
 
 
-@pytest.mark.known_bug("reconnecting sockets take every free socket", strict=False)
-@pytest.mark.parametrize("socket_count", [350, 100], ids=["reconnecting", "control_fewer_sockets"])
-def test_login_succeeds_beside_unauthenticated_sockets(start_cluster, socket_count):
-    """Each socket sends an SSLRequest and stalls, and reconnects when the node closes it."""
+@pytest.mark.parametrize(
+    ("socket_count", "packet"),
+    [
+        pytest.param(350, SSL_REQUEST, id="reconnecting"),
+        pytest.param(350, STARTUP_PACKET, id="in_authentication"),
+        pytest.param(100, SSL_REQUEST, id="control_fewer_sockets"),
+    ],
+)
+def test_login_succeeds_beside_unauthenticated_sockets(start_cluster, socket_count, packet):
+    """Each socket sends `packet` and stalls, and reconnects when the node closes it."""
     cluster = start_cluster(node_count=1, max_connections=50)
     stop_event = threading.Event()
 
     def open_socket():
         connection = socket.create_connection((cluster.nodes[0]["host"], cluster.nodes[0]["port"]))
-        connection.send(SSL_REQUEST)
+        connection.send(packet)
         return connection
 
     def is_closed(connection):
@@ -49,7 +57,7 @@ def test_login_succeeds_beside_unauthenticated_sockets(start_cluster, socket_cou
         time.sleep(0.3)
     stop_event.set()
     thread.join()
-    assert sqlstates.count(SUCCESS) > 25, f"{sqlstates.count(SUCCESS)=}"
+    assert sqlstates.count(SUCCESS) > 45, f"{sqlstates.count(SUCCESS)=}"
 
 
 @pytest.mark.known_bug("the login waits for a log write", strict=False)
@@ -66,3 +74,16 @@ def test_login_is_answered_on_synced_node(start_cluster, free_mib):
     outcome = cluster.try_execute(0, "TABLE parcels")
     duration_s = time.monotonic() - start_time
     assert outcome.sqlstate == SUCCESS or duration_s < 5
+
+
+def test_login_threads_have_the_priority_of_the_process(start_cluster):
+    """On saturated processors, a niceness of 10 made each TLS handshake wait for seconds."""
+    cluster = start_cluster(node_count=1)
+    assert cluster.open_connection().pgconn.ssl_in_use
+    pid = cluster.get_pid(0)
+    priorities = {
+        os.getpriority(os.PRIO_PROCESS, int(task.name))
+        for task in Path(f"/proc/{pid}/task").iterdir()
+        if (task / "comm").read_text().startswith("sql-")
+    }
+    assert priorities == {os.getpriority(os.PRIO_PROCESS, pid)}
