@@ -11,9 +11,10 @@ constexpr std::size_t change_key_suffix_size = 24;
 // A deadline exceeds a multiple of the granularity by this fraction of what rounding has added.
 // That keeps the group together, and the start time known to a millisecond.
 constexpr std::int64_t rounding_divisor = 1000;
+constexpr Duration max_rounding = std::chrono::seconds(10);
 
 std::int64_t get_granularity(Duration ttl) {
-  return std::clamp<Duration>(ttl / 50, Duration(1), std::chrono::seconds(10)).count();
+  return std::clamp<Duration>(ttl / 50, Duration(1), max_rounding).count();
 }
 
 // Never earlier than the start time that compute_deadline() was given.
@@ -35,6 +36,16 @@ WallTime compute_deadline(WallTime start_time, Duration ttl) {
   const std::int64_t remainder = exact.time_since_epoch().count() % granularity;
   const std::int64_t rounding = remainder == 0 ? 0 : granularity - remainder;
   return exact + Duration(rounding + rounding / rounding_divisor);
+}
+
+WallTime compute_stored_deadline(WallTime start_time, Duration ttl) {
+  const WallTime deadline = compute_deadline(start_time, ttl);
+  if (deadline == no_expiry) {
+    return no_expiry;
+  }
+  // Such a row follows the previous group, too late for recover_start_time() to subtract anything.
+  const WallTime exact = std::max(start_time + ttl, WallTime{});
+  return deadline - exact > max_rounding ? exact + max_rounding / rounding_divisor : deadline;
 }
 
 WallTime TtlChange::convert_deadline(WallTime deadline) const {

@@ -24,9 +24,12 @@ inline constexpr std::string_view expiry_pause_key = "\xFDp";
 // The limit on the key prefix that a TtlChange applies to.
 inline constexpr std::size_t max_ttl_prefix_size = 12;
 
-// start_time + ttl, rounded up by about 2% of `ttl` or 10 seconds at most. The expiry of a row
+// start_time + ttl, rounded up by 2.002% of `ttl` or 10.01 seconds at most. The expiry of a row
 // aborts the transactions that read it, so rows expire in groups. See journal/starvation.md.
+// Every release must compute the same result, because each node applies it for a TtlChange.
 [[nodiscard]] WallTime compute_deadline(WallTime start_time, Duration ttl);
+// The same for a deadline that a commit stores, but rounded up by 10 seconds at most.
+[[nodiscard]] WallTime compute_stored_deadline(WallTime start_time, Duration ttl);
 
 // Maps the deadline of a row that has not expired to its new one.
 struct TtlChange {

@@ -28,6 +28,19 @@ TEST(ExpiryHistoryTest, ConvertedDeadlineKeepsTheStartTimeDespiteRounding) {
   }
 }
 
+TEST(ExpiryHistoryTest, StoredDeadlineIsRoundedUpByAtMostTenSeconds) {
+  for (const Duration ttl : std::array<Duration, 3>{499'750ms, 24h, 8760h}) {
+    const TtlChange change{.old_ttl = ttl, .new_ttl = 30us};
+    for (WallTime start_time(1'000'000s); start_time < WallTime(1'000'020s); start_time += 333us) {
+      const WallTime deadline = compute_stored_deadline(start_time, ttl);
+      ASSERT_GE(deadline, start_time + ttl);
+      ASSERT_LE(deadline, start_time + ttl + 10s);
+      ASSERT_GE(change.convert_deadline(deadline), start_time + change.new_ttl);
+      ASSERT_LE(change.convert_deadline(deadline), start_time + change.new_ttl + 10ms);
+    }
+  }
+}
+
 TEST(ExpiryHistoryTest, DeadlineWithoutRecordedRoundingIsNeverConvertedTooEarly) {
   const WallTime start_time(1'000'003s);
   const WallTime rounded_deadline(1'000'010s + 24h);

@@ -33,9 +33,9 @@ WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
   // The local clock may be slow, and the log's may be ahead. The latest never shortens a row's
   // life.
   const Transaction& transaction = *context.transaction;
-  return compute_deadline(std::max({transaction.get_snapshot_timestamp(),
-                                    transaction.estimate_latest_time(), local_time}),
-                          expiry.duration);
+  return compute_stored_deadline(std::max({transaction.get_snapshot_timestamp(),
+                                           transaction.estimate_latest_time(), local_time}),
+                                 expiry.duration);
 }
 
 WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<const Value> row,
@@ -54,7 +54,7 @@ WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<
     return no_expiry;
   }
   const WallTime deadline =
-      compute_deadline(convert_to_wall_time(start.get_integer()), expiry->duration);
+      compute_stored_deadline(convert_to_wall_time(start.get_integer()), expiry->duration);
   reject_premature_expiry(deadline, context);
   return deadline;
 }
