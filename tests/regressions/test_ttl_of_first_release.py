@@ -27,3 +27,21 @@ def test_lengthened_ttl_without_column_keeps_row_after_upgrade(start_cluster):
     time.sleep(max(0, check_time - time.monotonic()))
 
     assert fetch_value(connection, query) == 1
+
+
+@pytest.mark.known_bug("a row expires until the repair pass has reached it", strict=False)
+def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
+    cluster = start_old_cluster(start_cluster)
+    cluster.execute_setup(
+        "CREATE TABLE sessions (id int PRIMARY KEY, start_time timestamptz)"
+        f" WITH (ttl = '{INITIAL_TTL_S} seconds', ttl_column = 'start_time')",
+        "INSERT INTO sessions VALUES (1, now())",
+        "ALTER TABLE sessions SET (ttl = '1 day')",
+    )
+    check_time = time.monotonic() + INITIAL_TTL_S + 2
+    upgrade_nodes(cluster, [0])
+    time.sleep(max(0, check_time - time.monotonic()))
+    connection = cluster.open_connection()
+    connection.execute("SET quorate.read_consistency = 'linearizable'")
+
+    assert fetch_value(connection, "SELECT count(*) FROM sessions") == 1
