@@ -6,7 +6,7 @@
 
 **Cause.** Reservations commit at once, and did so to the shared counter under the uncommitted definition.
 
-**Fix.** A change that reverses the direction, or alters a cycle, continues on a copy of the counter, which a rollback abandons. The copy is certified against concurrent reservations, unless the transaction has drawn from the sequence itself: its own reservation is newer than its snapshot. In that case a cyclic or reversed sequence may return a concurrently reserved value before it wraps.
+**Fix.** A change that reverses the direction, or alters a cycle, continues on a copy of the counter, which a rollback abandons. The copy is certified against concurrent reservations; see `cyclic-sequence-repeated-values.md`.
 
 **Wrong guesses and failed attempts.** Writing the counter inside the client's transaction was rejected on paper: it conflicts with that transaction's own earlier `setval` on every attempt. The first fix missed sequences that were already cyclic or already used, and two changes in one transaction conflicted with each other; independent testing of that change (a model) found both (`test_sequence_changes.py`).
 

@@ -16,6 +16,9 @@
 
 namespace quorate {
 
+// A known outcome is worth a short delay, and a healthy cluster delivers it within this time.
+inline constexpr Duration outcome_grace_period = std::chrono::milliseconds(250);
+
 // Returns false if `client` is interrupted first, but not within `grace_period`. The event is then
 // signaled, and must outlive any other call of signal().
 [[nodiscard]] bool wait_unless_interrupted(OneShotEvent& event, const TransactionClient* client,
@@ -41,10 +44,8 @@ Outcome wait_for_auxiliary_outcome(TransactionClient* client, const auto& submit
 // For a submission that may commit the transaction, and cannot be withdrawn. Throws
 // CommitOutcomeUnknownError if interrupted.
 Outcome wait_for_commit_outcome(const TransactionClient* client, const auto& submit) {
-  // A known outcome is worth a short delay, and a healthy cluster delivers it within this time.
-  constexpr Duration grace_period = std::chrono::milliseconds(250);
   const WaitScope wait(WaitEvent::commit);
-  std::optional<Outcome> outcome = wait_for_outcome(client, grace_period, submit);
+  std::optional<Outcome> outcome = wait_for_outcome(client, outcome_grace_period, submit);
   if (!outcome) {
     throw CommitOutcomeUnknownError("the statement was canceled or timed out");
   }

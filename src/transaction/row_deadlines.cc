@@ -52,7 +52,11 @@ RowVersion Transaction::State::observe_deadline(std::string_view key, RowVersion
 }
 
 void Transaction::certify_deadline(WallTime deadline) {
-  certify_expiry(*state_->snapshot, deadline, &state_->reads);
+  if (state_->snapshot->get_expiry_pause_time() == no_expiry) {
+    state_->reads.add_write_expiry(deadline);
+  } else {
+    certify_expiry(*state_->snapshot, deadline, &state_->reads);
+  }
 }
 
 void Transaction::defer_expiry() {

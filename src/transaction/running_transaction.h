@@ -25,8 +25,9 @@ struct RunningTransaction : Workspace {
   [[nodiscard]] SequenceNumber wait_for_barrier() const;
   // Moves to this node's latest snapshot, on which the transaction might as well have started.
   // Throws ConflictError if anything that it has read or written differs there, at every isolation
-  // level. Returns false, without an effect, if the catalog prevents it.
-  [[nodiscard]] bool try_advance_snapshot(AdvancePoint point);
+  // level. Returns false, without an effect, if the catalog prevents it, or if `preserves_cursors`
+  // and the remaining rows of an open cursor might differ there.
+  [[nodiscard]] bool try_advance_snapshot(AdvancePoint point, bool preserves_cursors = false);
   // Throws ConflictError if a read of anything but a row differs in this node's latest snapshot.
   void validate_catalog_reads() const;
   // Whether the row differs between `snapshot` and this node's latest one.

@@ -53,6 +53,9 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
   if (read_set != nullptr) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
     read_set->add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
+    if (is_reference) {
+      state.locks.record_reference(key);
+    }
   }
   return state.observe_deadline(key, version, read_set);
 }
@@ -252,6 +255,10 @@ void Transaction::ignore_own_commit(SequenceNumber entry) {
   state_->own_entries.push_back(entry);
 }
 
+void Transaction::ignore_own_removal(std::string_view key) {
+  state_->own_removed_keys.emplace_back(key);
+}
+
 bool Transaction::has_own_commits() const {
   return !state_->own_entries.empty();
 }
@@ -299,6 +306,7 @@ WritePosition Transaction::create_savepoint() const {
 void Transaction::roll_back_to(WritePosition savepoint) {
   state_->writes.roll_back_to(savepoint);
   state_->trace.roll_back_to(savepoint);
+  state_->reads.remove_write_expiries_after(savepoint);
   std::erase_if(state_->ttl_changes, [&](const State::UncommittedTtlChange& change) {
     return change.position.write_count > savepoint.write_count;
   });
@@ -333,6 +341,10 @@ bool Transaction::has_used_range(KeyRange range) const {
 
 TransactionLocks& Transaction::get_locks() {
   return state_->locks;
+}
+
+TransactionClient* Transaction::get_client() const {
+  return state_->client;
 }
 
 CommandId Transaction::begin_traced_command() {
@@ -411,6 +423,7 @@ CommitResult Transaction::commit(const CommitOptions& options) {
     state.reads.clear();
     return drive_commit(state, state.locks, {});
   }
+  state.locks.lock_merged_references();
   // The destructor reads these after the wait.
   add_fiber_working_set(&state.trace, sizeof(state.trace));
   add_fiber_working_set(&state.reads, sizeof(state.reads));

@@ -94,6 +94,9 @@ class Transaction {
   // The caller has committed `entry` separately. The single keys that it has put do not conflict
   // with this transaction's reads, unless a later commit changes them.
   void ignore_own_commit(SequenceNumber entry);
+  // One of those entries has removed `key`. Its absence does not conflict with this transaction's
+  // reads.
+  void ignore_own_removal(std::string_view key);
   [[nodiscard]] bool has_own_commits() const;
 
   // Written keys are certified at every level. Copies the arguments, then waits
@@ -114,7 +117,7 @@ class Transaction {
   // From now on, the rows that this transaction writes expire only after its commit. Call it before
   // writing deadlines that a later change_ttl() may yet replace.
   void defer_expiry();
-  // The commit conflicts unless it precedes `deadline`.
+  // The commit conflicts unless it precedes `deadline`, or roll_back_to() undoes the next write.
   void certify_deadline(WallTime deadline);
 
   // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
@@ -173,6 +176,8 @@ class Transaction {
   // Whether it has read or written within `range`. True while any cursor exists.
   [[nodiscard]] bool has_used_range(KeyRange range) const;
   [[nodiscard]] TransactionLocks& get_locks();
+  // May be null.
+  [[nodiscard]] TransactionClient* get_client() const;
 
   // Equal values mean equal rows under catalog_key_prefix. Nullopt, as after this transaction wrote
   // such a key, means that the rows must be read and must not enter a shared cache. Costs no read.

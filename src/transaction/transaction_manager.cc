@@ -88,14 +88,16 @@ void TransactionManager::abandon_lock_waits() {
   services_->lock_client.abandon_waiting_requests();
 }
 
-void TransactionManager::wait_for_submissions() {
-  wait_for_auxiliary_outcome(nullptr, [this](OutcomeCallback callback) {
+void TransactionManager::wait_for_submissions(const TransactionClient* client) {
+  const WaitScope wait(WaitEvent::barrier);
+  wait_for_outcome(client, outcome_grace_period, [this](OutcomeCallback callback) {
     services_->channel->submit_barrier(std::move(callback));
   });
 }
 
-std::vector<QueuedLock> TransactionManager::list_locks() {
-  wait_for_submissions();
+std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client) {
+  wait_for_submissions(client);
+  throw_if_interrupted(client);
   return services_->lock_client.list_locks();
 }
 

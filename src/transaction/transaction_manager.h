@@ -47,10 +47,11 @@ class TransactionManager {
   // Call from ReplicaHooks::abandon_waits.
   void abandon_lock_waits();
 
-  // Waits until this node has applied its earlier submissions, or has given them up.
-  void wait_for_submissions();
+  // Waits until this node has applied its earlier submissions, or has given them up. An
+  // interruption of `client`, which may be null, ends the wait without an error.
+  void wait_for_submissions(const TransactionClient* client);
   // Waits for a barrier, and returns the cluster's granted and waiting lock requests.
-  [[nodiscard]] std::vector<QueuedLock> list_locks();
+  [[nodiscard]] std::vector<QueuedLock> list_locks(TransactionClient* client = nullptr);
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.

@@ -171,5 +171,30 @@ TEST_F(CursorTest, ReadUnderAFreeLockSeesThePreviousHolderBesideACursor) {
   EXPECT_EQ(client.run_query("TABLE notes"), "T D(9) C(SELECT 1) Z(T)");
 }
 
+TEST_F(CursorTest, FreeLockDoesNotChangeTheRemainingRows) {
+  other.run_query("INSERT INTO notes VALUES (1), (2); CREATE VIEW note_ids AS TABLE notes");
+  client.run_query(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
+  other.run_query("DELETE FROM jobs WHERE id = 2; INSERT INTO jobs VALUES (3, 0)");
+  client.run_query("SELECT pg_advisory_xact_lock(1)");
+  EXPECT_EQ(client.run_query("FETCH ALL c"), "T D(2,0) C(FETCH 1) Z(T)");
+  client.run_query("ROLLBACK; BEGIN");
+
+  const std::string execute = make_message('E', std::string("p\0", 2) + encode_integer(1, 4));
+  client.exchange(
+      make_parse("", "SELECT (SELECT count(*) FROM note_ids n WHERE n.id = j.id) FROM jobs j") +
+      make_message('B', std::string("p\0\0", 3) + encode_integer(0, 6)) + execute + sync_message);
+  other.run_query("INSERT INTO notes VALUES (3)");
+  client.run_query("LOCK notes");
+  EXPECT_THAT(client.exchange(execute + sync_message), testing::StartsWith("D(0) "));
+}
+
+TEST_F(CursorTest, SnapshotAdvancesAfterTheCursorIsClosed) {
+  client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
+  other.run_query("INSERT INTO jobs VALUES (3, 0); INSERT INTO notes VALUES (9)");
+  client.run_query("SELECT pg_advisory_xact_lock(1); FETCH c; CLOSE c");
+  EXPECT_EQ(client.run_query("TABLE notes; COMMIT"), "T D(9) C(SELECT 1) C(COMMIT) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -170,5 +170,25 @@ TEST_F(LockTest, LockOfATruncatedTableFailsAtOnce) {
   EXPECT_EQ(client.run_query("LOCK children"), "E(40001) Z(E)");
 }
 
+TEST_F(LockTest, RestartDoesNotRepeatAnUnlock) {
+  other.run_query("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)");
+  client.run_query("SELECT pg_advisory_lock(1), pg_advisory_lock(1)");
+  client.run_query("BEGIN; SELECT 1");
+  other.run_query("UPDATE jobs SET id = id");
+  client.run_query("SELECT FROM jobs WHERE id = 1 AND pg_advisory_unlock(id) FOR UPDATE");
+  client.run_query("ROLLBACK");
+  EXPECT_EQ(other.run_query("SELECT pg_try_advisory_lock(1)"), "T D(f) C(SELECT 1) Z(I)");
+}
+
+TEST_F(LockTest, RowsAreLockedAgainAfterTheRollbackOfATableLock) {
+  other.run_query("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)");
+  for (const std::string lock :
+       {"LOCK jobs", "SAVEPOINT a; LOCK jobs; ROLLBACK TO a", "LOCK jobs IN SHARE MODE"}) {
+    client.run_query("BEGIN;" + lock + "; SELECT FROM jobs FOR UPDATE");
+    EXPECT_EQ(other.run_query("SELECT FROM jobs FOR KEY SHARE NOWAIT"), "T E(55P03) Z(I)") << lock;
+    client.run_query("ROLLBACK");
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -72,15 +72,21 @@ def test_for_update_on_parent_excludes_new_child(start_cluster, level):
     assert [insert.sqlstate, commit.sqlstate].count(SUCCESS) == 1, f"{insert=}, {commit=}"
 
 
-@pytest.mark.known_bug("merged references are not held against locks")
 @pytest.mark.parametrize("row_count", [200_000, pytest.param(2000, id="control")])
-def test_for_update_on_parent_excludes_bulk_insert_of_children(start_cluster, row_count):
+@pytest.mark.parametrize("key", ["PRIMARY KEY", "UNIQUE"], ids=["primary_key", "unique"])
+def test_for_update_on_parent_excludes_bulk_insert_of_children(start_cluster, row_count, key):
     cluster = start_cluster(node_count=1)
-    cluster.execute_setup(
-        "CREATE TABLE trailers (id bigint PRIMARY KEY)",
-        "CREATE TABLE loads (trailer_id bigint REFERENCES trailers)",
+    holder = cluster.execute_setup(
+        f"CREATE TABLE trailers (id bigint {key})",
+        "CREATE TABLE loads (trailer_id bigint REFERENCES trailers (id))",
         f"INSERT INTO trailers SELECT generate_series(1, {row_count})",
         "BEGIN; SELECT FROM trailers WHERE id = 1000 FOR UPDATE",
     )
     insert = f"SET lock_timeout = '1s'; INSERT INTO loads SELECT generate_series(1, {row_count})"
     assert try_execute(cluster.open_connection(), insert).sqlstate == "55P03"
+    holder.execute(f"ROLLBACK; BEGIN; SELECT FROM trailers WHERE id = {row_count} FOR UPDATE")
+    assert try_execute(cluster.open_connection(), insert).sqlstate == "55P03"
+
+    holder.execute("ROLLBACK; BEGIN; SELECT FROM trailers WHERE id = 1000 FOR NO KEY UPDATE")
+    assert try_execute(cluster.open_connection(), insert).sqlstate == SUCCESS
+    assert fetch_value(holder, "SELECT count(*) FROM pg_locks") == 1

@@ -7,8 +7,8 @@ import pytest
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 
 
-@pytest.mark.known_bug("only a written row or the commit checks the quorum", strict=False)
-def test_scanning_write_is_refused_within_5_seconds(start_cluster):
+@pytest.mark.parametrize("is_prepared", [False, True], ids=["direct", "execute"])
+def test_scanning_write_is_refused_within_5_seconds(start_cluster, is_prepared):
     """The scan takes 10 s, and only its last row is written."""
     cluster = start_cluster()
     writer = cluster.execute_setup("CREATE TABLE scans (id int)")
@@ -17,7 +17,10 @@ def test_scanning_write_is_refused_within_5_seconds(start_cluster):
         "INSERT INTO scans SELECT id FROM generate_series(1, 100) id"
         " WHERE pg_sleep(0.1)::text || id = '100'"
     )
-    activity_query = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'INSERT%'"
+    if is_prepared:
+        writer.execute(f"PREPARE scan AS {insert}")
+        insert = "EXECUTE scan"
+    activity_query = "SELECT count(*) FROM pg_stat_activity WHERE query ~ '^(INSERT|EXECUTE)'"
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(try_execute, writer, insert)
         assert poll_until(lambda: fetch_value(observer, activity_query), 10)

@@ -142,7 +142,6 @@ def test_slow_replay_does_not_block_other_nodes(start_cluster, condition):
     assert max(outcome.duration_s for outcome in outcomes) < 2
 
 
-@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
 @pytest.mark.parametrize(
     "preparation, statement",
     [
@@ -171,7 +170,6 @@ def test_statement_timeout_ends_wait_for_quorum(start_cluster, preparation, stat
     assert outcome.duration_s < 1, f"statement_timeout=100ms, {outcome=}"
 
 
-@pytest.mark.known_bug("the statement neither yields nor ends", strict=False)
 @pytest.mark.parametrize(
     "statement",
     ["SELECT nextval('job_ids')", "INSERT INTO jobs VALUES (2)"],

@@ -4,7 +4,6 @@ import pytest
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 
 
-@pytest.mark.known_bug("each row lock is queued behind every waiting table lock", strict=False)
 @pytest.mark.parametrize("waiter_count", [300, pytest.param(10, id="control")])
 def test_holder_of_table_lock_locks_rows_beside_waiters(start_cluster, waiter_count):
     cluster = start_cluster(memory_budget_mib=2048)

@@ -9,9 +9,17 @@ STATEMENTS = {
 }
 
 
-@pytest.mark.known_bug("the deadline of an undone write stays certified", strict=False)
 @pytest.mark.parametrize("ttl", ["2 s", "1 hour"], ids=["shorter_than_block", "control"])
-@pytest.mark.parametrize("case", STATEMENTS)
+@pytest.mark.parametrize(
+    "case",
+    [
+        "rolled_back",
+        pytest.param(
+            "deleted",
+            marks=pytest.mark.known_bug("a deleted row's deadline stays certified", strict=False),
+        ),
+    ],
+)
 def test_block_commits_after_undoing_its_expiring_row(start_cluster, case, ttl):
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(

@@ -429,6 +429,15 @@ TEST_F(TtlTest, CommitFailsAfterTheDeadlineOfItsRow) {
   EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
 }
 
+TEST_F(TtlTest, RollbackKeepsTheDeadlineOfAnEarlierRow) {
+  create_table("WITH (ttl = '1 hour')");
+  run_sql(client,
+          "BEGIN; INSERT INTO t VALUES (5, 5, NULL); SAVEPOINT a;"
+          "ALTER TABLE t SET (ttl = '1 minute'); ROLLBACK TO a");
+  node.database.advance_clock(std::chrono::hours(2));
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
 TEST_F(TtlTest, CommitFailsAfterTheChangedDeadlineOfItsRow) {
   for (const char* options : {"", "WITH (ttl = '1 year')"}) {
     create_table(options);

@@ -153,6 +153,7 @@ void run_declare_command(SessionState& session, Portal& portal) {
     cursor.execution.reset();
     cursor.has_failed = false;
   }
+  cursor.was_suspended = true;
   session.send_command_complete("DECLARE CURSOR");
 }
 
@@ -184,6 +185,7 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
       session.channel.send_row(row, format, *context.evaluation);
     }
   });
+  cursor.was_suspended = true;
   if (!is_move) {
     portal.rows_plan = plan;
   }

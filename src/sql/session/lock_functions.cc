@@ -66,7 +66,9 @@ Value unlock_advisory_key(const FunctionCall& call) {
   SessionState& session = get_session_for_change(call);
   const bool was_held =
       session.transaction.get_locks().unlock_advisory_key(encode_advisory_key(call), mode);
-  if (!was_held) {
+  if (was_held) {
+    session.environment.get_context().transaction->get_locks().forbid_restart();
+  } else {
     session.send_notice(
         {SqlState::warning, fmt::format("you don't own a lock of type {}", get_mode_name(mode))});
   }
@@ -127,7 +129,7 @@ void list_locks(StatementContext& context,
                                                            "commit", "commit"};
   TransactionManager& manager =
       context.evaluation->get_service<SessionState>().environment.get_engine().transaction_manager;
-  for (const QueuedLock& lock : manager.list_locks()) {
+  for (const QueuedLock& lock : manager.list_locks(context.transaction->get_client())) {
     const LockRequest& request = lock.request;
     const LockTarget target = describe_target(request, *context.catalog);
     const bool has_identity_key = request.kind == LockKind::statement &&

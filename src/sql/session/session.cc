@@ -69,7 +69,7 @@ void send_result_description(SessionState& session, const CompiledStatement& sta
 Session::State::State(Engine::State& engine, ClientChannel& client_channel)
     : channel(client_channel),
       environment(engine),
-      monitor(environment),
+      monitor(environment, portals),
       transaction(environment, monitor),
       prepared_statements(engine.memory) {
   environment.get_evaluation().set_service(this);
@@ -345,6 +345,7 @@ TransactionStatus Session::finish_request() {
   SessionState& session = *state_;
   session.has_multiple_statements = false;
   session.restart_point.finish_request();
+  session.monitor.resume_interruption();
   session.transaction.confirm_releases();
   if (session.reported_settings != session.environment.share_settings()) {
     report_changed_settings(session);

@@ -88,10 +88,9 @@ Value set_config(const FunctionCall& call) {
 }
 
 Value sleep_seconds(const FunctionCall& call) {
-  SessionState& session = get_session(call);
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
   while (true) {
-    session.monitor.throw_if_interrupted();
+    call.context.check_interrupts();
     const std::chrono::duration<double> remaining =
         std::chrono::duration<double>(call.get_double(0)) -
         (SystemClock().get_monotonic_time() - start_time);

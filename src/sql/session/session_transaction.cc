@@ -219,7 +219,7 @@ void SessionTransaction::discard_attempt() {
 
 void SessionTransaction::confirm_releases() {
   if (locks_.take_unconfirmed_release()) {
-    environment_.get_engine().transaction_manager.wait_for_submissions();
+    environment_.get_engine().transaction_manager.wait_for_submissions(&client_);
   }
   if (!attempt_) {
     environment_.get_schema().run_cleanup_tasks();

@@ -17,13 +17,13 @@ constexpr std::uint32_t max_slow_log_lines_per_second = 10;
 
 }  // namespace
 
-StatementMonitor::StatementMonitor(StatementEnvironment& environment)
-    : environment_(environment), memory_(environment.get_engine().memory) {
+StatementMonitor::StatementMonitor(StatementEnvironment& environment, PortalSet& portals)
+    : environment_(environment), portals_(portals), memory_(environment.get_engine().memory) {
   environment.get_evaluation().check_interrupts = [this] {
     check_time_slice();
     throw_if_interrupted();
     if (const Transaction* transaction = environment_.get_context().transaction;
-        transaction != nullptr && running_statement_ && running_statement_->is_writing) {
+        transaction != nullptr && is_writing_) {
       transaction->check_primary();
     }
     memory_.check_usage(0);
@@ -100,6 +100,8 @@ void StatementMonitor::end_work() {
 
 void StatementMonitor::record_error(const SqlError& error) {
   end_work();
+  has_reported_interruption_ |= error.sqlstate == SqlState::query_canceled ||
+                                error.sqlstate == SqlState::transaction_resolution_unknown;
   environment_.get_shard().error_count.fetch_add(1, std::memory_order_relaxed);
   const std::lock_guard lock(record_->mutex);
   ++record_->activity.error_count;
@@ -133,7 +135,7 @@ void StatementMonitor::finish_request(TransactionStatus status) {
   if (status == TransactionStatus::idle) {
     memory_.reset_usage();
   }
-  is_in_request_ = false;
+  is_in_request_ = has_reported_interruption_ = is_interruption_resumed_ = false;
   running_statement_ = nullptr;
   request_statement_count_ = 0;
   request_duration_ = {};
@@ -164,7 +166,7 @@ Duration StatementMonitor::get_remaining_time() const {
 }
 
 bool StatementMonitor::is_interrupted() const {
-  return record_->is_cancel_requested.load(std::memory_order_relaxed) ||
+  return is_interruption_resumed_ || record_->is_cancel_requested.load(std::memory_order_relaxed) ||
          get_remaining_time() <= Duration::zero();
 }
 

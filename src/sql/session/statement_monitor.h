@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "sql/session/portal.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/transaction_client.h"
@@ -16,7 +17,7 @@ namespace quorate::sql {
 class StatementMonitor final : public TransactionClient {
  public:
   // Installs the interrupt check of `environment`.
-  explicit StatementMonitor(StatementEnvironment& environment);
+  StatementMonitor(StatementEnvironment& environment, PortalSet& portals);
   ~StatementMonitor() override;
   StatementMonitor(const StatementMonitor&) = delete;
   StatementMonitor& operator=(const StatementMonitor&) = delete;
@@ -26,7 +27,9 @@ class StatementMonitor final : public TransactionClient {
   // Starts the timeout for a message's or a statement's work, and sets statement_time.
   void begin_work();
   void record_statement(const StatementPointer& statement);
-  // Adds that statement to pg_stat_statements.
+  // While set, the interrupt check throws NotPrimaryError outside the primary component.
+  void set_writing(bool is_writing) { is_writing_ = is_writing; }
+  // Adds the recorded statement to pg_stat_statements.
   void record_completion(std::string_view command_tag);
   // Adds the time since begin_work() to the request's.
   void end_work();
@@ -40,6 +43,9 @@ class StatementMonitor final : public TransactionClient {
   void begin_idle_period() { is_in_request_ = false; }
   void end_restart() { is_restarting_ = false; }
   void record_error(const SqlError& error);
+  // Call when the request has only waits left. If an interruption has failed it, that ends them
+  // too, although the error has consumed the cancellation or rolled back statement_timeout.
+  void resume_interruption() { is_interruption_resumed_ = has_reported_interruption_; }
   void finish_request(TransactionStatus status);
 
   // Throws 57014 or ConnectionClosedError if the work should stop.
@@ -53,6 +59,9 @@ class StatementMonitor final : public TransactionClient {
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
   void handle_advisory_lock_loss() override;
+  [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes() const override {
+    return portals_.list_cursor_table_prefixes();
+  }
   void abandon_work(Duration grace_period);
   // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;
@@ -63,11 +72,15 @@ class StatementMonitor final : public TransactionClient {
   void log_slow_request(std::string_view statement_text);
 
   StatementEnvironment& environment_;
+  PortalSet& portals_;
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
   RequestMemory memory_;
   StatementPointer running_statement_;
   bool is_in_request_ = false;
   bool is_working_ = false;
+  bool is_writing_ = false;
+  bool has_reported_interruption_ = false;
+  bool is_interruption_resumed_ = false;
   bool is_restarting_ = false;
   bool restarts_timeout_ = false;
   bool is_registered_ = false;

@@ -118,6 +118,7 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
       result.row_digest = extend_digest(result.row_digest, portal.get_row());
     }
     if (++result.row_count == max_row_count) {
+      portal.was_suspended = true;
       session.channel.send_portal_suspended();
       return result;
     }
@@ -217,6 +218,8 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
 }
 
 void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  session.monitor.set_writing(portal.statement->is_writing);
+  const absl::Cleanup end_write = [&session] { session.monitor.set_writing(false); };
   portal.has_failed = true;
   run_with_snapshot(session, portal.statement->is_writing,
                     [&] { run_data_statement_once(session, portal, max_row_count); });

@@ -85,7 +85,8 @@ SequenceNumber commit_separately(TransactionManager& transaction_manager, const 
   const SequenceNumber expected_version =
       context.transaction->read_committed_version(descriptor_key);
   while (true) {
-    Transaction transaction = transaction_manager.begin();
+    Transaction transaction =
+        transaction_manager.begin({.client = context.transaction->get_client()});
     transaction.require_certification();
     if (const SequenceNumber version = transaction.read_committed_version(descriptor_key);
         version != expected_version) {
@@ -99,6 +100,7 @@ SequenceNumber commit_separately(TransactionManager& transaction_manager, const 
       check_interrupts_now(context);
     } catch (const CommitOutcomeUnknownError&) {
       // The caller's transaction has not committed, and sequences are outside transactions.
+      check_interrupts_now(context);
       throw NotPrimaryError();
     }
   }
@@ -125,12 +127,29 @@ SequencePosition read_latest_position(const SequenceOptions& sequence, Statement
   try {
     Transaction transaction =
         SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
-            {.is_linearizable = true});
+            {.is_linearizable = true, .client = context.transaction->get_client()});
     return read_position_or_discarded(transaction, sequence, context);
   } catch (const NotSyncedError&) {
     // A stale read, outside the primary component.
     return read_sequence_position(sequence, context);
   }
+}
+
+// Any later reservation or setval of another transaction makes the caller's commit fail.
+SequencePosition certify_latest_position(const SequenceOptions& sequence,
+                                         StatementContext& context) {
+  Transaction latest =
+      SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
+          {.starts_with_write = true});
+  const std::string counter_key = make_sequence_counter_key(sequence);
+  if (const SequenceNumber reservation = latest.read_committed_version(counter_key)) {
+    context.transaction->ignore_own_commit(reservation);
+  } else {
+    context.transaction->ignore_own_removal(counter_key);
+  }
+  context.transaction->certify_key(counter_key);
+  context.transaction->certify_key(make_sequence_reset_key(sequence));
+  return read_position_or_discarded(latest, sequence, context);
 }
 
 const Relation& resolve_sequence(const StatementContext& context, std::int64_t oid,
@@ -283,7 +302,7 @@ void isolate_sequence_counter(Relation& sequence, const SequenceOptions& old_opt
                               StatementContext& context) {
   SequenceOptions& options = *sequence.sequence;
   SchemaSession& session = SchemaSession::from_context(context);
-  // This transaction's own reservations are newer than its snapshot, and cannot be certified.
+  // This transaction's own reservations are newer than its snapshot.
   const bool has_used_sequence = session.sequence_reset_counts.contains(options.counter_id);
   const bool is_reversed = (options.increment > 0) != (old_options.increment > 0);
   const auto get_cycle = [](const SequenceOptions& sequence) {
@@ -293,7 +312,7 @@ void isolate_sequence_counter(Relation& sequence, const SequenceOptions& old_opt
     return;
   }
   const SequencePosition position = has_used_sequence
-                                        ? read_sequence_position(options, context)
+                                        ? certify_latest_position(options, context)
                                         : read_position(*context.transaction, options);
   restart_sequence(options, position.value);
   session.sequence_reset_counts[options.counter_id] = 0;

@@ -56,7 +56,7 @@ SequenceNumber Revalidator::advance_snapshot() {
 
 SequenceNumber Revalidator::validate_reads(std::string_view reads) const {
   const std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
-  SnapshotComparison(*workspace_.snapshot, *latest, workspace_.own_entries).validate_reads(reads);
+  SnapshotComparison(workspace_, *latest).validate_reads(reads);
   return latest->get_sequence_number();
 }
 
@@ -71,7 +71,7 @@ Outcome Revalidator::decide_outcome(const std::optional<std::string>& reads) {
 
 void Revalidator::compare_snapshots() {
   base_snapshot_ = get_latest_snapshot();
-  SnapshotComparison comparison(*workspace_.snapshot, *base_snapshot_, workspace_.own_entries);
+  SnapshotComparison comparison(workspace_, *base_snapshot_);
   comparison.validate_transaction(workspace_.reads, workspace_.writes);
   sequence_number_ = base_snapshot_->get_sequence_number();
   log_validator_.reset();

@@ -53,7 +53,8 @@ std::optional<Verdict> SnapshotComparison::find_conflict(const CertifiedRead& re
   const bool is_changed =
       version.is_present() ? std::ranges::count(ignored_entries_, version.sequence_number) == 0 &&
                                  version.sequence_number > original_.get_sequence_number()
-                           : read_row(original_, read.key, nullptr).is_present();
+                           : std::ranges::count(ignored_removals_, read.key) == 0 &&
+                                 read_row(original_, read.key, nullptr).is_present();
   const Mutation change{version.is_present() ? MutationKind::put : MutationKind::remove, read.key};
   if (is_changed && read.conflicts_with(change)) {
     return make_conflict(read.key, version);

@@ -7,8 +7,7 @@
 
 #include "certification/commit_history.h"
 #include "storage/snapshot.h"
-#include "transaction/workspace/read_set.h"
-#include "transaction/workspace/write_buffer.h"
+#include "transaction/workspace/workspace.h"
 
 namespace quorate {
 
@@ -16,10 +15,14 @@ namespace quorate {
 // other fibers.
 class SnapshotComparison final : public CommitHistory {
  public:
-  // The single keys that `ignored_entries` have put count as unchanged. The span must stay valid.
-  SnapshotComparison(const Snapshot& original, const Snapshot& later,
-                     std::span<const SequenceNumber> ignored_entries = {})
-      : original_(original), later_(later), ignored_entries_(ignored_entries) {}
+  SnapshotComparison(const Snapshot& original, const Snapshot& later)
+      : original_(original), later_(later) {}
+  // Ignores the separate commits of `workspace`, which must not change meanwhile.
+  SnapshotComparison(const Workspace& workspace, const Snapshot& later)
+      : original_(*workspace.snapshot),
+        later_(later),
+        ignored_entries_(workspace.own_entries),
+        ignored_removals_(workspace.own_removed_keys) {}
 
   std::optional<Verdict> find_conflict(const CertifiedRead& read) override;
 
@@ -39,6 +42,7 @@ class SnapshotComparison final : public CommitHistory {
   const Snapshot& original_;
   const Snapshot& later_;
   std::span<const SequenceNumber> ignored_entries_;
+  std::span<const std::string> ignored_removals_;
   std::uint64_t compared_count_ = 0;
 };
 

@@ -89,7 +89,16 @@ auto TransactionLocks::erase_lock(std::map<std::uint64_t, HeldLock>::iterator lo
       locks_by_key_.erase(entry);
     }
   }
+  table_ranges_.erase(lock->first);
   return locks_.erase(lock);
+}
+
+bool TransactionLocks::is_covered_by_table_lock(std::string_view key, LockMode mode) const {
+  return std::ranges::any_of(table_ranges_, [&](const auto& entry) {
+    const auto& [number, range] = entry;
+    return KeyRange{range.begin, range.end}.contains(key) &&
+           locks_.at(number).mode >= std::max(mode, LockMode::exclusive);
+  });
 }
 
 bool TransactionLocks::use_held_lock(std::string_view key, LockMode mode) {
@@ -134,6 +143,14 @@ bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
 bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mode,
                                  LockWaitPolicy policy) {
   transaction_.trace.retain_command();
+  const auto are_rows_unchanged = [&] {
+    return std::ranges::none_of(
+        keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
+  };
+  // Every request that waits for the table would be queued again for each row.
+  if (!keys.empty() && is_covered_by_table_lock(keys.front(), mode)) {
+    return are_rows_unchanged();
+  }
   HeldLock lock{.mode = mode};
   std::ranges::copy_if(keys, std::back_inserter(lock.keys),
                        [&](const std::string& key) { return !use_held_lock(key, mode); });
@@ -159,8 +176,7 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
     throw LockError("55P03", "could not obtain lock on row");
   }
   add_lock(std::move(lock));
-  return std::ranges::none_of(
-      keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
+  return are_rows_unchanged();
 }
 
 std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::string> keys,
@@ -218,6 +234,7 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
   if (!handle) {
     throw LockError("55P03", "could not obtain lock on relation");
   }
+  table_ranges_[handle->get_number()] = {std::string(range.begin), std::string(range.end)};
   add_lock({std::move(handle), mode});
   advance_past_grants(AdvancePoint::within_command);
   // If the catalog has prevented the advance, the range may no longer be the table's.
@@ -247,7 +264,7 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
   if (scope == AdvisoryScope::session) {
     ++session_locks[{key, mode}].acquisition_count;
     // Another run of the statement would count again.
-    restart_count_ = max_restart_count;
+    forbid_restart();
   }
   return true;
 }
@@ -261,9 +278,12 @@ void TransactionLocks::advance_past_grants(AdvancePoint point) {
   }
   const bool is_required = pending_advance_ >= PendingAdvance::required && !is_beside_cursor;
   try {
-    if (transaction_.try_advance_snapshot(point)) {
+    if (transaction_.try_advance_snapshot(point, /*preserves_cursors=*/is_beside_cursor)) {
       transaction_.certifies_queries = false;
       pending_advance_ = PendingAdvance::none;
+    } else if (is_beside_cursor && point == AdvancePoint::between_commands) {
+      transaction_.requires_certification = true;
+      pending_advance_ = PendingAdvance::optional;
     }
   } catch (const ConflictError& conflict) {
     pending_advance_ = PendingAdvance::none;
@@ -274,6 +294,10 @@ void TransactionLocks::advance_past_grants(AdvancePoint point) {
       throw;
     }
   }
+}
+
+void TransactionLocks::forbid_restart() {
+  restart_count_ = max_restart_count;
 }
 
 void TransactionLocks::restart_statement() {
@@ -301,6 +325,14 @@ bool TransactionLocks::try_refresh_snapshot() {
     return transaction_.try_advance_snapshot(AdvancePoint::within_command);
   } catch (const ConflictError&) {
     return false;
+  }
+}
+
+void TransactionLocks::lock_merged_references() {
+  std::vector<KeyInterval> intervals = references_.list_merged_intervals();
+  if (!intervals.empty() && requester_.can_lock()) {
+    constexpr LockMode mode = LockMode::row_share;
+    add_lock({acquire_lock({{.mode = mode, .intervals = cover_rows(std::move(intervals))}}), mode});
   }
 }
 

@@ -12,6 +12,7 @@
 #include <absl/container/btree_map.h>
 
 #include "transaction/locks/implicit_locks.h"
+#include "transaction/locks/reference_cover.h"
 
 namespace quorate {
 
@@ -61,6 +62,8 @@ class TransactionLocks {
   // snapshot. Its row locks end unless the next run asks for them again. That run must use the
   // new snapshot's catalog.
   void restart_statement();
+  // The statement has had an effect that another run would repeat, so a restart gets ConflictError.
+  void forbid_restart();
   // Call when a restarted statement is complete.
   void release_unused_locks();
   // Advances the snapshot beyond every commit acknowledged so far, if an earlier attempt has lost
@@ -91,6 +94,11 @@ class TransactionLocks {
   }
   // Whether a commit depends on a lock of the transaction or its session.
   [[nodiscard]] bool has_explicit_locks() const;
+  // Call for each stored key that a foreign key's check has found.
+  void record_reference(std::string_view key) { references_.add_key(key); }
+  // Call before the commit. If the references are too many for the sequencer to check one by one,
+  // locks their ranges as FOR KEY SHARE does.
+  void lock_merged_references();
   // Names the locks in the read-set of a write-set that may commit the transaction.
   void attach_claim(std::string& read_set, bool is_staged = false);
   // Throws unless every lock that was asked for is granted and still held.
@@ -111,6 +119,8 @@ class TransactionLocks {
 
   // Whether a request of this transaction covers the key. Marks that request as used.
   [[nodiscard]] bool use_held_lock(std::string_view key, LockMode mode);
+  // Whether a table lock of this transaction excludes all that a row lock on `key` would.
+  [[nodiscard]] bool is_covered_by_table_lock(std::string_view key, LockMode mode) const;
   void add_lock(HeldLock lock);
   std::map<std::uint64_t, HeldLock>::iterator erase_lock(
       std::map<std::uint64_t, HeldLock>::iterator lock);
@@ -124,8 +134,11 @@ class TransactionLocks {
   RunningTransaction& transaction_;
   LockRequester requester_;
   ImplicitLocks implicit_locks_{transaction_, requester_};
+  ReferenceCover references_;
   // By request number.
   std::map<std::uint64_t, HeldLock> locks_;
+  // The ranges of those that lock a table.
+  std::map<std::uint64_t, KeyInterval> table_ranges_;
   absl::btree_map<std::pair<LockMode, std::string_view>, HeldLock*> locks_by_key_;
   PendingAdvance pending_advance_ = PendingAdvance::none;
   std::uint64_t statement_position_ = 0;

@@ -85,7 +85,19 @@ void ReadSet::add(const CertifiedRead& read) {
 
 void ReadSet::add_all(const ReadSet& other) {
   other.visit_recorded_reads([this](const CertifiedRead& read) { add(read); });
-  add_expiry(other.earliest_expiry_);
+  add_expiry(other.get_earliest_expiry());
+}
+
+void ReadSet::add_write_expiry(WallTime expiry) {
+  if (expiry < get_earliest_expiry()) {
+    write_expiries_.push_back({writes_.get_position().write_count, expiry});
+  }
+}
+
+void ReadSet::remove_write_expiries_after(WritePosition savepoint) {
+  while (!write_expiries_.empty() && write_expiries_.back().write_count >= savepoint.write_count) {
+    write_expiries_.pop_back();
+  }
 }
 
 void ReadSet::append_untraced_reads(std::string& read_set) const {
@@ -130,6 +142,7 @@ void ReadSet::clear() {
   last_read_offset_ = statement_offset_ = std::string::npos;
   recent_read_offsets_.clear();
   earliest_expiry_ = no_expiry;
+  write_expiries_.clear();
 }
 
 void ReadSet::remove_statement_reads() {
@@ -149,7 +162,7 @@ void ReadSet::remove_statement_reads() {
 }
 
 std::string ReadSet::encode(SequenceNumber snapshot_sequence_number) const {
-  std::string read_set = begin_read_set({snapshot_sequence_number, earliest_expiry_});
+  std::string read_set = begin_read_set({snapshot_sequence_number, get_earliest_expiry()});
   const std::size_t header_size = read_set.size();
   visit_reads([&](const CertifiedRead& read) {
     append_read(read_set, read);

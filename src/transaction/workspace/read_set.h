@@ -35,7 +35,13 @@ class ReadSet {
   // Forgets the rows read since begin_statement(), unless reads have been merged or removed since.
   void remove_statement_reads();
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
-  [[nodiscard]] WallTime get_earliest_expiry() const { return earliest_expiry_; }
+  // As add_expiry(), until the write that follows the current position is undone.
+  void add_write_expiry(WallTime expiry);
+  void remove_write_expiries_after(WritePosition savepoint);
+  [[nodiscard]] WallTime get_earliest_expiry() const {
+    return write_expiries_.empty() ? earliest_expiry_
+                                   : std::min(earliest_expiry_, write_expiries_.back().expiry);
+  }
 
   // Calls `visit` with each read of a key that is not in the write buffer.
   void visit_recorded_reads(const auto& visit) const {
@@ -78,6 +84,12 @@ class ReadSet {
   // By a hash of the key: the offset in reads_ of a read, or zero. Empty while reads_ is short.
   std::vector<std::uint32_t> recent_read_offsets_;
   WallTime earliest_expiry_ = no_expiry;
+  struct WriteExpiry {
+    std::uint32_t write_count = 0;
+    WallTime expiry;
+  };
+  // In descending order of expiry.
+  std::vector<WriteExpiry> write_expiries_;
 };
 
 }  // namespace quorate

@@ -35,6 +35,8 @@ struct Workspace {
   // Entries that this transaction has committed separately. The single keys that
   // they have put count as unchanged, which only a comparison of snapshots can tell.
   std::vector<SequenceNumber> own_entries;
+  // Keys that those entries have removed, which count as unchanged while they are absent.
+  std::vector<std::string> own_removed_keys;
   // See TransactionOptions.
   bool allows_revalidation = true;
   // Has put a row or an index entry, so it may not use the disk's reserve.

@@ -1,0 +1,9 @@
+# The deadline of a rolled-back row failed the commit
+
+- **Found by:** Independent testing of schema changes (a model).
+- **Symptom:** A block that outlasted a table's `ttl` got 40001, although `ROLLBACK TO` had undone its row.
+- **Cause:** A written deadline was certified like a read, and reads stay certified.
+- **Fix:** Written deadlines are kept with their positions, and a rollback removes the later ones.
+- **Left:** A block that deletes its row has read it, and no commit may have read an expired row.
+- **Cost:** None.
+- **Tests:** `tests/regressions/test_undone_expiring_rows.py` and `TtlTest.RollbackKeepsTheDeadlineOfAnEarlierRow`.
