@@ -7,6 +7,7 @@
 #include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
 #include "cli/log_fetcher.h"
+#include "replication/batch_replay.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -53,7 +54,10 @@ void back_up_cluster(const Configuration& configuration, const std::string& node
   const auto bytes_per_second =
       static_cast<double>(configuration.get_node(source_name).settings.transfer_rate_limit);
   const auto start_time = std::chrono::steady_clock::now();
-  BackupDirectory::create_backup(directory, description, [&](std::uint64_t offset) {
+  // From this version on, no node runs a release that sends files without verifying them.
+  const bool is_verified =
+      decode_applied_view(description.manifest.state).cluster_version >= ClusterVersion::v3;
+  BackupDirectory::create_backup(directory, description, is_verified, [&](std::uint64_t offset) {
     std::this_thread::sleep_until(
         start_time + std::chrono::duration<double>(static_cast<double>(offset) / bytes_per_second));
     return require_value(client.call_node(

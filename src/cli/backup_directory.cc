@@ -1,9 +1,11 @@
 #include "cli/backup_directory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
 #include "server/data_directory.h"
 #include "server/errors.h"
+#include "storage/tables/table_engine.h"
 
 namespace quorate {
 namespace {
@@ -39,11 +41,38 @@ std::unique_ptr<FileSystem> open_complete_backup(const std::filesystem::path& pa
   return require_value(open_posix_file_system(path, access_mode));
 }
 
+// Extracts one file at a time to `directory`. A node of an earlier release sends them unverified.
+void verify_checkpoint(File& checkpoint, const CheckpointManifest& manifest,
+                       const std::filesystem::path& directory) {
+  const absl::Cleanup remove_directory = [&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(directory, ignored);
+  };
+  std::uint64_t start_offset = 0;
+  for (const CheckpointFile& entry : manifest.files) {
+    const std::filesystem::path name = std::filesystem::path(entry.name).filename();
+    // The temporary FileSystem unlocks the directory, which the verification opens again.
+    const auto file = require_value(require_value(open_posix_file_system(directory))
+                                        ->open_file(name.native(), OpenMode::create_if_missing));
+    for (std::uint64_t offset = 0; offset < entry.size; offset += chunk_size) {
+      const std::size_t size = std::min<std::uint64_t>(chunk_size, entry.size - offset);
+      require_ok(
+          file->write_bytes(offset, require_value(checkpoint.read(start_offset + offset, size))));
+    }
+    if (const absl::Status status = verify_checkpoint_file(directory / name); !status.ok()) {
+      throw OperationError("the node's file {} fails its verification; back up another node: {}",
+                           entry.name, get_message(status));
+    }
+    std::filesystem::remove(directory / name);
+    start_offset += entry.size;
+  }
+}
+
 }  // namespace
 
 void BackupDirectory::create_backup(
     const std::filesystem::path& path, const BackupDescription& description,
-    absl::FunctionRef<std::string(std::uint64_t offset)> read_chunk) {
+    bool is_verified_by_source, absl::FunctionRef<std::string(std::uint64_t offset)> read_chunk) {
   const auto files = require_value(open_posix_file_system(path));
   std::filesystem::permissions(path, std::filesystem::perms::owner_all);
   const auto file = require_value(files->open_file(checkpoint_name, OpenMode::create_if_missing));
@@ -56,6 +85,9 @@ void BackupDirectory::create_backup(
     offset += chunk.size();
   }
   require_ok(file->sync());
+  if (!is_verified_by_source) {
+    verify_checkpoint(*file, description.manifest, path / "verification");
+  }
 
   const auto log_files = require_value(open_posix_file_system(path / "log"));
   const auto log = require_value(Log::open(*log_files));

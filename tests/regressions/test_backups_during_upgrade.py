@@ -9,7 +9,6 @@ from second_release import start_second_release, start_second_release_nodes
 from sql_workloads import load_keyed_rows
 
 
-@pytest.mark.known_bug("only the source node verifies a backup", strict=False)
 @pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_block", "control"])
 def test_backup_from_second_release_can_be_restored(start_cluster, tmp_path, is_damaged):
     cluster = start_second_release(start_cluster, node_count=1)

@@ -203,16 +203,7 @@ class TableEngine final : public DatabaseEngine {
     QUORATE_RETURN_IF_ERROR(database->open());
     return database;
   }
-  absl::Status verify_file(const fs::path& path) override {
-    const std::optional<tables::FileNumber> number =
-        tables::parse_table_name(path.filename().native());
-    if (!number) {
-      return tables::verify_rocksdb_file(path);
-    }
-    QUORATE_DECLARE_OR_RETURN(file_system,
-                              open_posix_file_system(path.parent_path(), AccessMode::read_only));
-    return tables::verify_table_file(*file_system, *number, /*uses_direct_io=*/false);
-  }
+  absl::Status verify_file(const fs::path& path) override { return verify_checkpoint_file(path); }
 
  private:
   const DiskStorageOptions options_;
@@ -220,6 +211,17 @@ class TableEngine final : public DatabaseEngine {
 };
 
 }  // namespace
+
+absl::Status verify_checkpoint_file(const fs::path& path) {
+  const std::optional<tables::FileNumber> number =
+      tables::parse_table_name(path.filename().native());
+  if (!number) {
+    return tables::verify_rocksdb_file(path);
+  }
+  QUORATE_DECLARE_OR_RETURN(file_system,
+                            open_posix_file_system(path.parent_path(), AccessMode::read_only));
+  return tables::verify_table_file(*file_system, *number, /*uses_direct_io=*/false);
+}
 
 std::shared_ptr<DatabaseEngine> make_table_engine(const DiskStorageOptions& options,
                                                   std::shared_ptr<BackgroundIo> io) {

@@ -12,4 +12,7 @@ namespace quorate {
 std::shared_ptr<DatabaseEngine> make_table_engine(const DiskStorageOptions& options,
                                                   std::shared_ptr<BackgroundIo> io);
 
+// See DatabaseEngine::verify_file().
+absl::Status verify_checkpoint_file(const std::filesystem::path& path);
+
 }  // namespace quorate

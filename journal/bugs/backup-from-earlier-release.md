@@ -1,0 +1,13 @@
+# A backup from a node of an earlier release could not be restored
+
+**Found by.** A review of the fix for unverified backups (a model).
+
+**Symptom.** `backup` succeeded on a damaged file, and `restore` refused the result.
+
+**Cause.** Only the source verified the files, and earlier releases do not.
+
+**Fix.** Below cluster version 3, `backup` verifies each received file as `restore` does, before it writes the manifest.
+
+**Cost.** Such a backup writes each file a second time, and needs room for the largest one.
+
+**Test.** `tests/regressions/test_backups_during_upgrade.py`.
