@@ -9,7 +9,7 @@ import pytest
 from node_operations import restart_node, restore_backup, run_command, stop_node, wait_for_state
 from outcomes import SUCCESS, poll_until, try_execute
 from preload_libraries import compile_library
-from sql_workloads import execute_all, read_linearizable, select_ids
+from sql_workloads import execute_all, read_linearizable, run_client, select_ids
 
 # Adds the seconds in the file OFFSET_PATH to CLOCK_REALTIME and to the receive time of datagrams.
 CLOCK_LIBRARY_SOURCE = r"""
@@ -189,3 +189,41 @@ def test_row_is_refused_while_the_log_timestamp_would_expire_it_early(start_clus
     assert try_execute(connection, insert).sqlstate == "55000"
     execute_all(connection, "ALTER TABLE t SET (ttl = '25 hours')", insert)
     assert select_ids(cluster, 0) == [1]
+
+
+def test_dump_into_new_cluster_resets_a_timestamp_that_is_ahead(start_cluster):
+    """Follows "A log timestamp that is ahead" in docs/operations.md."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    offset_path = offset_wall_clock(cluster, 0, 30 * 86400)
+    cluster.execute_setup(
+        "CREATE TABLE events (id int, at timestamptz) WITH (ttl = '1 hour', ttl_column = 'at')",
+        "CREATE TABLE t (id int PRIMARY KEY) WITH (ttl = '1 hour')",
+        "INSERT INTO t VALUES (1)",
+    )
+    set_clock_offset(offset_path, 0)
+    assert poll_until(lambda: cluster.get_status(0).get("timestamp_lead_seconds", 0) > 80000, 20)
+
+    script = run_client(cluster, "pg_dump")
+    cluster.run_dev("down")
+    new_cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    run_client(new_cluster, "psql", "--set=ON_ERROR_STOP=1", input_text=script)
+
+    assert new_cluster.get_status(0).get("timestamp_lead_seconds", 0) < 1
+    assert select_ids(new_cluster, 0) == [1]
+    new_cluster.execute_setup(
+        "INSERT INTO events VALUES (1, now()), (2, now() - interval '1 hour 1 minute')",
+        "ALTER TABLE t SET (ttl = '1 second')",
+    )
+    assert select_ids(new_cluster, 0, "events") == [1]
+    assert poll_until(lambda: select_ids(new_cluster, 0) == [], 30)
+
+
+@pytest.mark.known_bug("a fast peer cannot be told from a slow writer")
+@pytest.mark.parametrize("offset_s", [7200, 0], ids=["fast_clock", "control"])
+def test_fast_clock_of_the_only_peer_lengthens_no_row(start_cluster, offset_s):
+    cluster = start_cluster(node_count=2, memory_budget_mib=256)
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY) WITH (ttl = '2 s')")
+    offset_wall_clock(cluster, 1, offset_s)
+    assert wait_for_state(cluster, 0)
+    cluster.execute_setup("INSERT INTO t VALUES (1)")
+    assert poll_until(lambda: select_ids(cluster, 0) == [], 12)
