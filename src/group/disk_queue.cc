@@ -75,7 +75,11 @@ void DiskQueue::reset_log(LogPosition position, View view) {
   for (const Batch& batch : pending_write_.batches) {
     unwritten_byte_count_ -= batch.get_bytes().size();
   }
-  pending_write_ = {.reset_position = position};
+  // After an earlier reset in the same write, the disk still holds the log that preceded it.
+  pending_write_ = {.stable_sequence_number = pending_write_.reset_position
+                                                  ? pending_write_.stable_sequence_number
+                                                  : stable_sequence_number_,
+                    .reset_position = position};
   // Recovery resets a log that lacks the storage's position, so this holds before the write.
   synced_.last_sequence_number = position.sequence_number;
   if (outstanding_write_) {

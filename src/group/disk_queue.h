@@ -48,6 +48,12 @@ class DiskQueue {
   // Returns the accumulated changes, unless there are none or a write is outstanding.
   // `is_verified` says whether the log is a prefix of the promised epoch's log.
   [[nodiscard]] std::optional<LogWrite> start_write(bool is_verified, MonotonicTime current_time);
+  // One of the outstanding write's syncs has completed, so the next one gets the whole timeout.
+  void record_write_progress(MonotonicTime current_time) {
+    if (outstanding_write_) {
+      outstanding_write_->start_time = last_sync_time_ = current_time;
+    }
+  }
   // Returns true if the log that the outstanding write made durable was verified.
   [[nodiscard]] bool confirm_write();
 

@@ -20,7 +20,8 @@ struct DurableState {
   bool is_restored = false;
   Epoch promised_epoch;
   std::map<NodeId, PeerRecord> peer_records;
-  // The log was stable and synced through this entry. Stored from format version 3 on.
+  // The log was stable and synced through this entry. Earlier releases, which refuse this one's
+  // data directory, did not always store it.
   LogPosition stable_position;
   // The view at that entry, and at the log's base if that is later; without nodes if unknown. With
   // it, a node that has lost its storage still knows the configuration, and keeps its vote.
@@ -29,7 +30,7 @@ struct DurableState {
   bool operator==(const DurableState&) const = default;
   void serialize(auto& archive) {
     archive(format_version, incarnation, is_restored, promised_epoch, peer_records);
-    if (archive.has_trailing_fields(format_version >= ClusterVersion::v3)) {
+    if (archive.has_trailing_fields(true)) {
       archive(stable_position, stable_view);
     }
   }
@@ -38,6 +39,8 @@ struct DurableState {
 // Disk work, to be done in the order of the fields and then synced.
 struct LogWrite {
   std::optional<DurableState> state;
+  // With reset_position: the discarded log was known to be stable through this entry.
+  SequenceNumber stable_sequence_number;
   std::optional<LogPosition> reset_position;
   std::optional<SequenceNumber> truncation_sequence_number;
   std::vector<Batch> batches;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/identifiers.h"
@@ -17,12 +18,14 @@ struct EpochOpening {
   void serialize(auto& archive) { archive(position, sequencer_boot); }
 };
 
-// The latest epochs of a log, ascending.
+// The latest epochs of a log, ascending. An opening with epoch zero stands for omitted epochs.
 using EpochHistory = std::vector<EpochOpening>;
 
-// Appends `opening`, unless `history` ends with that epoch, and drops the oldest epochs. It keeps
-// many more while a node is absent, whose log may end in any of them.
-void record_epoch(EpochHistory& history, const EpochOpening& opening, bool is_node_absent);
+// Appends `opening`, unless `history` ends with that epoch, and drops the oldest epochs. While
+// nodes are absent, it keeps many more: the latest, and those nearest to absent_sequence_numbers,
+// which has the last entry that each of those nodes is known to hold.
+void record_epoch(EpochHistory& history, const EpochOpening& opening,
+                  std::span<const SequenceNumber> absent_sequence_numbers);
 
 // A log's entries through last_sequence_number, all of which are committed.
 struct StablePrefix {

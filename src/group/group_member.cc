@@ -211,6 +211,25 @@ SequenceNumber GroupMember::compute_stable_upper_bound() const {
                            view.find_quorum_sequence_number(get_upper_bound)));
 }
 
+bool GroupMember::can_rollback_lose_entry(SequenceNumber sequence_number) const {
+  const auto may_lack_entry = [&](const ViewNode& node) {
+    const auto peer = get_peers().find(node.id);
+    const LogPosition position =
+        peer != get_peers().end() ? peer->second.get_acknowledgement().position : LogPosition{};
+    return position.epoch != get_promised_epoch() || position.sequence_number < sequence_number;
+  };
+  const auto can_lose_entry_in = [&](const View& view) {
+    return std::ranges::any_of(view.nodes, [&](const ViewNode& rolled_back_node) {
+      return view.is_quorum([&](const ViewNode& node) {
+        return node.id != context_.identity.node &&
+               (node.id == rolled_back_node.id || may_lack_entry(node));
+      });
+    });
+  };
+  return can_lose_entry_in(get_log().get_stable_view()) ||
+         can_lose_entry_in(context_.get_latest_view());
+}
+
 bool GroupMember::has_live_sequencer() const {
   if (role_ != Role::follower || !sequencer_) {
     return role_ == Role::sequencer;

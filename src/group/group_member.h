@@ -42,6 +42,7 @@ class GroupMember {
   void handle_tick();
   // Throws DecodeError for a malformed batch.
   void handle_message(NodeId sender, BootId sender_boot, const GroupMessage& message);
+  void record_log_write_progress() { context_.disk.record_write_progress(context_.current_time); }
   void confirm_log_write();
   // Whether the links currently report get_sequencer() as silent. If a quorum's do, they elect
   // another one without waiting for suspicion_timeout.
@@ -129,6 +130,9 @@ class GroupMember {
   }
   // The highest entry that may be stable, if unreachable nodes have acknowledged everything.
   [[nodiscard]] SequenceNumber compute_stable_upper_bound() const;
+  // True if, after a rollback of one peer's disk, the other nodes could form a quorum that lacks
+  // the stable entry `sequence_number`.
+  [[nodiscard]] bool can_rollback_lose_entry(SequenceNumber sequence_number) const;
   [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const {
     return context_.nodes.get_peers();
   }

@@ -201,10 +201,19 @@ Batch Membership::encode_next_view(View view) const {
   ++view.view_id;
   view.sequence_number = context_.get_last_position().sequence_number + 1;
   if (view.cluster_version >= ClusterVersion::v3) {
-    record_epoch(
-        view.epoch_history,
-        {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot},
-        std::ranges::any_of(view.nodes, [](const ViewNode& node) { return !node.member_boot; }));
+    std::vector<SequenceNumber> absent_sequence_numbers;
+    const std::map<NodeId, Peer>& peers = context_.nodes.get_peers();
+    for (const ViewNode& node : view.nodes) {
+      if (!node.member_boot) {
+        const auto peer = peers.find(node.id);
+        absent_sequence_numbers.push_back(peer != peers.end()
+                                              ? peer->second.get_record().held_sequence_number
+                                              : SequenceNumber{});
+      }
+    }
+    record_epoch(view.epoch_history,
+                 {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot},
+                 absent_sequence_numbers);
     assign_node_indexes(view, file_nodes_);
   }
   return encode_view_batch(view, context_.get_promised_epoch(),

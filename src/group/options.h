@@ -19,7 +19,7 @@ struct GroupOptions {
   Duration quorum_loss_timeout = std::chrono::seconds(2);
   // A starting node waits this long for every configured node before it votes.
   Duration startup_timeout = std::chrono::seconds(2);
-  // A log write that takes longer marks the disk as stalled.
+  // A log sync that takes longer marks the disk as stalled.
   Duration stall_timeout = std::chrono::milliseconds(700);
   // The same for the only node of a cluster. No other can take over, so waiting is usually better
   // than an error.

@@ -17,6 +17,7 @@
 #include "log/segment.h"
 #include "log/spare_segment.h"
 #include "log/stable_position_file.h"
+#include "log/truncated_entries.h"
 
 namespace quorate {
 
@@ -62,6 +63,9 @@ class Log::Implementation {
 
   [[nodiscard]] const LogRecovery& get_recovery() const { return recovery_; }
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
+  [[nodiscard]] std::uint64_t get_sync_count() const {
+    return sync_count_ + manifest_store_.get_sync_count();
+  }
 
   [[nodiscard]] LogState get_state() const {
     const std::lock_guard lock(state_mutex_);
@@ -101,12 +105,12 @@ class Log::Implementation {
     if (synced_offset_ == write_offset_) {
       return absl::OkStatus();
     }
-    QUORATE_RETURN_IF_ERROR(active_file_->sync());
+    QUORATE_RETURN_IF_ERROR(sync_segment(*active_file_));
     synced_offset_ = write_offset_;
     // Without a durable marker, later damage to these batches would look like a torn tail. One sync
     // for both could store the marker without them, and a torn tail would then look like damage.
     QUORATE_RETURN_IF_ERROR(log_format::write_sync_marker(*active_file_, synced_offset_));
-    return active_file_->sync();
+    return sync_segment(*active_file_);
   }
 
   absl::Status truncate_after(SequenceNumber sequence_number) {
@@ -197,8 +201,12 @@ class Log::Implementation {
     deferred_metadata_ = std::move(metadata);
   }
 
-  void record_stable_position(LogPosition position) {
-    stable_position_file_.write_position(position);
+  absl::Status record_stable_position(LogPosition position, bool is_sync_needed) {
+    const absl::Status status = stable_position_file_.write_position(position);
+    if (!is_sync_needed) {
+      return absl::OkStatus();
+    }
+    return status.ok() ? stable_position_file_.sync() : status;
   }
 
   void enable_recycling(std::uint64_t random_seed) { checksum_mask_seed_ = random_seed; }
@@ -289,6 +297,12 @@ class Log::Implementation {
     return end_offset >= options_.segment_size && end_offset > active_data_offset_;
   }
 
+  absl::Status sync_segment(File& file) {
+    absl::Status status = file.sync();
+    ++sync_count_;
+    return status;
+  }
+
   absl::Status write_batches(std::span<const std::string_view> parts) {
     if (active_checksum_mask_ == 0) {
       return active_file_->write(write_offset_, parts);
@@ -349,7 +363,7 @@ class Log::Implementation {
     }
     QUORATE_RETURN_IF_ERROR(write_segment_header(*file, header));
     const SegmentDescriptor descriptor = header.describe_empty_segment();
-    QUORATE_RETURN_IF_ERROR(file->sync());
+    QUORATE_RETURN_IF_ERROR(sync_segment(*file));
     manifest_.next_segment_id = header.id + 1;
     manifest_.segments.push_back(descriptor);
     QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
@@ -534,6 +548,7 @@ class Log::Implementation {
   log_format::StablePositionFile stable_position_file_{file_system_};
   // Zero while recycling is disabled.
   std::atomic<std::uint64_t> checksum_mask_seed_ = 0;
+  std::atomic<std::uint64_t> sync_count_ = 0;
 
   // The writer thread's state.
   absl::Status writer_failure_;
@@ -595,6 +610,10 @@ absl::StatusOr<DiskSpace> Log::get_disk_space() const {
   return implementation_->get_file_system().get_disk_space();
 }
 
+std::uint64_t Log::get_sync_count() const {
+  return implementation_->get_sync_count();
+}
+
 absl::Status Log::append(std::span<const Batch> batches) {
   return implementation_->run_writer_operation([&] { return implementation_->append(batches); });
 }
@@ -613,6 +632,11 @@ absl::Status Log::reset(LogPosition base_position) {
       [&] { return implementation_->reset(base_position); });
 }
 
+absl::StatusOr<std::string> Log::save_entries_after(SequenceNumber sequence_number) {
+  return log_format::save_truncated_entries(*this, implementation_->get_file_system(),
+                                            sequence_number);
+}
+
 absl::Status Log::prepare_repair(std::string damage,
                                  std::optional<SequenceNumber> last_kept_sequence_number) const {
   return implementation_->prepare_repair(std::move(damage), last_kept_sequence_number);
@@ -627,8 +651,8 @@ void Log::write_metadata_later(std::string metadata) {
   implementation_->write_metadata_later(std::move(metadata));
 }
 
-void Log::record_stable_position(LogPosition position) {
-  implementation_->record_stable_position(position);
+absl::Status Log::record_stable_position(LogPosition position, bool is_sync_needed) {
+  return implementation_->record_stable_position(position, is_sync_needed);
 }
 
 void Log::enable_recycling(std::uint64_t random_seed) {

@@ -89,6 +89,8 @@ class Log {
   // The bytes of retained segments.
   [[nodiscard]] std::uint64_t get_size() const;
   [[nodiscard]] absl::StatusOr<DiskSpace> get_disk_space() const;
+  // Of segments and manifests. It shows the progress of a call that syncs several times.
+  [[nodiscard]] std::uint64_t get_sync_count() const;
 
   // The batches are readable on return, and durable after sync().
   // Precondition: they continue last_position without a gap, and epochs do not decrease.
@@ -99,6 +101,9 @@ class Log {
   absl::Status truncate_after(SequenceNumber sequence_number);
   // Atomically and durably discards all batches. Keeps the metadata.
   absl::Status reset(LogPosition base_position);
+  // Durably copies the entries after `sequence_number` to a file outside the log, before they are
+  // removed. Returns its path. Only the newest 16 such files are kept.
+  absl::StatusOr<std::string> save_entries_after(SequenceNumber sequence_number);
   // Invokes LogOptions::prepare_repair. Call it before `damage` makes the writer remove the entries
   // after last_kept_sequence_number, or without that number all entries.
   absl::Status prepare_repair(std::string damage,
@@ -107,8 +112,8 @@ class Log {
   absl::Status write_metadata(std::string_view metadata);
   // Like write_metadata(), but the next evict() performs the write. Does not block.
   void write_metadata_later(std::string metadata);
-  // Does not sync, and cannot fail. Call it from one thread at a time.
-  void record_stable_position(LogPosition position);
+  // Without is_sync_needed, it does not sync and cannot fail. Call it from one thread at a time.
+  absl::Status record_stable_position(LogPosition position, bool is_sync_needed);
   // From now on, evicted segments are overwritten instead of removed, in a format that release 0.1
   // refuses. Users must be unable to guess `random_seed`, which is not zero.
   void enable_recycling(std::uint64_t random_seed);

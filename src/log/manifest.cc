@@ -74,6 +74,7 @@ absl::Status ManifestStore::store(const Manifest& manifest) {
     }
     if (failure_.ok()) {
       failure_ = file->sync();
+      ++sync_count_;
     }
   }
   return failure_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -43,6 +44,8 @@ class ManifestStore {
   absl::StatusOr<LoadResult> load(FileSystem& file_system, AccessMode access_mode);
   // After a failure, one file may be torn, so every later call fails too.
   absl::Status store(const Manifest& manifest);
+  // Thread-safe.
+  [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
 
  private:
   struct ManifestFile {
@@ -53,6 +56,7 @@ class ManifestStore {
   // In writing order. The last one always holds a durable, valid manifest when store() starts.
   std::array<ManifestFile, 2> files_;
   std::uint64_t generation_ = 0;
+  std::atomic<std::uint64_t> sync_count_ = 0;
   absl::Status failure_;
 };
 

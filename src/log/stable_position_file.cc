@@ -1,6 +1,7 @@
 #include "log/stable_position_file.h"
 
 #include "common/framed_record.h"
+#include "common/status_macros.h"
 
 namespace quorate::log_format {
 namespace {
@@ -15,13 +16,17 @@ LogPosition StablePositionFile::read_position() const {
                    : LogPosition{};
 }
 
-void StablePositionFile::write_position(LogPosition position) {
+absl::Status StablePositionFile::write_position(LogPosition position) {
   if (!file_) {
-    file_ = file_system_.open_file(file_name, OpenMode::create_if_missing).value_or(nullptr);
+    QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(file_name, OpenMode::create_if_missing));
+    file_ = std::move(file);
   }
-  if (file_) {
-    file_->write_bytes(0, frame_record(encode(position))).IgnoreError();
-  }
+  return file_->write_bytes(0, frame_record(encode(position)));
+}
+
+absl::Status StablePositionFile::sync() {
+  QUORATE_RETURN_IF_ERROR(file_->sync());
+  return std::exchange(is_name_synced_, true) ? absl::OkStatus() : file_system_.sync_directory();
 }
 
 }  // namespace quorate::log_format

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/status_macros.h"
 #include "replication/commit_tracer.h"
 #include "replication/origin.h"
 
@@ -62,6 +63,7 @@ void Applier::apply_stable_batches() {
   parts_.thread.run_async(
       parts_.apply_executor,
       [=, this, state = state_, boot = parts_.group.get_identity().boot,
+       is_sync_needed = parts_.group.can_rollback_lose_entry(last_sequence_number),
        batches = parts_.cache.read(first_sequence_number, last_sequence_number,
                                    max_byte_count)]() mutable -> absl::StatusOr<ReplayResult> {
         if (batches.empty()) {
@@ -73,9 +75,10 @@ void Applier::apply_stable_batches() {
             return bytes.status();
           }
         }
-        // Before any client is told of these commits.
+        // Before any client is told of these commits. The record prevents their truncation.
         if (!batches.empty()) {
-          parts_.log.record_stable_position(batches.back().get_last_position());
+          QUORATE_RETURN_IF_ERROR(parts_.log.record_stable_position(
+              batches.back().get_last_position(), is_sync_needed));
         }
         auto result =
             apply_batches(batches, std::move(state), boot, parts_.storage, handle_marker_);

@@ -1,11 +1,35 @@
 #include "replication/log_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/codec.h"
 
 namespace quorate {
 namespace {
 
+// The node cannot tell whether these entries were acknowledged before a rollback of another disk.
+void save_unstable_entries(Log& log, SequenceNumber last_kept_sequence_number) {
+  const LogState state = log.get_state();
+  last_kept_sequence_number =
+      std::max(last_kept_sequence_number, state.base_position.sequence_number);
+  if (last_kept_sequence_number >= state.last_position.sequence_number) {
+    return;
+  }
+  const absl::StatusOr<std::string> path = log.save_entries_after(last_kept_sequence_number);
+  spdlog::warn(
+      "removing entries {} to {} from the log; this loses no commit unless another node's data "
+      "directory was rolled back: {}",
+      last_kept_sequence_number + 1, state.last_position.sequence_number,
+      path.ok() ? fmt::format("copy={}", *path)
+                : fmt::format("copy_error={:?}", path.status().ToString()));
+}
+
 absl::Status perform_write(const LogWrite& write, Log& log) {
+  if (write.reset_position) {
+    save_unstable_entries(log, write.stable_sequence_number);
+  } else if (write.truncation_sequence_number) {
+    save_unstable_entries(log, *write.truncation_sequence_number);
+  }
   absl::Status status;
   if (write.state && write.is_state_deferrable) {
     log.write_metadata_later(encode(*write.state));
@@ -38,6 +62,7 @@ void LogWriter::start_write(LogWrite write) {
     ++parts_.counters.appended_batch_count;
     parts_.counters.appended_byte_count += batch.get_bytes().size();
   }
+  sync_count_ = parts_.log.get_sync_count();
   truncation_sequence_number_ = write.truncation_sequence_number;
   waiting_write_ = std::move(write);
   dispatch_write();
@@ -62,6 +87,13 @@ void LogWriter::dispatch_write() {
         parts_.counters.log_sync_duration += parts_.thread.current_time - start_time;
         parts_.group.confirm_log_write();
       });
+}
+
+void LogWriter::report_write_progress() {
+  const std::uint64_t sync_count = parts_.log.get_sync_count();
+  if (std::exchange(sync_count_, sync_count) != sync_count && !waiting_write_) {
+    parts_.group.record_log_write_progress();
+  }
 }
 
 void LogWriter::set_suspended(bool is_suspended) {

@@ -27,6 +27,8 @@ class LogWriter {
   explicit LogWriter(const Dependencies& dependencies) : parts_(dependencies) {}
 
   void start_write(LogWrite write);
+  // Call it on every tick, so that the stall timeout applies to each sync of a write.
+  void report_write_progress();
   // A suspended write waits, so the group sees a stalled disk and goes on without this node.
   void set_suspended(bool is_suspended);
   // Of the write that is waiting or running.
@@ -40,6 +42,7 @@ class LogWriter {
   Dependencies parts_;
   std::optional<LogWrite> waiting_write_;
   std::optional<SequenceNumber> truncation_sequence_number_;
+  std::uint64_t sync_count_ = 0;
   bool is_suspended_ = false;
 };
 

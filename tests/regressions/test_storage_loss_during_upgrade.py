@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from node_operations import get_data_directory, signal_until_exit, start_node, wait_until_synced
 from outcomes import poll_until
 from release_upgrades import upgrade_nodes
@@ -10,7 +9,6 @@ from second_release import start_second_release
 from sql_workloads import load_keyed_rows
 
 
-@pytest.mark.known_bug("below cluster version 3, the log's metadata lacks the view", strict=False)
 def test_upgraded_node_without_storage_keeps_incarnation(start_cluster):
     """Node 2 stays on the second release. No log can restore the storage of node 0."""
     cluster = start_second_release(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")

@@ -76,7 +76,7 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
 }
 
 // An entry is visible, and can be acknowledged, from the moment any node applies it.
-void Model::check_durable_quorum(std::size_t node_index, LogPosition position) const {
+NodeSet Model::find_durable_nodes(LogPosition position) const {
   const auto next = logged_batches_.upper_bound(position);
   NodeSet nodes;
   if (next != logged_batches_.begin() && std::prev(next)->second.last_position == position) {
@@ -85,6 +85,20 @@ void Model::check_durable_quorum(std::size_t node_index, LogPosition position) c
   for (std::size_t index = 0; index < max_node_count; ++index) {
     nodes[index] = nodes[index] || installed_positions_[index] >= position;
   }
+  return nodes;
+}
+
+bool Model::can_rollback_lose_entry(std::size_t node_index, LogPosition position) const {
+  const NodeSet lacking_nodes = ~find_durable_nodes(position);
+  return std::ranges::all_of(list_possible_configurations(), [&](const auto& configuration) {
+    return std::ranges::any_of(list_node_indexes(configuration.nodes), [&](std::size_t index) {
+      return configuration.is_quorum(NodeSet(lacking_nodes).set(index).reset(node_index));
+    });
+  });
+}
+
+void Model::check_durable_quorum(std::size_t node_index, LogPosition position) const {
+  const NodeSet nodes = find_durable_nodes(position);
   QUORATE_EXPECT(std::ranges::any_of(
                      list_possible_configurations(),
                      [&](const auto& configuration) { return configuration.is_quorum(nodes); }),

@@ -102,6 +102,9 @@ class Model {
   void check_snapshot(std::size_t node_index, const Snapshot& snapshot,
                       std::string_view property) const;
 
+  // True if a rollback of one other disk would let a quorum without node_index lack the entry.
+  [[nodiscard]] bool can_rollback_lose_entry(std::size_t node_index, LogPosition position) const;
+
   // The last entry that any node has applied, and the last commit acknowledged to any client.
   [[nodiscard]] SequenceNumber get_decided_sequence_number() const { return {entries_.size()}; }
   [[nodiscard]] SequenceNumber get_acknowledged_sequence_number() const { return acknowledged_; }
@@ -144,6 +147,7 @@ class Model {
                      WallTime max_timestamp);
   void check_observed_rows(const RowValue& value, SequenceNumber commit_number,
                            WallTime min_timestamp, WallTime max_timestamp) const;
+  [[nodiscard]] NodeSet find_durable_nodes(LogPosition position) const;
   void check_durable_quorum(std::size_t node_index, LogPosition position) const;
   void advance_decided_view(LogPosition position);
 

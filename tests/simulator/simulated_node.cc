@@ -1,5 +1,6 @@
 #include "simulated_node.h"
 
+#include "log/stable_position_file.h"
 #include "observed_disk.h"
 #include "replication/lock_wiring.h"
 #include "transactions.h"
@@ -192,6 +193,20 @@ void SimulatedNode::handle_state_change(NodeState state) {
                  "n{} is synced at entry {}, but entry {} was acknowledged before it started",
                  index_, snapshot->get_sequence_number(), process_->acknowledged_at_start);
   environment_.model.check_snapshot(index_, *snapshot, "P5");
+}
+
+void SimulatedNode::check_stable_position(SequenceNumber acknowledged_sequence_number) const {
+  if (is_disk_damaged_ || !environment_.model.can_rollback_lose_entry(
+                              index_, disk_.storage->get_applied_state().position)) {
+    return;
+  }
+  SimulatedFileSystem directory(0);
+  directory.restore_contents(disk_.log_directory->copy_durable_contents());
+  const LogPosition position = log_format::StablePositionFile(directory).read_position();
+  QUORATE_EXPECT(position.sequence_number >= acknowledged_sequence_number, "P1",
+                 "n{} acknowledges entry {}, but after a power loss and a peer's rollback it would "
+                 "truncate the entries after {}",
+                 index_, acknowledged_sequence_number, position);
 }
 
 LockClient& SimulatedNode::get_lock_client() const {

@@ -63,6 +63,8 @@ class SimulatedNode {
   [[nodiscard]] const Disk& get_disk() const { return disk_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // Where one rollback could hide the commit from a quorum, this disk must record it as stable.
+  void check_stable_position(SequenceNumber acknowledged_sequence_number) const;
   [[nodiscard]] bool is_synced() const;
   // Counts starts and crashes, so that a scheduled event can tell whether its process has ended.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
