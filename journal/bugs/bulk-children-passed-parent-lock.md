@@ -7,5 +7,6 @@
 - **Fix:** Beyond 256 KiB of referenced keys, the commit first locks ranges that contain them, in the
   mode of `FOR KEY SHARE`. No format changes.
 - **Cost:** Such a commit takes one more round trip. It also waits for `FOR UPDATE` on the rows between
-  its parents, delays that and their deletion while it runs, and gets 40001 if the sequencer changes.
+  its parents, which can give 40P01. It delays such locks and deletions while it runs,
+  and gets 40001 if the sequencer changes.
 - **Tests:** `test_for_update_on_parent_excludes_bulk_insert_of_children`.

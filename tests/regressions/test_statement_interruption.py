@@ -185,3 +185,14 @@ def test_statement_timeout_ends_wait_for_sequence_reservation(start_cluster, sta
         cluster.send_signal(node, signal.SIGSTOP)
     outcome = try_execute(connection, statement)
     assert outcome.sqlstate != SUCCESS and outcome.duration_s < 1, outcome
+
+
+def test_statement_timeout_ends_deferred_checks(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE docks (id int PRIMARY KEY)",
+        "CREATE TABLE loads (dock_id int REFERENCES docks INITIALLY DEFERRED)",
+        "BEGIN; INSERT INTO loads SELECT generate_series(1, 200000)",
+        "INSERT INTO docks SELECT generate_series(1, 200000)",
+    )
+    outcome = try_execute(connection, "SET statement_timeout = 10; SET CONSTRAINTS ALL IMMEDIATE")
+    assert outcome.sqlstate == QUERY_CANCELED, outcome

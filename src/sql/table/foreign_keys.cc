@@ -182,6 +182,7 @@ void defer_check(ForeignKeyEvent event, SchemaSession& session) {
   const Oid constraint_oid = event.foreign_key->constraint->oid;
   const Oid parent_oid = event.foreign_key->parent->oid;
   auto run_check = [=, event = std::move(event)](StatementContext& context) mutable {
+    context.check_interrupts();
     const Relation* child = context.catalog->find_relation(child_oid);
     const Constraint* constraint =
         child != nullptr ? child->find_constraint(constraint_oid) : nullptr;
