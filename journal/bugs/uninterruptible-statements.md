@@ -7,5 +7,5 @@
 - **Wrong guess.** The slow compilation was blamed on RE2. The pattern parser searched the whole remaining pattern for a quantifier at each atom.
 - **Failed attempt.** The first fix chose the automaton by RE2's worst case. Independent testing (a model) showed ordinary patterns over 10 kB texts running 1,000 times slower, and a long alternation refused as too complex.
 - **Cost.** Such a search takes longer. RE2 is linked statically, because its shared library hides the hooks. A non-ASCII password over 2,048 bytes is refused.
-- **Left.** One call of a linear function on a very large value still cannot be interrupted. Nor can RE2's compilation, which took 2.5 s for 40,000 optional atoms.
+- **Left.** [Single long calls](long-function-call-ignored-timeout.md) were fixed later.
 - **Tests.** `tests/regressions/test_statement_interruption.py`, `tests/regressions/test_memory_budget.py`.

@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "sql/functions/registry.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/json.h"
 #include "sql/types/value_io.h"
 
@@ -107,6 +108,25 @@ TEST(Limits, SlowPatternCanBeCanceled) {
   EXPECT_EQ(call_function("~~", {std::string(100'000, 'a'), "%" + std::string(50'000, 'a') + "b"},
                           context),
             "57014");
+}
+
+TEST(Limits, LoopOverALargeValueChecksItsLimitsRepeatedly) {
+  const std::string text(1'000'000, '"');
+  const std::vector<std::pair<std::string, std::vector<std::string>>> calls = {
+      {"translate", {text, "\"", ""}},    {"quote_ident", {text}},
+      {"quote_literal", {text}},          {"reverse", {text}},
+      {"split_part", {text, "\"", "-1"}}, {"similar_to_escape", {text}},
+      {"repeat", {"a", "1000000"}},       {"lpad", {"", "1000000"}},
+      {"encode", {text, "escape"}},       {"json_build_array", {text}},
+      {"string_to_array", {text, ","}}};
+  for (const auto& [name, literals] : calls) {
+    int check_count = 0;
+    EvaluationContext context;
+    context.check_memory = [&](std::size_t) { ++check_count; };
+    const EvaluationScope scope(context);
+    call_function(name, literals);
+    EXPECT_GT(check_count, 100) << name;
+  }
 }
 
 TEST(Refusals, MissingFeaturesAreNamedNotApproximated) {

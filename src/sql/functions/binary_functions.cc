@@ -6,6 +6,7 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/types/binary_string.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -52,7 +53,8 @@ Value encode_bytes(const FunctionCall& call) {
           .append(line.size() == base64_bytes_per_line ? "\n" : "");
     }
   } else if (encoding == "escape") {
-    for (const char byte : bytes) {
+    for (StepCounter steps; const char byte : bytes) {
+      steps.count_step(text.size());
       if (const auto code = static_cast<unsigned char>(byte); code == 0 || code >= 0x80) {
         text += fmt::format("\\{:03o}", code);
       } else {

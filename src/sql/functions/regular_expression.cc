@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
@@ -108,7 +109,16 @@ void RegularExpression::append_search_pattern(std::string& output, const RegexNo
     return;
   }
   const int count = std::max({node.min_count, node.max_count, 1});
-  output += "(?:";
+  // RE2 merges adjacent repetitions of one character class, and compiles the result in quadratic
+  // time, during which it cannot be interrupted. It merges none across a capture.
+  if (node.kind == RegexNode::Kind::repetition) {
+    mergeable_count_ += count;
+  }
+  const bool separates_repetitions = mergeable_count_ > max_nested_repetition_count;
+  if (separates_repetitions) {
+    mergeable_count_ = 0;
+  }
+  output += separates_repetitions ? "(" : "(?:";
   for (const RegexNode& child : node.children) {
     if (node.kind == RegexNode::Kind::alternation && &child != node.children.data()) {
       output += '|';
@@ -238,7 +248,7 @@ std::string convert_similar_pattern(std::string_view pattern, std::string_view e
   // A "]" before the first member of a bracket expression is itself a member.
   bool has_bracket_member = false;
   int separator_count = 0;
-  while (!pattern.empty()) {
+  for (StepCounter steps; !pattern.empty(); steps.count_step(output.size())) {
     const std::string_view character = consume_one_character(pattern);
     if (character == escape) {
       if (bracket_depth == 0 && consume_character(pattern, '"')) {

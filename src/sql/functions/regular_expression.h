@@ -44,6 +44,8 @@ class RegularExpression {
   RegexNode root_;
   // The search pattern also matches texts that the expression does not.
   bool is_search_approximate_ = false;
+  // The sum of the repetition counts since the search pattern's last capture.
+  int mergeable_count_ = 0;
   std::unique_ptr<const re2::RE2> search_;
   std::optional<RegexAutomaton> automaton_;
 };

@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include "sql/functions/builtins.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/integer.h"
 #include "sql/types/text.h"
 
@@ -146,7 +147,9 @@ Value pad_string(const FunctionCall& call) {
   const std::int64_t fill_length = count_units(call, fill);
   check_value_size(static_cast<std::size_t>(missing_count / fill_length) * fill.size());
   std::string padding;
+  StepCounter steps;
   for (std::int64_t count = missing_count / fill_length; count > 0; --count) {
+    steps.count_step();
     padding += fill;
   }
   padding += fill.substr(0, find_unit_offset(call, fill, missing_count % fill_length));
@@ -171,7 +174,7 @@ Value repeat_string(const FunctionCall& call) {
   check_value_size(size);
   std::string result;
   result.reserve(size);
-  while (result.size() < size) {
+  for (StepCounter steps; result.size() < size; steps.count_step()) {
     result += text;
   }
   return Value::from_string(result);
@@ -180,7 +183,7 @@ Value repeat_string(const FunctionCall& call) {
 Value reverse_string(const FunctionCall& call) {
   std::string_view input = call.get_string(0);
   std::string result(input.size(), ' ');
-  while (!input.empty()) {
+  for (StepCounter steps; !input.empty(); steps.count_step()) {
     const std::string_view character = consume_unit(call, input);
     character.copy(&result[input.size()], character.size());
   }
@@ -189,7 +192,7 @@ Value reverse_string(const FunctionCall& call) {
 
 // Calls `visit` on the parts between occurrences of `separator`, which may be empty.
 void visit_parts(std::string_view text, std::string_view separator, const auto& visit) {
-  while (!separator.empty()) {
+  for (StepCounter steps; !separator.empty(); steps.count_step()) {
     const std::size_t offset = find_substring(text, separator);
     if (offset == not_found) {
       break;
@@ -248,12 +251,14 @@ std::vector<Value> split_string(const FunctionCall& call) {
 Value translate_characters(const FunctionCall& call) {
   absl::flat_hash_map<char32_t, std::string_view> replacements;
   std::string_view targets = call.get_string(2);
-  for (std::string_view sources = call.get_string(1); !sources.empty();) {
+  StepCounter steps;
+  for (std::string_view sources = call.get_string(1); !sources.empty(); steps.count_step()) {
     replacements.try_emplace(decode_code_point(consume_unit(call, sources)),
                              targets.empty() ? "" : consume_unit(call, targets));
   }
   std::string result;
-  for (std::string_view input = call.get_string(0); !input.empty();) {
+  for (std::string_view input = call.get_string(0); !input.empty();
+       steps.count_step(result.size())) {
     const std::string_view character = consume_unit(call, input);
     const auto entry = replacements.find(decode_code_point(character));
     result += entry == replacements.end() ? character : entry->second;
@@ -270,7 +275,8 @@ Value convert_to_upper_case(const FunctionCall& call) {
 Value capitalize_words(const FunctionCall& call) {
   std::string text = convert_to_lower_case(call.get_string(0));
   bool is_word_start = true;
-  for (char& character : text) {
+  for (StepCounter steps; char& character : text) {
+    steps.count_step();
     character = is_word_start ? absl::ascii_toupper(character) : character;
     is_word_start = !is_letter(character) && !is_digit(character);
   }

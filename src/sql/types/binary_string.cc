@@ -6,6 +6,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 
@@ -37,7 +38,9 @@ void append_hex(std::string& output, std::string_view bytes) {
 
 std::string decode_hex(std::string_view text) {
   std::string bytes;
+  StepCounter steps;
   for (consume_while(text, is_whitespace); !text.empty(); consume_while(text, is_whitespace)) {
+    steps.count_step(bytes.size());
     const std::optional<char> byte = consume_byte(text, 2, 16);
     if (!byte) {
       throw_sql_error(SqlState::invalid_parameter_value, "invalid hexadecimal data: \"{}\"",
@@ -50,7 +53,7 @@ std::string decode_hex(std::string_view text) {
 
 std::string decode_escaped_bytes(std::string_view text) {
   std::string bytes;
-  while (true) {
+  for (StepCounter steps;; steps.count_step(bytes.size())) {
     bytes += consume_while(text, [](char character) { return character != '\\'; });
     if (!consume_character(text, '\\')) {
       return bytes;

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/integer.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
@@ -191,7 +192,8 @@ void append_array_text(std::string& output, const Value& array, Type array_type,
       continue;
     }
     output += '"';
-    for (const char character : text) {
+    for (StepCounter steps; const char character : text) {
+      steps.count_step(output.size());
       output.append(character == '"' || character == '\\' ? "\\" : "").push_back(character);
     }
     output += '"';
@@ -217,7 +219,8 @@ void append_record_text(std::string& output, const Value& record,
       continue;
     }
     output += '"';
-    for (const char character : text) {
+    for (StepCounter steps; const char character : text) {
+      steps.count_step(output.size());
       output.append(character == '"' || character == '\\' ? 2 : 1, character);
     }
     output += '"';

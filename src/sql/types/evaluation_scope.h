@@ -49,4 +49,21 @@ class EvaluationScope {
   void* outer_context_;
 };
 
+// Applies the limits of the EvaluationScope to a loop over the characters of a value.
+class StepCounter {
+ public:
+  // May suspend the fiber, or throw, but only after large_value_size steps.
+  void count_step(std::size_t output_size = 0) {
+    constexpr std::size_t check_interval = 4096;
+    ++step_count_;
+    if (step_count_ % check_interval == 0 && step_count_ >= EvaluationScope::large_value_size)
+        [[unlikely]] {
+      EvaluationScope::check_limits(output_size);
+    }
+  }
+
+ private:
+  std::size_t step_count_ = 0;
+};
+
 }  // namespace quorate::sql

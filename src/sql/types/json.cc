@@ -30,6 +30,10 @@ struct TokenHandler {
   std::string token;
 
   bool add_part(StringPart part) {
+    // A string with escapes arrives in many parts.
+    if (token.size() >= EvaluationScope::large_value_size) [[unlikely]] {
+      EvaluationScope::check_limits(token.size());
+    }
     token.append(part.data(), part.size());
     return true;
   }
@@ -261,7 +265,7 @@ void append_json_string(std::string& output, std::string_view text) {
   static constexpr std::string_view escaped_characters = "\"\\\b\f\n\r\t";
   static constexpr std::string_view escape_letters = "\"\\bfnrt";
   output += '"';
-  while (true) {
+  for (StepCounter steps;; steps.count_step(output.size())) {
     output += consume_while(text, [](char character) {
       return static_cast<unsigned char>(character) >= 0x20 && character != '"' && character != '\\';
     });

@@ -10,6 +10,7 @@
 #include <pg_query.h>
 
 #include "sql/parser/nodes.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -143,7 +144,8 @@ std::string quote_identifier(std::string_view identifier) {
     return std::string(identifier);
   }
   std::string result = "\"";
-  for (const char character : identifier) {
+  for (StepCounter steps; const char character : identifier) {
+    steps.count_step(result.size());
     result.append(character == '"' ? 2 : 1, character);
   }
   return result + '"';
@@ -151,7 +153,8 @@ std::string quote_identifier(std::string_view identifier) {
 
 std::string quote_literal(std::string_view text) {
   std::string result = text.find('\\') == std::string_view::npos ? "'" : "E'";
-  for (const char character : text) {
+  for (StepCounter steps; const char character : text) {
+    steps.count_step(result.size());
     result.append(character == '\'' || character == '\\' ? 2 : 1, character);
   }
   return result + '\'';

@@ -1,0 +1,8 @@
+# One long function call ignored statement_timeout
+
+- **Found by** independent testing of the guards (a model), and by timing 69 calls on large values.
+- **Symptom.** `'a' ~ repeat('a?', 40000)` took 3 s, and `translate`, `to_json`, `format`, array output or `SIMILAR TO` on 120 MB took 1 to 3 s, under a timeout of 400 ms.
+- **Cause.** RE2 merges adjacent repetitions of one character class, and compiles the result in quadratic time. The others were loops over characters without a check.
+- **Fix.** A capture after each 1,000 repetitions keeps RE2 from merging them. `StepCounter` checks the time and memory limits in those loops.
+- **Left.** A single copy, hash or library pass over a value is not interrupted. On a loaded machine, such calls on 120 MB ended up to 0.5 s late, and an input error that quotes such a value 1.5 s late. The elapsed-time test of `translate` therefore stays an expected failure.
+- **Tests.** `Limits.LoopOverALargeValueChecksItsLimitsRepeatedly`, `tests/regressions/test_function_call_timeouts.py`.
