@@ -77,6 +77,7 @@ void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredChe
 void SchemaSession::finish_commit() {
   const TaskList tasks = std::move(post_commit_tasks_);
   first_uncommitted_oid_.reset();
+  uncommitted_enum_oids.clear();
   finish_rollback();
   // The tasks change the catalog in transactions of their own.
   const absl::Cleanup forget_task_changes = [&] { first_uncommitted_oid_.reset(); };
@@ -121,6 +122,10 @@ void SchemaSession::finish_rollback_to(WritePosition savepoint) {
 }
 
 void SchemaSession::forget_freed_oids(Oid first_oid) {
+  for (; !uncommitted_enum_oids.empty() && uncommitted_enum_oids.back() >= first_oid;
+       uncommitted_enum_oids.pop_back()) {
+    rolled_back_enum_oids.insert(uncommitted_enum_oids.back());
+  }
   SequenceValues& sequences = context_.evaluation->variables.sequences;
   std::erase_if(sequences.entries, [&](const SequenceValues::Entry& entry) {
     return entry.sequence_oid >= first_oid;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -100,6 +101,9 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // By counter_id, for each sequence that the transaction has used: the count of setval calls that
   // its values must reflect.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> sequence_reset_counts;
+  // The enums that the transaction has created, and the OIDs of all that a rollback has removed.
+  std::vector<Oid> uncommitted_enum_oids;
+  std::set<Oid> rolled_back_enum_oids;
   // The session restores it at a rollback to a savepoint.
   ConstraintTiming constraint_timing;
 

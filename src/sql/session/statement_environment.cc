@@ -5,6 +5,8 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
+#include "sql/planner/plan_body.h"
+#include "sql/planner/standalone_expression.h"
 #include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
@@ -15,6 +17,18 @@ bool have_same_result_types(const Plan& left, const Plan& right) {
                             [](const ResultColumn& first, const ResultColumn& second) {
                               return first.name == second.name && first.type == second.type;
                             });
+}
+
+bool have_same_name(const EnumDescriptor* left, const EnumDescriptor* right) {
+  return left != nullptr && right != nullptr && left->schema_oid == right->schema_oid &&
+         left->name == right->name;
+}
+
+[[noreturn]] void throw_outdated_plan(std::string message) {
+  SqlError error(SqlState::feature_not_supported, std::move(message));
+  // asyncpg and pgJDBC recognize the error by this field, and prepare the statement again.
+  error.routine = "RevalidateCachedQuery";
+  throw SqlError(std::move(error));
 }
 
 const Node& get_query_node(const Node& statement) {
@@ -151,14 +165,20 @@ void StatementEnvironment::plan_named_statement(StatementPointer& statement) {
 }
 
 void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement) {
+  for (const Type type : statement->plan->parameter_types) {
+    // A rollback frees the OID. The enum that gets it again is the same only if its name is.
+    if (const Oid oid = get_scalar_type(type).oid;
+        schema_.rolled_back_enum_oids.contains(oid) &&
+        !have_same_name(statement->plan->body->catalog->find_enum(oid),
+                        context_.catalog->find_enum(oid))) {
+      throw_outdated_plan("cached plan must not change parameter type");
+    }
+  }
   StatementPointer replanned =
       find_or_create_plan(*statement, statement->plan->parameter_types, true);
   if (statement->kind == StatementKind::query &&
       !have_same_result_types(*statement->plan, *replanned->plan)) {
-    SqlError error(SqlState::feature_not_supported, "cached plan must not change result type");
-    // asyncpg and pgJDBC recognize the error by this field, and prepare the statement again.
-    error.routine = "RevalidateCachedQuery";
-    throw SqlError(std::move(error));
+    throw_outdated_plan("cached plan must not change result type");
   }
   statement = std::move(replanned);
 }
