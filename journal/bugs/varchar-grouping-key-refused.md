@@ -6,7 +6,7 @@
 
 **Cause.** An earlier fix stopped taking a cast's operand for the key. A cast that keeps the representation only overwrites the type, so the implicit cast back to text made the key look like its operand.
 
-**Fix.** That fix no longer applies to calls that return text. For those, the release's rarer bug stays open: if the uncast call is selected too, subtotal rows show NULL for it. A full fix must keep such casts in the expression.
+**Fix.** That fix no longer applies to calls that return text. [A later fix](grouping-sets-matched-casts.md) replaced both.
 
 **Cost.** None.
 

@@ -14,4 +14,4 @@
 
 **Test.** `tests/regressions/test_generated_values.py`.
 
-**Still open.** Independent testing of the last repairs (a model) showed that a volatile input joined by a comma in a correlated subquery runs for each outer row, unlike one under `CROSS JOIN`. PostgreSQL's answer there depends on its plan. `test_joined_values_are_evaluated_once` is an expected failure.
+**Later.** [Further forms](volatile-input-of-exists-ran-once.md) were compared with PostgreSQL under several plans.

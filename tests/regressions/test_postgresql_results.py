@@ -108,6 +108,18 @@ POSTGRESQL_RESULTS = {
         "SELECT nullif(date '2020-01-01', timestamp '2020-01-02')::text",
         [("2020-01-01",)],
     ),
+    "nullif_of_timestamp_and_timestamptz": (
+        "SELECT nullif(timestamp '2020-01-01', now())::text, nullif(current_date, now()::date)",
+        [("2020-01-01 00:00:00", None)],
+    ),
+    "conflict_predicate_with_row_list": (
+        """CREATE TABLE t (a int, b int);
+           CREATE UNIQUE INDEX ON t (a) WHERE (a, b) IN ((1, 2), (3, 4));
+           INSERT INTO t VALUES (1, 2), (1, 2)
+           ON CONFLICT (a) WHERE (a, b) IN ((1, 2), (3, 4)) DO NOTHING RETURNING a""",
+        [(1,)],
+    ),
+    "pseudo_type_operand": ("SELECT null::anyarray = '{}'", "42804"),
     "json_interval_field": (
         """SELECT a::text FROM jsonb_to_record('{"a": "5"}') r(a interval minute)""",
         [("00:05:00",)],
@@ -129,7 +141,6 @@ POSTGRESQL_RESULTS = {
 }
 
 
-@pytest.mark.known_bug("the result differs from PostgreSQL's", cases=["nullif_result_type"])
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
 def test_script_matches_postgresql(start_cluster, name):
     script, expected = POSTGRESQL_RESULTS[name]

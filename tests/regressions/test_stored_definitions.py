@@ -426,3 +426,62 @@ def test_regclass_default_of_earlier_release_names_same_relation(start_cluster, 
     upgrade_nodes(cluster, [0])
     statement = "INSERT INTO revisions DEFAULT VALUES RETURNING source::text"
     assert try_execute(cluster.open_connection(), statement).rows == [(name,)]
+
+
+@pytest.mark.known_bug("the earlier release changed the meaning of the stored text")
+@pytest.mark.parametrize(
+    ("statements", "query", "expected_rows"),
+    [
+        pytest.param(
+            [
+                "CREATE TABLE depots AS SELECT 1 AS id, 2 AS unused",
+                "CREATE TABLE cards AS SELECT 3 AS id, 'holder' AS holder, 'pin' AS pin",
+                f"CREATE VIEW holders AS {JOIN_ALIAS_VIEW}",
+                "ALTER TABLE depots DROP unused",
+            ],
+            "TABLE holders",
+            [("holder",)],
+            id="join_alias_list",
+        ),
+        pytest.param(
+            [
+                "CREATE TABLE labels (code text CHECK (code > '10'))",
+                "ALTER TABLE labels ALTER code TYPE int USING code::int",
+            ],
+            "INSERT INTO labels VALUES (9) RETURNING code",
+            [(9,)],
+            id="retyped_check",
+        ),
+    ],
+)
+def test_definition_changed_by_earlier_release_regains_its_meaning(
+    start_cluster, statements, query, expected_rows
+):
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(*statements)
+    upgrade_nodes(cluster, [0])
+    assert try_execute(cluster.open_connection(), query).rows == expected_rows
+
+
+@pytest.mark.known_bug("stored rows and index entries depend on the type that NULLIF has had")
+def test_nullif_in_table_expression_keeps_left_type(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE scans (day date, at timestamp, CHECK (length(nullif(day, at)::text) = 10))"
+    )
+    outcome = try_execute(connection, "INSERT INTO scans VALUES ('2020-01-01', '2020-01-02')")
+    assert outcome.sqlstate == SUCCESS, outcome
+
+
+def test_index_over_nullif_of_earlier_release_stays_unique(start_cluster):
+    insert = "INSERT INTO scans VALUES ('2020-01-01', '2020-01-02')"
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE scans (day date, at timestamp)",
+        "CREATE UNIQUE INDEX ON scans (nullif(day, at))",
+        insert,
+    )
+    upgrade_nodes(cluster, [0])
+    connection = cluster.open_connection()
+    assert try_execute(connection, insert).sqlstate == "23505"
+    query = "SELECT count(*) FROM scans WHERE nullif(day, at) = '2020-01-01'"
+    assert try_execute(connection, query).rows == [(1,)]

@@ -1,11 +1,9 @@
 """An expression that PostgreSQL accepts gets its result or 0A000."""
 
-import pytest
 from outcomes import SUCCESS, try_execute
 from sql_workloads import FEATURE_NOT_SUPPORTED
 
 
-@pytest.mark.known_bug("the missing overload is reported as an undefined function")
 def test_time_at_time_zone_succeeds_or_is_unsupported(start_cluster):
     connection = start_cluster(node_count=1).open_connection()
     outcome = try_execute(connection, "SELECT (time '12:00' AT TIME ZONE 'UTC')::text")

@@ -28,7 +28,6 @@ def test_cast_key_is_recognized(start_cluster, query, row_count):
     assert (outcome.sqlstate, len(outcome.rows)) == (SUCCESS, row_count), outcome
 
 
-@pytest.mark.known_bug("a text call is taken for the key that casts it to varchar")
 def test_operand_of_omitted_varchar_key_keeps_its_value(start_cluster):
     connection = start_cluster(node_count=1).execute_setup(
         "CREATE TABLE parcels AS SELECT 'd1x'::text AS depot"

@@ -9,7 +9,6 @@ from sql_workloads import PARCEL_TABLES, read_linearizable
 DEPOT_NAME = "(SELECT name FROM depots d WHERE d.depot_id = p.depot_id)"
 
 
-@pytest.mark.known_bug("a view's new syntax is not tied to cluster version 3")
 @pytest.mark.parametrize("group_key", [DEPOT_NAME, "1"], ids=["repeated_subquery", "control"])
 def test_accepted_view_is_readable_on_second_release(start_cluster, group_key):
     cluster = start_second_release(start_cluster)

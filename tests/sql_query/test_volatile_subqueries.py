@@ -1,6 +1,7 @@
 """Compares with PostgreSQL how often a volatile subquery in FROM runs, where no plan decides it."""
 
 import psycopg
+import pytest
 from postgres_server import run_postgres
 
 SCHEMA = """CREATE SEQUENCE labels; CREATE VIEW next_label AS SELECT nextval('labels') n;
@@ -25,6 +26,12 @@ QUERIES = [
     "SELECT n FROM ids, LATERAL (SELECT n FROM {} WHERE id > 0 LIMIT 1) l",
     "SELECT n FROM ids, LATERAL (SELECT n FROM {} WHERE id > 0 OFFSET 0) l",
     "SELECT m FROM ids, LATERAL (SELECT max(n + id) m FROM {}) l",
+    "SELECT (SELECT max(n) FROM {} LEFT JOIN ids other ON other.id > ids.id) FROM ids",
+    "SELECT (SELECT max(n) FROM ids other RIGHT JOIN {} ON other.id > ids.id) FROM ids",
+    "SELECT id, EXISTS (SELECT FROM {} WHERE n >= id) FROM ids",
+    "SELECT id FROM ids WHERE id < 0 OR EXISTS (SELECT FROM {} WHERE n >= id)",
+    "SELECT id FROM ids WHERE EXISTS (SELECT FROM {} WHERE n = id OFFSET 0)",
+    "SELECT id FROM ids WHERE NOT EXISTS (SELECT FROM {} HAVING max(n) >= id)",
 ]
 
 
@@ -41,3 +48,25 @@ def test_only_input_of_correlated_query_runs_as_in_postgres(shared_cluster):
                 connection.execute("ALTER SEQUENCE labels RESTART")
                 rows[query] = sorted(connection.execute(query).fetchall())
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT n FROM ids LEFT JOIN (SELECT nextval('labels') n) s ON true",
+        "SELECT id FROM ids WHERE EXISTS (SELECT FROM next_label WHERE n >= id)",
+        "SELECT n FROM ids, LATERAL (SELECT * FROM next_label WHERE id > 0) l",
+        "SELECT (SELECT max(n) FROM ids other, (VALUES (nextval('labels')), (nextval('labels')))"
+        " s (n) WHERE other.id <> ids.id) FROM ids",
+    ],
+    ids=["join", "exists", "lateral", "comma"],
+)
+def test_plan_decides_how_often_postgres_runs_joined_input(query):
+    """The manual calls these results unspecified."""
+    results = set()
+    with run_postgres() as address, psycopg.connect(address, autocommit=True) as postgres:
+        postgres.execute(SCHEMA)
+        for change in ("SELECT", "SET enable_material = off", "ANALYZE; SET enable_nestloop = off"):
+            postgres.execute(f"{change}; ALTER SEQUENCE labels RESTART")
+            results.add(tuple(sorted(postgres.execute(query).fetchall())))
+    assert len(results) > 1

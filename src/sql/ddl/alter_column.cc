@@ -140,6 +140,7 @@ Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
   if (definition.coll_clause != nullptr) {
     require_default_collation(QUORATE_NODES(*definition.coll_clause, collname));
   }
+  require_type_usage(*definition.type_name, ddl.context);
   return resolve_type_name(*definition.type_name, ddl.context);
 }
 

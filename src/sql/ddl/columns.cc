@@ -151,6 +151,7 @@ Type resolve_column_type(const PgQuery__ColumnDef& definition, const StatementCo
   if (serial_type && definition.type_name->n_array_bounds > 0) {
     throw_unsupported("an array of serial");
   }
+  require_type_usage(*definition.type_name, context);
   return serial_type ? *serial_type : resolve_type_name(*definition.type_name, context);
 }
 

@@ -5,6 +5,7 @@
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/planner/plan.h"
+#include "sql/planner/plan_body.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -92,6 +93,13 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
       *statement.query, ddl.context, {.allows_parameters = false, .source_text = ddl.source_text});
   if (plan->is_writing) {
     throw_unsupported("a view that modifies or locks rows");
+  }
+  // Every node binds the text, and earlier releases take no two subqueries for equal.
+  if (plan->body->has_shared_subquery &&
+      ddl.context.transaction->get_cluster_version() < ClusterVersion::v3) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                    "a view with GROUP BY or DISTINCT cannot repeat a subquery until every node is "
+                    "upgraded");
   }
   const QualifiedName name = get_name(*statement.view);
   const Relation* old_view =

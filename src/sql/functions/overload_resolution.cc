@@ -245,7 +245,9 @@ Overloads select_overloads(std::span<const FunctionDefinition* const> overloads,
 
 ResolvedFunction instantiate_function(const FunctionDefinition& definition,
                                       std::span<const Type> argument_types) {
-  const PolymorphicBinding binding = *bind_arguments(definition, argument_types);
+  // An argument of a pseudo-type matches its parameter exactly, but binds no type.
+  const PolymorphicBinding binding =
+      bind_arguments(definition, argument_types).value_or(PolymorphicBinding());
   ResolvedFunction function{.definition = &definition, .output_columns = definition.output_columns};
   function.argument_types.reserve(argument_types.size());
   for (std::size_t index = 0; index < argument_types.size(); ++index) {

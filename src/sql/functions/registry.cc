@@ -104,6 +104,10 @@ ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
   if (matches.size() == 1) {
     return instantiate_function(*matches[0], argument_types);
   }
+  if (matches.empty() && name == "timezone" && argument_types.size() == 2 &&
+      argument_types[1].is(types::time)) {
+    throw_unsupported("AT TIME ZONE on a time, whose result is a time with time zone,");
+  }
   const std::string description = describe_function(name, argument_types, catalog);
   if (matches.empty()) {
     throw SqlError(SqlState::undefined_function,

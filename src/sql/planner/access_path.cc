@@ -33,6 +33,18 @@ bool depends_on_settings(const BoundIndex& index) {
          std::ranges::any_of(index.predicate_conjuncts, is_dependent);
 }
 
+bool has_variable_zone(const BoundIndex& index) {
+  bool is_found = false;
+  for (const ExpressionList* expressions : {&index.keys, &index.predicate_conjuncts}) {
+    for (const ExpressionPtr& expression : *expressions) {
+      visit_expression(*expression, [&](const Expression& part) {
+        is_found |= is_named_zone_call(part) && !part.arguments[0]->is_constant();
+      });
+    }
+  }
+  return is_found;
+}
+
 }  // namespace
 
 class AccessPathPlanner {
@@ -81,6 +93,7 @@ class AccessPathPlanner {
         consider_index_union(condition);
       }
     }
+    record_zone_indexes(*best_.node);
     return best_;
   }
 
@@ -121,6 +134,23 @@ class AccessPathPlanner {
     return estimate_selectivity(conditions);
   }
 
+  [[nodiscard]] bool may_have_foreign_zone_rules(const BoundIndex& index) const {
+    return (!optimizer_.body_.assumptions.are_checked && has_variable_zone(index)) ||
+           has_foreign_zone_rules(*optimizer_.context_.transaction, *index.index);
+  }
+
+  void record_zone_indexes(const PlanNode& node) {
+    std::vector<const Index*>& indexes = optimizer_.body_.assumptions.zone_indexes;
+    if (const auto* scan = std::get_if<ScanNode>(&node.details);
+        scan != nullptr && has_variable_zone(*scan->index) &&
+        std::ranges::count(indexes, scan->index->index) == 0) {
+      indexes.push_back(scan->index->index);
+    }
+    for (const PlanNodePtr& child : node.children) {
+      record_zone_indexes(*child);
+    }
+  }
+
   // Returns only a point read if there is one.
   std::vector<IndexMatch> list_matches() {
     bool allows_subquery = true;
@@ -136,7 +166,7 @@ class AccessPathPlanner {
     for (const BoundIndex& index : scan_.table->indexes) {
       if (!index.index->is_ready || depends_on_settings(index) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
-          has_foreign_zone_rules(*optimizer_.context_.transaction, *index.index)) {
+          may_have_foreign_zone_rules(index)) {
         continue;
       }
       IndexMatch& match = matches.emplace_back(match_index(index, requirements));

@@ -57,6 +57,10 @@ Type get_scalar_type(Type type) {
   return is_array_type(type) ? get_element_type(type) : type;
 }
 
+bool is_local_datetime_type(Type type) {
+  return type.is(types::date) || type.is(types::timestamp);
+}
+
 bool is_object_name_type(Type type) {
   const Type scalar_type = get_scalar_type(type);
   return scalar_type.is(types::regclass) || scalar_type.is(types::regtype) ||
@@ -107,7 +111,7 @@ ExpressionPtr Binder::try_coerce(const ExpressionPtr& expression, Type type,
     return coerce_literal(expression, *cast);
   }
   if (cast->is_identity()) {
-    return relabel_expression(expression, type);
+    return make_identity_cast(expression, type);
   }
   return finish_expression(
       {.kind = ExpressionKind::cast, .type = type, .arguments = {expression}, .cast = *cast});
@@ -121,6 +125,22 @@ ExpressionPtr Binder::coerce(const ExpressionPtr& expression, Type type, CastCon
                   describe_type(expression->type), describe_type(type));
 }
 
+ExpressionPtr Binder::make_identity_cast(ExpressionPtr operand, Type type) {
+  if (scope_ == nullptr || !scope_->keeps_identity_casts || operand->is_constant() ||
+      operand->type == type) {
+    return relabel_expression(operand, type);
+  }
+  // PostgreSQL merges successive casts between text and varchar.
+  if (operand->is_identity_cast() &&
+      (operand->cast.source_type.is(types::text) || operand->cast.source_type.is(types::varchar))) {
+    operand = operand->arguments[0];
+  }
+  return finish_expression({.kind = ExpressionKind::cast,
+                            .type = type,
+                            .arguments = {operand},
+                            .cast = {.source_type = operand->type, .target_type = type}});
+}
+
 ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& cast) {
   const Type type = cast.target_type;
   // A value that is too long for its column is an error only if a row receives it.
@@ -128,9 +148,7 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
     return coerce(coerce(literal, input_type), type,
                   cast.is_explicit ? CastContext::explicit_cast : CastContext::assignment);
   }
-  // Stored definitions are bound without a source text. Their names were checked at their creation.
-  const bool is_stored =
-      is_in_stored_expression_ || !open_views_.empty() || (is_standalone_ && source_text_.empty());
+  const bool is_stored = is_in_stored_definition();
   const ScopedAssignment role(context_.role_oid, is_stored && is_object_name_type(type)
                                                      ? administrator_role_oid
                                                      : context_.role_oid);
@@ -182,6 +200,21 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   stable_cast.volatility = Volatility::stable;
   return finish_expression(
       {.kind = ExpressionKind::cast, .type = type, .arguments = {literal}, .cast = stable_cast});
+}
+
+bool Binder::is_in_stored_definition() const {
+  // Stored definitions are bound without a source text.
+  return is_in_stored_expression_ || !open_views_.empty() ||
+         (is_standalone_ && source_text_.empty());
+}
+
+Type Binder::bind_type_name(const PgQuery__TypeName& type_name) {
+  if (const std::optional<Oid> schema_oid = is_in_stored_definition() || bindings_ != nullptr
+                                                ? std::nullopt
+                                                : require_type_usage(type_name, context_)) {
+    body_.used_schema_oids.insert(*schema_oid);
+  }
+  return resolve_type_name(type_name, context_);
 }
 
 void Binder::require_schema_usage(const Value& classes, Type type) {
@@ -243,7 +276,15 @@ Type Binder::coerce_to_common_type(ExpressionList& expressions, std::string_view
 
 void Binder::coerce_arguments(ExpressionList& arguments, const ResolvedFunction& function) {
   for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const Type type = arguments[index]->type;
     arguments[index] = coerce(arguments[index], function.argument_types[index].drop_typmod());
+    if (function.definition->comparison && scope_ != nullptr && scope_->keeps_identity_casts &&
+        is_local_datetime_type(type) && !arguments[index]->type.is(type) &&
+        !arguments[index]->is_constant()) {
+      Expression conversion = *arguments[index];
+      conversion.index = 1;
+      arguments[index] = std::make_shared<Expression>(std::move(conversion));
+    }
   }
 }
 

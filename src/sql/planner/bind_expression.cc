@@ -64,10 +64,13 @@ ExpressionPtr Binder::share_subquery(const ExpressionPtr& expression, const Node
     has_subquery |= part.subquery != nullptr;
     is_volatile |= part.subquery != nullptr && part.subquery->is_volatile;
   });
-  return has_subquery && !is_volatile
-             ? scope_->shared_subqueries.try_emplace(pack_without_locations(node), expression)
-                   .first->second
-             : expression;
+  if (!has_subquery || is_volatile) {
+    return expression;
+  }
+  const auto [entry, is_new] =
+      scope_->shared_subqueries.try_emplace(pack_without_locations(node), expression);
+  body_.has_shared_subquery |= !is_new && open_views_.empty();
+  return entry->second;
 }
 
 ExpressionPtr Binder::bind_in_clause(const Node& node, Clause clause) {
@@ -88,6 +91,9 @@ void Binder::record_constant_parts(const ExpressionPtr& expression) {
 }
 
 ExpressionPtr Binder::bind_condition(const Node& node, Clause clause) {
+  const ScopedAssignment join_condition(
+      scope_->join_condition,
+      clause.name == "WHERE" || clause.name == "JOIN conditions" ? &node : nullptr);
   const ExpressionPtr condition = bind_in_clause(node, clause);
   try {
     return coerce_argument(condition, types::boolean,
@@ -192,7 +198,7 @@ ExpressionPtr Binder::bind_parameter(const PgQuery__ParamRef& reference) {
 ExpressionPtr Binder::bind_type_cast(const PgQuery__TypeCast& cast) {
   Type type;
   try {
-    type = resolve_type_name(*cast.type_name, context_);
+    type = bind_type_name(*cast.type_name);
   } catch (SqlError& error) {
     set_error_position(error, cast.type_name->location);
     throw;
@@ -201,7 +207,7 @@ ExpressionPtr Binder::bind_type_cast(const PgQuery__TypeCast& cast) {
       cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type)
           ? bind_array(*cast.arg->a_array_expr, get_element_type(type))
           : bind_expression(*cast.arg);
-  return relabel_expression(coerce(operand, type, CastContext::explicit_cast), type);
+  return make_identity_cast(coerce(operand, type, CastContext::explicit_cast), type);
 }
 
 ExpressionPtr Binder::bind_collation(const PgQuery__CollateClause& clause) {

@@ -364,7 +364,7 @@ Binder::FromItem Binder::bind_json_records(const Node& call, const PgQuery__Rang
                 {query.root});
   for (const Node* node : QUORATE_NODES(range, coldeflist)) {
     const std::string_view column_name = node->column_def->colname;
-    const Type type = resolve_type_name(*node->column_def->type_name, context_);
+    const Type type = bind_type_name(*node->column_def->type_name);
     if (is_array_type(type)) {
       throw_unsupported(fmt::format("an array column in the definition list of {}", name));
     }
@@ -431,13 +431,18 @@ Binder::FromItem Binder::bind_join(const PgQuery__JoinExpr& join) {
   const bool is_right = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
   const bool is_full = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
   const bool is_inner = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER;
-  FromItem left = bind_from_item(*join.larg);
+  // PostgreSQL may keep the rows of any input but the preserved one of a left or right join.
+  const auto bind_input = [&](const Node& input, bool is_preserved) {
+    const ScopedAssignment rescans(scope_->rescans_input, scope_->rescans_input && is_preserved);
+    return bind_from_item(input);
+  };
+  FromItem left = bind_input(*join.larg, join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT);
 
   // LATERAL items of the right side see the left side.
   const std::size_t outer_entry_count = scope_->entries.size();
   std::ranges::move(left.entries, std::back_inserter(scope_->entries));
   scope_->input_slots.insert_all(left.node->produced_slots);
-  FromItem right = bind_from_item(*join.rarg);
+  FromItem right = bind_input(*join.rarg, is_right);
   std::move(scope_->entries.begin() + static_cast<std::ptrdiff_t>(outer_entry_count),
             scope_->entries.end(), left.entries.begin());
   scope_->entries.resize(outer_entry_count);

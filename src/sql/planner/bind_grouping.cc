@@ -2,6 +2,7 @@
 #include <set>
 
 #include "sql/planner/binder.h"
+#include "sql/planner/predicates.h"
 
 namespace quorate::sql {
 namespace {
@@ -43,19 +44,14 @@ void reject_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets)
   }
 }
 
-// Whether a cast that keeps the representation has changed the type of a call or a subquery.
-bool is_relabeled(const Expression& expression) {
-  if (expression.kind == ExpressionKind::function) {
-    // An implicit cast back to text would make a varchar key look like its own operand.
-    return !expression.type.is(expression.function.result_type) &&
-           !expression.function.result_type.is(types::text);
-  }
-  if (expression.subquery == nullptr || expression.subquery->kind == SubqueryKind::array) {
-    return false;
-  }
-  return !expression.type.is(expression.subquery->kind == SubqueryKind::scalar
-                                 ? expression.subquery->outputs[0]->type
-                                 : types::boolean);
+// PostgreSQL drops a cast back to the operand's own type only after it has assigned the keys to
+// target columns.
+ExpressionPtr remove_round_trip_casts(const ExpressionPtr& expression) {
+  return rewrite_expression(expression, [](const ExpressionPtr& part) {
+    return part->is_identity_cast() && part->cast.source_type == part->cast.target_type
+               ? remove_round_trip_casts(part->arguments[0])
+               : nullptr;
+  });
 }
 
 // The primary key of the table that `slot` belongs to, if the keys include it. Otherwise null.
@@ -77,6 +73,66 @@ const Constraint* find_determining_key(Slot slot, const SlotSet& common_key_slot
   }
   return nullptr;
 }
+
+// Replaces the parts of expressions that are grouping keys by references to those keys. With
+// several grouping sets, this decides which parts become NULL. The rule is that of PostgreSQL 15: a
+// part is a key if it has the same casts, and a subquery is a key only in its own target column. A
+// part that would then read an ungrouped column is any key that has its value.
+class GroupKeyMatcher {
+ public:
+  GroupKeyMatcher(const ExpressionList& keys, const ExpressionList& key_references,
+                  bool has_several_sets, absl::FunctionRef<bool(Slot)> is_ungrouped)
+      : keys_(keys), key_references_(key_references), is_ungrouped_(is_ungrouped) {
+    for (const ExpressionPtr& key : keys) {
+      uncast_keys_.push_back(remove_identity_casts(key));
+      is_exact_key_.push_back(!has_several_sets || !contains_subquery(*key));
+    }
+  }
+
+  [[nodiscard]] std::optional<std::size_t> find_key(const ExpressionPtr& expression) const {
+    const std::optional<std::size_t> position = find_expression(keys_, *expression);
+    return position ? position : find_expression(uncast_keys_, *remove_identity_casts(expression));
+  }
+
+  [[nodiscard]] ExpressionPtr replace_keys(const ExpressionPtr& expression) const {
+    ExpressionPtr result = replace_exact_keys(expression);
+    if (!reads_ungrouped_slot(*result)) {
+      return result;
+    }
+    return rewrite_expression(expression, [&](const ExpressionPtr& part) -> ExpressionPtr {
+      const std::optional<std::size_t> position = find_key(part);
+      if (!position) {
+        return nullptr;
+      }
+      const ExpressionPtr exact = replace_exact_keys(part);
+      return reads_ungrouped_slot(*exact) ? key_references_[*position] : exact;
+    });
+  }
+
+ private:
+  [[nodiscard]] ExpressionPtr replace_exact_keys(const ExpressionPtr& expression) const {
+    return rewrite_expression(expression, [&](const ExpressionPtr& part) {
+      // A constant key is replaced only in its own column, as in GROUP BY 1.
+      const std::optional<std::size_t> position =
+          part->is_constant() ? std::nullopt : find_expression(keys_, *part);
+      return position && is_exact_key_[*position] ? key_references_[*position] : nullptr;
+    });
+  }
+  [[nodiscard]] bool reads_ungrouped_slot(const Expression& expression) const {
+    for (const Slot slot : expression.slots) {
+      if (is_ungrouped_(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const ExpressionList& keys_;
+  const ExpressionList& key_references_;
+  absl::FunctionRef<bool(Slot)> is_ungrouped_;
+  ExpressionList uncast_keys_;
+  std::vector<bool> is_exact_key_;
+};
 
 }  // namespace
 
@@ -129,7 +185,7 @@ GroupingSets Binder::expand_grouping_item(const Node& item, TargetList& targets,
     const auto position = static_cast<std::size_t>(
         std::ranges::find(grouping.target_indexes, index) - grouping.target_indexes.begin());
     if (position == grouping.keys.size()) {
-      grouping.keys.push_back(expression);
+      grouping.keys.push_back(remove_round_trip_casts(expression));
       grouping.target_indexes.push_back(index);
     }
     return {{position}};
@@ -211,10 +267,17 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
   if (grouping.sets.size() > 1) {
     aggregate.grouping_sets = grouping.sets;
   }
+  const auto is_ungrouped = [&](Slot slot) {
+    return input->produced_slots.contains(slot) && !available_slots.contains(slot) &&
+           find_determining_key(slot, common_key_slots, scope) == nullptr;
+  };
+  const GroupKeyMatcher matcher(grouping.keys, key_references, grouping.sets.size() > 1,
+                                is_ungrouped);
   for (const auto& [slot, arguments] : scope.grouping_calls) {
     GroupingCall& call = aggregate.grouping_calls.emplace_back(GroupingCall{slot});
     for (const ExpressionPtr& argument : arguments) {
-      const std::optional<std::size_t> position = find_expression(grouping.keys, *argument);
+      const std::optional<std::size_t> position =
+          matcher.find_key(remove_round_trip_casts(argument));
       if (!position) {
         throw SqlError(SqlState::grouping_error,
                        "arguments to GROUPING must be grouping expressions of the associated query "
@@ -225,19 +288,7 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
   }
 
   const auto rewrite_above_grouping = [&](ExpressionPtr& expression) {
-    expression = rewrite_expression(expression, [&](const ExpressionPtr& part) -> ExpressionPtr {
-      // A constant key is replaced only in its own column, as in GROUP BY 1.
-      for (std::size_t position = 0; position < grouping.keys.size() && !part->is_constant();
-           ++position) {
-        // A grouping set that omits a cast does not set its operand to NULL.
-        const Expression& key = *grouping.keys[position];
-        if (are_expressions_equal(key, *part) &&
-            (grouping.sets.size() == 1 || !is_relabeled(key) || is_relabeled(*part))) {
-          return key_references[position];
-        }
-      }
-      return nullptr;
-    });
+    expression = matcher.replace_keys(remove_round_trip_casts(expression));
     for (const Slot slot : expression->slots) {
       if (!input->produced_slots.contains(slot) || available_slots.contains(slot)) {
         continue;

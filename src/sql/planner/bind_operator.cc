@@ -22,6 +22,41 @@ void require_subquery_width(std::size_t column_count, std::size_t expected_count
   }
 }
 
+// Whether `condition`, or one of its terms under AND, passes `test`.
+bool has_conjunct(const Node* condition, absl::FunctionRef<bool(const Node&)> test) {
+  if (condition == nullptr) {
+    return false;
+  }
+  if (condition->node_case != PG_QUERY__NODE__NODE_BOOL_EXPR ||
+      condition->bool_expr->boolop != PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR) {
+    return test(*condition);
+  }
+  return std::ranges::any_of(QUORATE_NODES(*condition->bool_expr, args),
+                             [&](const Node* term) { return has_conjunct(term, test); });
+}
+
+// Whether PostgreSQL may turn this EXISTS into a join or a hash table. `condition` is the enclosing
+// WHERE or ON, or null.
+bool is_joinable_exists(const PgQuery__SubLink& link, const Node* condition) {
+  const PgQuery__SelectStmt& select = *link.subselect->select_stmt;
+  if (select.op != PG_QUERY__SET_OPERATION__SETOP_NONE || select.having_clause != nullptr ||
+      select.limit_offset != nullptr) {
+    return false;
+  }
+  const auto is_equality = [](const Node& term) {
+    return term.node_case == PG_QUERY__NODE__NODE_A_EXPR &&
+           term.a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP &&
+           get_string(*QUORATE_NODES(*term.a_expr, name).back()) == "=";
+  };
+  const auto is_this_test = [&](const Node& term) {
+    const bool is_negation = term.node_case == PG_QUERY__NODE__NODE_BOOL_EXPR &&
+                             term.bool_expr->boolop == PG_QUERY__BOOL_EXPR_TYPE__NOT_EXPR;
+    const Node& operand = is_negation ? *term.bool_expr->args[0] : term;
+    return operand.node_case == PG_QUERY__NODE__NODE_SUB_LINK && operand.sub_link == &link;
+  };
+  return has_conjunct(select.where_clause, is_equality) || has_conjunct(condition, is_this_test);
+}
+
 }  // namespace
 
 ExpressionPtr Binder::bind_operation(const PgQuery__AExpr& operation) {
@@ -190,7 +225,9 @@ ExpressionPtr Binder::bind_in_list(const PgQuery__AExpr& operation, std::string_
       std::ranges::all_of(nodes, [](const Node* node) { return is_row_syntax(*node); })) {
     // Invariant rows of one type per field become a hashed subquery, which an index can also use.
     std::vector<ExpressionList> rows;
-    bool is_uniform = !is_standalone_ && items.size() > 1;
+    // The predicate of ON CONFLICT must equal that of an index, which subqueries never do.
+    bool is_uniform = !is_standalone_ && !is_in_stored_expression_ &&
+                      scope_->clause.name != "index predicates" && items.size() > 1;
     for (const ExpressionPtr& item : items) {
       conditions.push_back(make_row_comparison(name, left->arguments, item->arguments));
       ExpressionList& row = rows.emplace_back();
@@ -271,16 +308,19 @@ ExpressionPtr Binder::bind_null_if(const PgQuery__AExpr& operation) {
   ExpressionList operands = {bind_expression(*operation.lexpr), bind_expression(*operation.rexpr)};
   const ResolvedFunction function =
       resolve_predicate_operator("=", operands[0]->type, operands[1]->type);
-  const Type left_type = operands[0]->type;
+  const ExpressionPtr left = operands[0];
   coerce_arguments(operands, function);
-  // PostgreSQL has equality operators between different integer types, so it keeps the left type.
-  const Type type = is_integer_type(left_type) && is_integer_type(operands[0]->type)
-                        ? left_type
-                        : operands[0]->type;
-  return make_let(operands[0], [&](const ExpressionPtr& value) {
-    return finish_expression(ExpressionKind::case_when, type,
-                             {make_call(function, {value, operands[1]}), make_constant({}, type),
-                              relabel_expression(value, type)});
+  const Type compared_type = operands[0]->type;
+  // PostgreSQL has equality operators between these types, so it keeps the left type. The entries
+  // of an index, and the rows under a check or a generated column, depend on the common type.
+  const bool is_table_expression =
+      (is_standalone_ || is_in_stored_expression_) && !scope_->entries.empty();
+  const bool keeps_left_type = (is_integer_type(left->type) && is_integer_type(compared_type)) ||
+                               (!is_table_expression && is_local_datetime_type(left->type));
+  return make_let(keeps_left_type ? left : operands[0], [&](const ExpressionPtr& value) {
+    return finish_expression(ExpressionKind::case_when, value->type,
+                             {make_call(function, {coerce(value, compared_type), operands[1]}),
+                              make_constant({}, value->type), value});
   });
 }
 
@@ -295,7 +335,8 @@ BoundQuery Binder::bind_subquery_body(const Node& select, bool is_rescanned) {
 
 ExpressionPtr Binder::bind_subquery(const PgQuery__SubLink& link) {
   const BoundQuery query = bind_subquery_body(
-      *link.subselect, link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK);
+      *link.subselect, link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK ||
+                           !is_joinable_exists(link, scope_->join_condition));
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
     return make_subquery({.kind = SubqueryKind::exists, .root = query.root}, types::boolean);
   }

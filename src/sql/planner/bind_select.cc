@@ -25,8 +25,9 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
   scope.locking_clauses = QUORATE_NODES(select, locking_clause);
   scope.inherited_lock = options.inherited_lock;
   scope.rescans_input = options.is_rescanned &&
-                        std::ranges::count(QUORATE_NODES(select, from_clause),
-                                           PG_QUERY__NODE__NODE_JOIN_EXPR, &Node::node_case) == 0;
+                        (select.n_from_clause == 1 ||
+                         std::ranges::count(QUORATE_NODES(select, from_clause),
+                                            PG_QUERY__NODE__NODE_JOIN_EXPR, &Node::node_case) == 0);
   scope.window_definitions = QUORATE_NODES(select, window_clause);
   bind_with_clause(select.with_clause);
 
@@ -42,12 +43,16 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
   } else {
     root = bind_from_clause(QUORATE_NODES(select, from_clause));
     scope.shares_subqueries = select.n_group_clause + select.n_distinct_clause > 0;
+    scope.keeps_identity_casts =
+        std::ranges::count(QUORATE_NODES(select, group_clause), PG_QUERY__NODE__NODE_GROUPING_SET,
+                           &Node::node_case) > 0;
     targets.columns =
         bind_targets(QUORATE_NODES(select, target_list), make_output_clause("SELECT"));
     for (const ScopeColumn& column : targets.columns) {
       record_constant_parts(column.expression);
     }
     const ScopedAssignment unshared(scope.shares_subqueries, false);
+    const ScopedAssignment relabeled(scope.keeps_identity_casts, false);
     root = add_filter(root, select.where_clause);
   }
   targets.visible_count = targets.columns.size();

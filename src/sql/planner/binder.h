@@ -144,7 +144,12 @@ class Binder {
   ExpressionPtr try_coerce(const ExpressionPtr& expression, Type type, CastContext cast_context);
   ExpressionPtr coerce(const ExpressionPtr& expression, Type type,
                        CastContext cast_context = CastContext::implicit);
+  // Precondition: both types have the same representation.
+  ExpressionPtr make_identity_cast(ExpressionPtr operand, Type type);
   ExpressionPtr coerce_literal(const ExpressionPtr& literal, const Cast& cast);
+  // Its names were checked when it was created.
+  [[nodiscard]] bool is_in_stored_definition() const;
+  Type bind_type_name(const PgQuery__TypeName& type_name);
   // For a regclass constant, or an array of them, which other roles get with the cached plan.
   void require_schema_usage(const Value& classes, Type type);
   ExpressionPtr infer_parameter_type(const Expression& parameter, Type type);
@@ -371,6 +376,8 @@ class Binder {
 [[nodiscard]] std::string_view get_unqualified_name(NodeList name, const Catalog& catalog);
 // Removes the outer queries that only give a view's columns their names.
 [[nodiscard]] const Node* unwrap_view_query(const Node* query);
+// PostgreSQL compares these with each other, and with timestamptz, without a cast.
+[[nodiscard]] bool is_local_datetime_type(Type type);
 // Renames the leading columns.
 void apply_column_aliases(std::vector<ScopeColumn>& columns, NodeList aliases,
                           std::string_view object_description);

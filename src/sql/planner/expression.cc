@@ -130,6 +130,12 @@ ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type) {
   return copy;
 }
 
+ExpressionPtr remove_identity_casts(const ExpressionPtr& expression) {
+  return rewrite_expression(expression, [](const ExpressionPtr& part) {
+    return part->is_identity_cast() ? remove_identity_casts(part->arguments[0]) : nullptr;
+  });
+}
+
 ExpressionPtr apply_default_settings(const ExpressionPtr& expression) {
   return make_expression(ExpressionKind::with_default_settings, expression->type, {expression});
 }
@@ -243,6 +249,12 @@ SlotSet collect_slots(const ExpressionList& expressions) {
     slots.insert_all(expression->slots);
   }
   return slots;
+}
+
+bool is_named_zone_call(const Expression& expression) {
+  return expression.kind == ExpressionKind::function &&
+         expression.function.definition->name == "timezone" &&
+         !expression.arguments[0]->type.is(types::interval);
 }
 
 bool is_null_rejecting(const Expression& condition, const SlotSet& slots) {

@@ -56,7 +56,7 @@ enum class ExpressionKind : std::uint8_t {
   slot,       // the slot `index`
   function,
   comparison,  // a function whose definition has a Comparison
-  cast,
+  cast,        // `index` is 1 for one that PostgreSQL lacks, so that it equals no grouping key
   logical_and,
   logical_or,
   logical_not,
@@ -115,6 +115,9 @@ struct Expression {
   [[nodiscard]] bool is_leaf() const { return kind <= ExpressionKind::slot; }
   [[nodiscard]] bool is_slot() const { return kind == ExpressionKind::slot; }
   [[nodiscard]] bool is_constant() const { return kind == ExpressionKind::constant; }
+  [[nodiscard]] bool is_identity_cast() const {
+    return kind == ExpressionKind::cast && cast.is_identity();
+  }
 };
 
 // Computes the derived fields.
@@ -125,6 +128,8 @@ struct Expression {
 [[nodiscard]] ExpressionPtr make_slot_reference(Slot slot, Type type);
 // Changes the type only. Precondition: both types have the same representation.
 [[nodiscard]] ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type);
+// Replaces each cast that keeps the representation by its relabeled operand.
+[[nodiscard]] ExpressionPtr remove_identity_casts(const ExpressionPtr& expression);
 
 // For whatever is stored or enforced on behalf of all sessions: index keys and predicates, CHECK
 // constraints and generated columns.
@@ -148,6 +153,9 @@ void visit_expression(const Expression& expression,
 // Appends the terms of nested ANDs, except for the constant true.
 void append_conjuncts(ExpressionList& conjuncts, const ExpressionPtr& condition);
 [[nodiscard]] SlotSet collect_slots(const ExpressionList& expressions);
+
+// True for AT TIME ZONE with the name of a zone, which is the first argument.
+[[nodiscard]] bool is_named_zone_call(const Expression& expression);
 
 // True if `condition` cannot be true when all of `slots` are NULL.
 [[nodiscard]] bool is_null_rejecting(const Expression& condition, const SlotSet& slots);

@@ -65,6 +65,7 @@ struct PlanOptions {
   std::string_view statement_text;
   // If not empty, the plan is made for these values, and may be valid for no others.
   std::span<const Value> parameter_values;
+  bool is_variant = false;
 };
 
 // Binds and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.

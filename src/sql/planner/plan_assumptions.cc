@@ -4,6 +4,7 @@
 
 #include "sql/planner/table_selectivity.h"
 #include "sql/statistics/statistics_service.h"
+#include "sql/table/index_zones.h"
 
 namespace quorate::sql {
 namespace {
@@ -26,6 +27,13 @@ std::optional<double> get_magnitude(const std::optional<Value>& value) {
   return value->get_kind() == ValueKind::array
              ? static_cast<double>(value->get_elements().size())
              : std::max(static_cast<double>(value->get_integer()), 0.0);
+}
+
+bool PlanAssumptions::have_host_zone_rules(StatementContext& context) const {
+  return std::ranges::none_of(zone_indexes, [&](const Index* index) {
+    return has_foreign_zone_rules(*context.transaction, *index,
+                                  is_writing ? ReadIntent::certified : ReadIntent::plain);
+  });
 }
 
 bool PlanAssumptions::are_satisfied(std::span<const Value> parameters,
@@ -58,7 +66,7 @@ bool PlanAssumptions::are_satisfied(std::span<const Value> parameters,
                  table.row_count * selectivity.fraction);
            });
   };
-  return std::ranges::all_of(guards, is_guard_satisfied) &&
+  return std::ranges::all_of(guards, is_guard_satisfied) && have_host_zone_rules(context) &&
          std::ranges::all_of(magnitudes, is_magnitude_similar) &&
          std::ranges::all_of(tables, is_table_similar);
 }

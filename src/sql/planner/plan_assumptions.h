@@ -49,11 +49,18 @@ struct PlanAssumptions {
   std::vector<Table> tables;
   std::vector<Magnitude> magnitudes;
   std::vector<Guard> guards;
+  // Indexes over a time zone from a column, which a later row may give other rules than this host
+  // has. Like a guard, the absence of such rules is needed for the plan to be correct.
+  std::vector<const Index*> zone_indexes;
   bool is_writing = false;
+  // Whether each execution checks the assumptions, and can get another plan.
+  bool are_checked = false;
 
   [[nodiscard]] bool empty() const {
-    return tables.empty() && magnitudes.empty() && guards.empty();
+    return tables.empty() && magnitudes.empty() && guards.empty() && zone_indexes.empty();
   }
+  // The transaction certifies this read as it does the scans of the plan.
+  [[nodiscard]] bool have_host_zone_rules(StatementContext& context) const;
   [[nodiscard]] bool are_satisfied(std::span<const Value> parameters,
                                    StatementContext& context) const;
 };

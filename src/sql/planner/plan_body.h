@@ -53,6 +53,8 @@ struct PlanBody {
   CommandKind command = CommandKind::select;
   // It contains setval(), so it is a write even if its rows never lead to that call.
   bool has_setval_call = false;
+  // GROUP BY or DISTINCT may match two subqueries by their syntax.
+  bool has_shared_subquery = false;
   std::vector<RequiredPrivilege> required_privileges;
   // The current role needs USAGE on these too.
   std::set<Oid> used_schema_oids;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <tuple>
 
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_body.h"
@@ -54,7 +55,10 @@ std::shared_ptr<const Plan> PlanVariants::find_or_create_plan(std::span<const Va
                                 {.parameter_type_hints = parameter_type_hints_,
                                  .source_text = text_,
                                  .literal_context = literal_context_ ? &*literal_context_ : nullptr,
-                                 .parameter_values = parameters})};
+                                 .parameter_values = parameters,
+                                 .is_variant = true})};
+  // Planning has read the same rules without certification.
+  std::ignore = plans.front()->body->assumptions.have_host_zone_rules(context);
   lock.lock();
   // A statement that has variants may replace them.
   const std::size_t capacity =

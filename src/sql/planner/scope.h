@@ -112,12 +112,17 @@ struct Scope {
   std::optional<RowLockClause> inherited_lock;
   std::vector<LockedTable> locked_tables;
   bool has_recursive_reference = false;
-  // The query is rescanned (QueryOptions) and has no JOIN, which could keep its input's rows.
+  // The query is rescanned (QueryOptions), and no JOIN could keep the rows of the item being bound.
   bool rescans_input = false;
+  // The WHERE or ON that is being bound.
+  const Node* join_condition = nullptr;
   // Expressions compare subqueries by identity. While the clauses that GROUP BY and DISTINCT match
   // are bound, equal syntax therefore gives one expression.
   bool shares_subqueries = false;
   std::map<std::string, ExpressionPtr> shared_subqueries;
+  // A grouping set tells a cast from its operand. While the same clauses of a query with grouping
+  // sets are bound, a cast that keeps the representation is therefore an expression of its own.
+  bool keeps_identity_casts = false;
 
   // Whether FOR UPDATE or FOR SHARE applies to the FROM item `alias`.
   [[nodiscard]] std::optional<RowLockClause> find_lock_clause(std::string_view alias) const;

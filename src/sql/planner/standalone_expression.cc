@@ -1,5 +1,6 @@
 #include "sql/planner/standalone_expression.h"
 
+#include "sql/catalog/privileges.h"
 #include "sql/executor/evaluator.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/binder.h"
@@ -195,6 +196,19 @@ Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContex
   }
   type = apply_type_modifiers(*type, modifiers);
   return type_name.n_array_bounds > 0 ? get_array_type(*type) : *type;
+}
+
+std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
+                                      const StatementContext& context) {
+  const NodeList parts = QUORATE_NODES(type_name, names);
+  const std::string_view schema_name = parts.size() > 1 ? get_string(*parts[parts.size() - 2]) : "";
+  // The grammar qualifies many built-in types.
+  if (schema_name.empty() || schema_name == "pg_catalog") {
+    return std::nullopt;
+  }
+  const Schema& schema = context.catalog->resolve_schema(schema_name);
+  require_privilege(*context.catalog, context.role_oid, schema, Privilege::usage);
+  return schema.oid;
 }
 
 std::string derive_column_name(const Node& expression) {

@@ -75,6 +75,10 @@ struct StandaloneExpression {
 // The caller handles serial types.
 [[nodiscard]] Type resolve_type_name(const PgQuery__TypeName& type_name,
                                      const StatementContext& context);
+// For a name that a client has written: requires USAGE on the schema that it names, if any.
+// Returns the OID of that schema.
+std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
+                                      const StatementContext& context);
 
 // The element type of an array, or `type` itself.
 [[nodiscard]] Type get_scalar_type(Type type);

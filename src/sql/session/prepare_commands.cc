@@ -43,6 +43,7 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
   infer_types(session, statement, must_be_current, [&] {
     std::vector<Type> type_hints;
     for (const Node* type_name : QUORATE_NODES(command, argtypes)) {
+      require_type_usage(*type_name->type_name, environment.get_context());
       type_hints.push_back(
           resolve_type_name(*type_name->type_name, environment.get_context()).drop_typmod());
     }

@@ -77,8 +77,7 @@ EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value>
 std::vector<TimeZone> IndexEntryEncoder::list_constant_zones() const {
   std::vector<TimeZone> zones;
   const auto add_zone = [&](const Expression& part) {
-    if (part.kind != ExpressionKind::function || part.function.definition->name != "timezone" ||
-        part.arguments[0]->type.is(types::interval) || !part.arguments[0]->is_constant() ||
+    if (!is_named_zone_call(part) || !part.arguments[0]->is_constant() ||
         part.arguments[0]->value.is_null()) {
       return;
     }

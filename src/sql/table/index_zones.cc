@@ -65,12 +65,13 @@ void pin_constant_zones(StatementContext& context, const Relation& table, const 
   rethrow_if_interruption(error);
 }
 
-bool has_foreign_zone_rules(Transaction& transaction, const Index& index) {
+bool has_foreign_zone_rules(Transaction& transaction, const Index& index, ReadIntent intent) {
   if (!index.has_expressions()) {
     return false;
   }
   const std::string prefix = make_index_zone_prefix(index.storage_id);
-  for (Cursor cursor = transaction.scan_prefix(prefix, ScanDirection::forward, zone_read_mode);
+  for (Cursor cursor =
+           transaction.scan_prefix(prefix, ScanDirection::forward, {intent, Visibility::latest});
        cursor.next();) {
     const std::string_view name = cursor.get_key().substr(prefix.size());
     const ZoneRules* host_rules =

@@ -21,6 +21,7 @@ void pin_index_zone(Transaction& transaction, StorageId storage_id, TimeZone& zo
 void pin_constant_zones(StatementContext& context, const Relation& table, const Index& index,
                         StorageId storage_id);
 // Whether this host's rules differ from those of the index, which then cannot serve a query.
-[[nodiscard]] bool has_foreign_zone_rules(Transaction& transaction, const Index& index);
+[[nodiscard]] bool has_foreign_zone_rules(Transaction& transaction, const Index& index,
+                                          ReadIntent intent = ReadIntent::uncertified);
 
 }  // namespace quorate::sql
