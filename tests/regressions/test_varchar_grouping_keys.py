@@ -34,3 +34,20 @@ def test_operand_of_omitted_varchar_key_keeps_its_value(start_cluster):
     )
     query = f"SELECT left(depot, 2) FROM parcels GROUP BY depot, ROLLUP ({KEY})"
     assert connection.execute(query).fetchall() == [("d1",), ("d1",)]
+
+
+@pytest.mark.known_bug("PostgreSQL matches the keys after it has simplified these expressions")
+@pytest.mark.parametrize(
+    ("column", "keys", "expected_values"),
+    [
+        ("date_part('day', d)", "d, ROLLUP (d::timestamp)", {8.0, None}),
+        ("n::oid::regclass", "n, ROLLUP (n::oid)", {"pg_class"}),
+    ],
+    ids=["date_part", "regclass"],
+)
+def test_simplified_cast_matches_key_as_in_postgres(start_cluster, column, keys, expected_values):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE days AS SELECT date '2027-01-08' AS d, 1259 AS n"
+    )
+    rows = connection.execute(f"SELECT {column} FROM days GROUP BY {keys}").fetchall()
+    assert {value for (value,) in rows} == expected_values

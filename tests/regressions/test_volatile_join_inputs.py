@@ -68,17 +68,17 @@ def test_uncorrelated_input_of_simple_lateral_query_runs_once(start_cluster):
     assert connection.execute(query).fetchall() == [(1,)] * 3
 
 
-def test_filtered_input_of_simple_lateral_query_runs_once_or_per_row(start_cluster):
-    """PostgreSQL returns either result, by its plan."""
+@pytest.mark.known_bug("PostgreSQL's plan for this query runs the volatile subquery per row")
+def test_filtered_input_of_simple_lateral_query_runs_again(start_cluster):
     connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
     subquery = "SELECT * FROM (SELECT nextval('labels') n) s WHERE id > 0"
     rows = connection.execute(f"SELECT n FROM depots, LATERAL ({subquery}) s").fetchall()
-    assert sorted(rows) in ([(1,), (1,), (1,)], [(1,), (2,), (3,)])
+    assert len(set(rows)) == 3
 
 
+@pytest.mark.known_bug("only an explicit JOIN keeps a volatile input from running again")
 @pytest.mark.parametrize("join", [",", "CROSS JOIN"], ids=["comma", "control_cross_join"])
-def test_joined_values_are_evaluated_once_or_per_outer_row(start_cluster, join):
-    """PostgreSQL's plan decides whether they run again. Each outer row sees both values."""
+def test_joined_values_are_evaluated_once(start_cluster, join):
     cluster = start_cluster(node_count=1)
     cluster.execute_setup(
         "CREATE SEQUENCE labels",
@@ -93,5 +93,12 @@ def test_joined_values_are_evaluated_once_or_per_outer_row(start_cluster, join):
         " WHERE other.depot = parcels.depot) FROM parcels",
     )
 
-    per_row_results = [[(2 * row,) for row in range(1, 21)]] if join == "," else []
-    assert sorted(outcome.rows) in [[(2,)], *per_row_results]
+    assert outcome.rows == [(2,)]
+
+
+@pytest.mark.known_bug("PostgreSQL runs the volatile input again if it is joined to a single row")
+def test_input_joined_to_one_row_runs_for_each_outer_row(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
+    join = "(SELECT depots.id) single JOIN (SELECT nextval('labels') n) s ON single.id > 0"
+    rows = connection.execute(f"SELECT (SELECT n FROM {join}) FROM depots").fetchall()
+    assert sorted(rows) == [(1,), (2,), (3,)]
