@@ -43,3 +43,15 @@ every such write of the drivers that prepare each statement.
 Two things were weaker than I expected. Three quarters of the lagging steps meet no conflict, since many changes
 fail or touch another key. And the interleavings found one difference in 288 on the old code, against 17 in about 360
 steps for the other two comparisons: a serial order can explain a write through a view that another block dropped.
+
+## Retries and parameters
+
+Independent testing found three kinds of wrong answer that these comparisons could not generate. No block was
+ever retried beside a new rival, the weaker levels had only writes by key, and no statement had a parameter.
+
+Now two sessions retry five blocks each. Every block writes and uses only certified reads, so the order of the
+commits is the only serial order to try, and it holds at every level. `SKIP LOCKED` may return nothing, but no
+outdated row. The lagging node also gets parameters, through unnamed statements and a driver's cache.
+
+On 5d5bebd, the migrations differed in 4 of 18 seeds, the locking searches in 3, the queue in 8, and the
+parameters in all 6. Release 0.3.0 passed five times as many seeds.

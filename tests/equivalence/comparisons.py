@@ -1,4 +1,4 @@
-"""Three comparisons of a cluster under concurrency with a single node that has none.
+"""Comparisons of a cluster under concurrency with a single node that has none.
 
 Each takes a seed and yields one (outcome, description) pair per case. The outcome "different" is a
 wrong answer. The others count how often the case had the concurrency that it was meant to have.
@@ -10,11 +10,13 @@ import time
 from cluster import DEFAULT_TIMEOUT
 from random_statements import (
     APPLICATION_ROLE,
+    PARAMETER_WRITES,
     READS,
     SESSION_QUERY,
     SESSION_SETUP,
     SESSION_STATEMENTS,
     TOPICS,
+    TYPE_CHANGES,
     StatementGenerator,
 )
 from recorded_session import Session, describe_difference, is_aborted
@@ -92,14 +94,26 @@ def compare_steps(subject, reference, lagging_node, seed, generate_step):
             yield "retried" if is_retried else "rerun" if has_conflict else "independent", ""
 
 
-def generate_lagging_step(generator, templates):
-    """One statement, alone or in a block, that depends on the change before it."""
-    change = generator.generate_statement(templates)
+def generate_request(generator, templates):
+    """One statement, alone or in a block."""
     request_format = generator.random.choice(
         ["{}", "{}", "BEGIN; {}; END", "BEGIN; SELECT; {}; END", "BEGIN; SAVEPOINT s; {}; END"]
     )
-    request = request_format.format(generator.generate_statement(templates))
+    return request_format.format(generator.generate_statement(templates))
+
+
+def generate_lagging_step(generator, templates):
+    """A request that depends on the change before it."""
+    change = generator.generate_statement(templates)
+    request = generate_request(generator, templates)
     return change, request, generator.random.choice(["query", "pipeline", "prepared"])
+
+
+def generate_parameter_step(generator, _):
+    """A write whose parameter gets its type from the column that was just changed."""
+    change = generator.generate_statement(TYPE_CHANGES)
+    request = generate_request(generator, PARAMETER_WRITES)
+    return change, request, generator.random.choice(["pipeline", "prepared", "cached", "cached"])
 
 
 def generate_rerun_step(generator, templates):

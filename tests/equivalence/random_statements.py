@@ -166,6 +166,39 @@ TOPICS = {
         "INSERT INTO draws (tag) VALUES (TAG)",
     ],
 }
+# $(VALUE) is a parameter whose type the server infers.
+TYPE_CHANGES = [
+    "ALTER TABLE first.notes ALTER amount TYPE <int|bigint|real|float8|date|timestamp> USING NULL"
+]
+PARAMETER_WRITES = [
+    "INSERT INTO notes VALUES (TAG, $(VALUE))<| RETURNING *>",
+    "UPDATE notes SET amount = $(VALUE) WHERE id != TAG",
+]
+PARAMETER_VALUES = ["20260102", "3000000001", "1234.56789", "2026-01-02 18:30"]
+
+# Statements whose results are certified at every isolation level, in retries too.
+CERTIFIED_TOPICS = {
+    "migrations": [
+        "ALTER TABLE items ADD cTAG int; UPDATE items SET cTAG = amount<| WHERE kind = KEY>",
+        "ALTER TABLE items ADD cTAG int; SELECT id FROM items",
+        "COMMENT ON TABLE copies IS 'TAG'; DELETE FROM items WHERE amount = AMOUNT",
+        *["INSERT INTO items VALUES (TAG, KEY, AMOUNT)"] * 3,
+    ],
+    "searches": [
+        "SELECT id FROM items WHERE amount = AMOUNT FOR UPDATE",
+        "DECLARE cTAG CURSOR FOR SELECT id FROM items FOR UPDATE; FETCH ALL cTAG",
+        "WITH d AS (DELETE FROM items WHERE amount = AMOUNT RETURNING id) TABLE d",
+        *["INSERT INTO items VALUES (TAG, KEY, AMOUNT)"] * 2,
+    ],
+}
+# The steps of a queue's worker, in order. Every worker updates the joined row.
+WORKER_STEPS = [
+    "<SELECT|SELECT|SELECT FROM counter WHERE id = 1 FOR UPDATE>",
+    "SELECT i.amount FROM items i JOIN counter c ON c.id = i.kind WHERE i.id = 1 "
+    "FOR UPDATE OF i<| SKIP LOCKED| SKIP LOCKED| SKIP LOCKED>",
+    "UPDATE items SET amount = TAG WHERE id = <1|1|2>",
+    "UPDATE counter SET amount = amount + 1 WHERE id = 1",
+]
 # Statements that read or change the state of their session.
 SESSION_STATEMENTS = [
     "INSERT INTO draws VALUES (nextval('<numbers|other_numbers>'), TAG)",
@@ -221,6 +254,7 @@ class StatementGenerator:
         text = re.sub("<(.*?)>", lambda match: self.random.choice(match[1].split("|")), text)
         text = re.sub(r"(?<!PRIMARY )(?<!FOREIGN )(?<!NO )KEY", self._draw_key, text)
         text = re.sub("AMOUNT", lambda _: self.random.choice("015"), text)
+        text = re.sub(r"(?<=\$\()VALUE", lambda _: self.random.choice(PARAMETER_VALUES), text)
         return text.replace("TAG", str(self._last_tag))
 
     def _draw_key(self, _):

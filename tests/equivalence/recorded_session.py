@@ -1,5 +1,6 @@
 """Sessions that return everything that a client can observe, errors included, as plain values."""
 
+import re
 import select
 from typing import NamedTuple
 
@@ -36,11 +37,18 @@ def convert_result(result):
     return Result(result.command_status.decode(), tuple(sorted(rows, key=repr)))
 
 
+def extract_parameters(statement):
+    """Returns `statement` with $1 in place of its $(VALUE), and the list of values."""
+    pattern = rb"\$\((.*?)\)"
+    return re.sub(pattern, b"$1", statement.encode()), re.findall(pattern, statement.encode())
+
+
 class Session:
     def __init__(self, node, user="admin", **settings):
         options = (f"-c {name}=" + value.replace(" ", r"\ ") for name, value in settings.items())
         self._connection = node.open_connection(user=user, options=" ".join(options))
         self._handle = self._connection.pgconn
+        self._statement_names = {}
         self.abort_count = 0
 
     def __enter__(self):
@@ -75,7 +83,7 @@ class Session:
         handle = self._handle
         handle.enter_pipeline_mode()
         for statement in sql.split(";"):
-            handle.send_query_params(statement.encode(), None)
+            handle.send_query_params(*extract_parameters(statement))
         handle.pipeline_sync()
         results = []
         while not (result := handle.get_result()) or result.status != pq.ExecStatus.PIPELINE_SYNC:
@@ -85,17 +93,39 @@ class Session:
         handle.exit_pipeline_mode()
         return results
 
-    def run_prepared(self, sql):
-        """As run_query(), with one round trip to prepare each statement and one to execute it."""
+    def _run_statements(self, sql, execute_statement):
         results = []
         for statement in sql.split(";"):
-            result = self._handle.prepare(b"", statement.encode())
-            if result.status == pq.ExecStatus.COMMAND_OK:
-                result = self._handle.exec_prepared(b"", None)
-            results.append(convert_result(result))
+            results.append(convert_result(execute_statement(*extract_parameters(statement))))
             if results[-1].is_error:
                 break
         return results
+
+    def run_prepared(self, sql):
+        """As run_query(), with one round trip to prepare each statement and one to execute it."""
+
+        def execute_statement(text, parameters):
+            result = self._handle.prepare(b"", text)
+            is_prepared = result.status == pq.ExecStatus.COMMAND_OK
+            return self._handle.exec_prepared(b"", parameters) if is_prepared else result
+
+        return self._run_statements(sql, execute_statement)
+
+    def run_cached(self, sql):
+        """As a driver's cache: describes each named statement once, and reuses it in a retry."""
+
+        def execute_statement(text, parameters):
+            if text not in self._statement_names:
+                name = f"cached_{len(self._statement_names)}".encode()
+                if (result := self._handle.prepare(name, text)).status != pq.ExecStatus.COMMAND_OK:
+                    return result
+                self._statement_names[text] = name
+                result = self._handle.describe_prepared(name)
+                if result.status != pq.ExecStatus.COMMAND_OK:
+                    return result
+            return self._handle.exec_prepared(self._statement_names[text], parameters)
+
+        return self._run_statements(sql, execute_statement)
 
     def end_transaction(self):
         if self._handle.transaction_status != pq.TransactionStatus.IDLE:

@@ -7,10 +7,12 @@ import collections
 import os
 
 import pytest
+from commit_order import WORKLOAD_NAMES, compare_commit_order
 from comparisons import (
     compare_interleaving,
     compare_steps,
     generate_lagging_step,
+    generate_parameter_step,
     generate_rerun_step,
 )
 from random_statements import TOPICS
@@ -39,20 +41,38 @@ def reference(create_cluster):
     return Database(create_cluster(node_count=1).initialize_cluster().nodes[0])
 
 
-@pytest.mark.parametrize("part_index", range(PART_COUNT))
-@pytest.mark.parametrize("generate_step", [generate_lagging_step, generate_rerun_step])
-def test_lagging_node_answers_as_current_node(create_cluster, reference, generate_step, part_index):
+def count_lagging_outcomes(create_cluster, reference, generate_step, seeds):
     cluster = create_cluster(node_count=3, is_emulated=True).initialize_cluster()
     east, _, west = cluster.nodes
     cluster.run_emulator("set", "--between", "east,central", "--round-trip-ms", 1)
     cluster.run_emulator("set", "--site", "west", "--round-trip-ms", 50)
     subject = Database(east)
-    seeds = list_seeds(part_index, len(TOPICS))
-    counts = count_outcomes(
+    return count_outcomes(
         compare_steps(subject, reference, west, seed, generate_step) for seed in seeds
     )
+
+
+@pytest.mark.parametrize("part_index", range(PART_COUNT))
+@pytest.mark.parametrize("generate_step", [generate_lagging_step, generate_rerun_step])
+def test_lagging_node_answers_as_current_node(create_cluster, reference, generate_step, part_index):
+    seeds = list_seeds(part_index, len(TOPICS))
+    counts = count_lagging_outcomes(create_cluster, reference, generate_step, seeds)
     # Without requests that started on a stale snapshot, the comparison could not fail.
     assert counts["rerun"] + counts["retried"] > 0, counts
+
+
+def test_lagging_node_types_parameters_as_current_node(create_cluster, reference):
+    count_lagging_outcomes(create_cluster, reference, generate_parameter_step, list_seeds(0, 6))
+
+
+@pytest.mark.parametrize("workload", WORKLOAD_NAMES)
+def test_retried_transactions_equal_their_commit_order(cluster, reference, workload):
+    subject = Database(cluster.nodes[0])
+    counts = count_outcomes(
+        compare_commit_order(subject, reference, cluster.nodes, workload, seed)
+        for seed in list_seeds(0, 18)
+    )
+    assert counts["retried"] > 0, counts
 
 
 @pytest.mark.parametrize("part_index", range(PART_COUNT))
