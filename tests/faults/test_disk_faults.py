@@ -59,6 +59,7 @@ def test_stale_nodes_wait_for_a_quorum_and_catch_up_incrementally(cluster):
     with cluster.record_isolation(stale_nodes):
         time.sleep(4)
         assert [node.get_status()["state"] for node in stale_nodes].count("synced") == 0
+        cluster.wait_until_not_ready(stale_nodes)
     cluster.restart_nodes(cluster.list_others(*stale_nodes))
     cluster.check_history()
     for node in stale_nodes:
@@ -75,7 +76,9 @@ def test_a_node_that_forgot_a_commit_cannot_outvote_it(cluster, loss):
     volume.save_disk()
     cluster.restart_nodes([forgetful_node])
     cluster.wait_for_commits()
+    commit_time = time.time()
     time.sleep(5)
+    cluster.wait_for_peer_records(stale_nodes, commit_time)
     cluster.cut_power(stale_nodes)
     cluster.wait_for_commits(cluster.list_others(*stale_nodes))
     cluster.cut_power(cluster.nodes)
@@ -89,6 +92,7 @@ def test_a_node_that_forgot_a_commit_cannot_outvote_it(cluster, loss):
     cluster.restart_nodes(minority)
     with cluster.record_isolation(minority):
         time.sleep(6)
+        cluster.wait_until_not_ready(minority)
     cluster.restart_nodes(cluster.list_site_nodes("central"))
     cluster.check_history()
 

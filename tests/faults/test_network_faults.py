@@ -20,6 +20,7 @@ def test_no_site_commits_when_all_are_separated(cluster):
     cluster.run_emulator("set", "--cut")
     with cluster.record_isolation(cluster.nodes):
         time.sleep(6)
+        cluster.wait_until_not_ready(cluster.nodes)
     cluster.run_emulator("set", "--heal")
     cluster.check_history()
 

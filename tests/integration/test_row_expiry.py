@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from cluster import wait_until
 
 CHANGES = [
     "ALTER TABLE t SET (ttl = '1 year')",
@@ -57,11 +58,11 @@ def test_no_change_revives_a_row_or_separates_replicas_or_indexes(cluster):
                     assert values & seen_values <= previous_values, change
                     seen_values |= values
                     previous_values = values
+            wait_until(lambda: connection.execute("SELECT v FROM t").rowcount, "a new row is live")
         finally:
             is_done.set()
         for future in futures:
             future.result()
-    assert previous_values
     cluster.start_nodes()
     cluster.verify_data()
 

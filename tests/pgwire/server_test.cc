@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include "pgwire/sql_server.h"
+#include "support/wait_until.h"
 #include "test_client.h"
 
 namespace quorate::pgwire {
@@ -62,10 +63,11 @@ class ServerTest : public testing::Test {
   }
   void wait_until_sleeping() {
     TestClient observer(node.engine);
-    while (observer.run_query("SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND "
-                              "query = 'SELECT pg_sleep(1000)'") != "T D(1) C(SELECT 1) Z(I)") {
-      std::this_thread::sleep_for(1ms);
-    }
+    ASSERT_TRUE(wait_until([&] {
+      return observer.run_query(
+                 "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND "
+                 "query = 'SELECT pg_sleep(1000)'") == "T D(1) C(SELECT 1) Z(I)";
+    }));
   }
 
   TestDatabase node;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cerrno>
+#include <cstdlib>
 #include <fstream>
 #include <map>
 #include <random>
@@ -23,6 +24,7 @@
 #include "storage/nonblocking_scope.h"
 #include "storage/tables/table_engine.h"
 #include "support/memory_storage.h"
+#include "support/wait_until.h"
 
 namespace quorate {
 namespace {
@@ -54,10 +56,8 @@ class WarningObserver {
   ~WarningObserver() { spdlog::default_logger()->sinks().pop_back(); }
 
   [[nodiscard]] std::string wait_for_warning() const {
-    while (sink_->last_formatted().empty()) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
-    return sink_->last_formatted()[0];
+    const bool has_warning = wait_until([&] { return !sink_->last_formatted().empty(); });
+    return has_warning ? sink_->last_formatted()[0] : "no warning was logged";
   }
 
  private:
@@ -196,6 +196,8 @@ class DiskStorageTest : public testing::Test {
       fs::create_directory(root / "small");
       if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0 ||
           mount("none", (root / "small").c_str(), "tmpfs", 0, "size=64m") != 0) {
+        const char* ci_value = std::getenv("CI");  // NOLINT(concurrency-mt-unsafe)
+        ASSERT_STRNE(ci_value, "true") << "CI must run this test, which needs root";
         GTEST_SKIP() << "mounting a file system needs root";
       }
       test(root / "small");
@@ -204,9 +206,7 @@ class DiskStorageTest : public testing::Test {
   }
   void wait_until_disk_usage_is_below(std::uint64_t byte_count) {
     ASSERT_OK(storage->flush());
-    while (storage->get_statistics().disk_byte_count >= byte_count) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
+    ASSERT_TRUE(wait_until([&] { return storage->get_statistics().disk_byte_count < byte_count; }));
   }
   void drop_page_cache() const {
     for (const fs::directory_entry& entry : fs::directory_iterator(root / "node/database-1")) {
@@ -461,9 +461,7 @@ TEST_F(DiskStorageTest, CachesShrinkWhileTheProcessLacksMemoryAndReadsStayCorrec
   constexpr std::uint64_t threshold = 1'500'000;
   EXPECT_GT(storage->get_statistics().memory_byte_count, threshold);
   free_byte_count = -free_byte_count;
-  while (storage->get_statistics().memory_byte_count > threshold) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  EXPECT_TRUE(wait_until([&] { return storage->get_statistics().memory_byte_count <= threshold; }));
   expect_equal_loaded_rows();
   storage.reset();
 }
@@ -482,9 +480,8 @@ TEST_F(DiskStorageTest, RecentTablesShrinkWhileTheFiltersLackMemory) {
   }
   apply({mutations});
   const auto wait_for_polls = [&] {
-    for (const int expected_count = poll_count + 4; poll_count < expected_count;) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
+    const int expected_count = poll_count + 4;
+    EXPECT_TRUE(wait_until([&] { return poll_count >= expected_count; }));
   };
   const auto fill_half_of_a_new_table = [&](std::int64_t byte_count) {
     ASSERT_OK(storage->flush());
@@ -498,9 +495,7 @@ TEST_F(DiskStorageTest, RecentTablesShrinkWhileTheFiltersLackMemory) {
     apply({mutations});
   };
   fill_half_of_a_new_table(-(std::int64_t{1} << 30U));
-  while (storage->get_flushed_position() != state.position) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  EXPECT_TRUE(wait_until([&] { return storage->get_flushed_position() == state.position; }));
   fill_half_of_a_new_table(std::int64_t{1} << 30U);
   wait_for_polls();
   EXPECT_NE(storage->get_flushed_position(), state.position);
@@ -634,18 +629,15 @@ TEST_F(DiskStorageTest, FullDiskReleasesACheckpointOnceItRetainsReplacedFiles) {
   storage = open_disk_storage(options).value();
   apply_random_batches(1);
   const auto checkpoint = storage->create_checkpoint().value();
-  for (const int expected_count = poll_count + 2; poll_count < expected_count;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  const int expected_count = poll_count + 2;
+  EXPECT_TRUE(wait_until([&] { return poll_count >= expected_count; }));
   EXPECT_EQ(checkpoint->read_chunk(0, 1).status(), absl::OkStatus());
 
   std::string discard;
   append_mutation(discard, {MutationKind::discard_range, std::string(1, '\0'), key_space_end});
   apply({discard});
   ASSERT_OK(storage->flush());
-  while (checkpoint->read_chunk(0, 1).ok()) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  EXPECT_TRUE(wait_until([&] { return !checkpoint->read_chunk(0, 1).ok(); }));
   EXPECT_TRUE(absl::IsNotFound(checkpoint->read_chunk(0, 1).status()));
   EXPECT_TRUE(fs::is_empty(root / "full/temporary-checkpoint-1"));
   expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "common/file_descriptor.h"
+#include "support/wait_until.h"
 
 namespace quorate {
 namespace {
@@ -50,9 +51,9 @@ TEST_F(FileRemoverTest, NeverShrinksAFileWithAnotherLink) {
   remover.remove_directory(directory);
   // Files are shrunk in the order of their removal.
   remover.remove_file(parent / "unshared");
-  while (static_cast<std::uintmax_t>(lseek(unshared.get(), 0, SEEK_END)) == file_size) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  ASSERT_TRUE(wait_until([&] {
+    return static_cast<std::uintmax_t>(lseek(unshared.get(), 0, SEEK_END)) != file_size;
+  }));
   EXPECT_EQ(fs::file_size(shared_path), file_size);
 }
 

@@ -1,11 +1,12 @@
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include <gmock/gmock.h>
 
-#include "runtime/fiber.h"
 #include "storage/storage.h"
 #include "support/local_database.h"
+#include "support/wait_until.h"
 #include "transaction/admission/admission_queue.h"
 #include "transaction/limits.h"
 
@@ -86,14 +87,12 @@ class AdmissionTest : public testing::Test {
     return transaction.commit();
   }
   void wait_for_waiter_count(std::uint64_t expected_count) const {
-    while (admission.get_statistics().waiter_count != expected_count) {
-      sleep_for(1ms);
-    }
+    ASSERT_TRUE(
+        wait_until([&] { return admission.get_statistics().waiter_count == expected_count; }));
   }
   void wait_until_staged() const {
-    while (admission.get_statistics().admitted_byte_count < 2 * staging_threshold) {
-      sleep_for(1ms);
-    }
+    ASSERT_TRUE(wait_until(
+        [&] { return admission.get_statistics().admitted_byte_count >= 2 * staging_threshold; }));
     wait_for_waiter_count(1);
   }
   std::vector<AdmissionPermit> acquire_all_staged_commit_permits() {
@@ -163,9 +162,43 @@ TEST_F(AdmissionTest, StagedCommitThatIsCanceledBeforeItsLastEntryRemovesItsFrag
     client.is_canceled = true;
   });
   EXPECT_THROW(commit_row("large", 2 * staging_threshold), CanceledError);
-  while (has_fragments()) {
-    sleep_for(1ms);
+  EXPECT_TRUE(wait_until([&] { return !has_fragments(); }));
+}
+
+// The limits are those of docs/formats/storage.md.
+TEST_F(AdmissionTest, AdmitsThreeStagedCommits25MillisecondsApartAndNoneAtFullPressure) {
+  // Cancels its wait after the queue has refused it at a time when the interval had passed.
+  struct ExpiringClient final : TransactionClient {
+    [[nodiscard]] bool is_interrupted() const override {
+      return std::exchange(has_expired, SystemClock().get_monotonic_time() > deadline);
+    }
+    [[noreturn]] void throw_interruption() override { throw CanceledError(); }
+
+    MonotonicTime deadline = SystemClock().get_monotonic_time() + 50ms;
+    mutable bool has_expired = false;
+  };
+  std::vector<AdmissionPermit> permits;
+  const auto try_acquire_permit = [&] {
+    ExpiringClient expiring_client;
+    try {
+      permits.push_back(admission.acquire_staged_commit_permit(&expiring_client));
+      return true;
+    } catch (const CanceledError&) {
+      return false;
+    }
+  };
+  const MonotonicTime first_request_time = SystemClock().get_monotonic_time();
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(try_acquire_permit());
+    EXPECT_GE(SystemClock().get_monotonic_time() - first_request_time, index * 25ms);
   }
+  EXPECT_FALSE(try_acquire_permit());
+  permits.pop_back();
+  EXPECT_TRUE(try_acquire_permit());
+  EXPECT_FALSE(try_acquire_permit());
+  permits.clear();
+  admission.set_cluster_load({.pressure = 1});
+  EXPECT_FALSE(try_acquire_permit());
 }
 
 TEST_F(AdmissionTest, StagedCommitWaitsForThePreviousOnesAndForThePressure) {

@@ -1,6 +1,8 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
+include_directories(..)
+
 quorate_add_tests(quorate_transport quorate_emulator)
 
 add_executable(transport_benchmark transport_benchmark.cc)

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/assert.h"
+#include "support/wait_until.h"
 
 namespace quorate {
 
@@ -27,18 +28,6 @@ class TemporaryDirectory {
  private:
   std::filesystem::path path_;
 };
-
-// Returns false if `condition` stays false for a time that only a hang would take.
-bool wait_until(auto condition) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      return false;
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  }
-  return true;
-}
 
 inline std::string generate_bytes(std::size_t byte_count, std::uint64_t seed) {
   std::mt19937_64 generator(seed);
