@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/faults/test_transfer_faults.py`, the discarding joiner; only when its snapshot takes over 2 s.
+**Test.** `test_lost_storage_is_replaced_by_one_slow_snapshot`, which failed in two of three runs without the fix.

@@ -53,6 +53,16 @@ def wait_until(condition: Callable[[], T], description: str, timeout: float = DE
     return value
 
 
+def get_release_directory(number: int) -> Path:
+    """Returns the programs of an earlier release, or skips the test. .ci/run builds them."""
+    directory = REPOSITORY_DIRECTORY / f"build/release-{number}"
+    if not (directory / "quorate").exists():
+        import pytest  # The benchmarks use this module without pytest.
+
+        pytest.skip(f"{directory} lacks quorate; run tools/build-release {number}")
+    return directory
+
+
 def make_cheap_verifier() -> str:
     """A SCRAM verifier of ADMIN_PASSWORD with one iteration, for clients that log in often.
 

@@ -288,7 +288,8 @@ def test_skip_locked_runs_each_job_once_without_an_abort(
 
 
 @pytest.mark.parametrize(
-    ("row_count", "key_size", "policy"), [(1500, 8000, "SKIP LOCKED"), (20_000, 8, "")]
+    ("row_count", "key_size", "policy"),
+    [(1500, 8000, "SKIP LOCKED"), (3000, 8000, "SKIP LOCKED"), (20_000, 8, "")],
 )
 def test_many_rows_and_long_keys_are_locked(
     connections: list[Connection], row_count: int, key_size: int, policy: str

@@ -58,6 +58,8 @@ def check_sqlstates(record: Record) -> Iterator[str]:
         expected |= INDEFINITE_SQLSTATES | {"40001"}
         if not operation.is_write and operation.workload != "sequence":
             expected -= {"40001", "25006", "08007"}
+        if operation.needs_version_2 and operation.start_time < record.latest_upgrade_time:
+            expected.add("0A000")
         if operation.sqlstate not in expected:
             yield f"unexpected sqlstate in {operation}"
 

@@ -6,8 +6,10 @@ from promise_checks import check_writers, get_lower_bound, select_increments
 from promise_record import Record, Timeline
 from promise_workloads import COUNTER_COUNT, LEASE_SECONDS
 
-# The deadline of a row is rounded up by at most 2% of its ttl.
-MAXIMUM_LEASE_SECONDS = LEASE_SECONDS * 1.02
+# A deadline is rounded up by at most 2.002% of the ttl. The checks count from the acknowledgement,
+# and the commit's round trip exceeds the remaining 0.002%.
+MAXIMUM_ROUNDING_FRACTION = 0.02
+MAXIMUM_LEASE_SECONDS = LEASE_SECONDS * (1 + MAXIMUM_ROUNDING_FRACTION)
 MAXIMUM_LAG_SECONDS = 3
 LONG_WRITERS = {
     "staged_writes": ("staged", ""),

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import math
 import shutil
 import sys
 import threading
@@ -57,7 +58,7 @@ DEFAULT_MEAN_DELAY = 0.15
 MEAN_DELAYS = {"counter": 0.04, "snapshot": 0.04, "document": 0.25, "spill": 20}
 CLIENT_COUNTS_PER_NODE = {"document": 4}
 FAULT_COUNT_PER_UPGRADE = 3
-# During an upgrade, these start when the cluster version rises.
+# A node of the first release accepts their statements, but neither locks nor converts deadlines.
 VERSIONED_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl}
 FEATURE_WORKLOADS = VERSIONED_WORKLOADS | {"replay": load_trailer}
 FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA
@@ -120,9 +121,10 @@ class Load:
         mean_delay = MEAN_DELAYS.get(workload, DEFAULT_MEAN_DELAY)
         try:
             while not self._is_stopping.wait(generator.expovariate(1 / mean_delay)):
-                if self._record.is_upgrade and workload in VERSIONED_WORKLOADS:
-                    continue
                 client = get_client(client_index % CLUSTER_SIZE, True)
+                is_old_node = client.node.name in self._record.first_release_nodes
+                if is_old_node and workload in VERSIONED_WORKLOADS:
+                    continue
                 if workload in ALL_SINGLE_CLIENT_WORKLOADS:
                     ALL_SINGLE_CLIENT_WORKLOADS[workload](client, generator)
                 else:
@@ -137,7 +139,7 @@ class Load:
         """Waits for a success of every frequent workload, and for a commit on every node."""
         first_index = len(self._record.operations)
         expected = {*self._workloads, *(node.name for node in self._cluster.nodes)} - {"spill"}
-        if self._record.is_upgrade:
+        if all(node.name in self._record.first_release_nodes for node in self._cluster.nodes):
             expected -= set(VERSIONED_WORKLOADS)
 
         def has_progressed() -> bool:
@@ -164,11 +166,12 @@ def record_run(
     initial_binary_directory: Path | None = None,
     has_power_loss: bool = False,
     benchmark_options: dict[str, object] | None = None,
+    workloads: list[str] | None = None,
 ) -> Record:
     """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
-    record = Record(is_upgrade=initial_binary_directory is not None)
+    record = Record()
     schema = SCHEMA + LONG_SCHEMA + FEATURE_SCHEMA if is_long else SCHEMA
-    workloads = LONG_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES
+    workloads = workloads or (LONG_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES)
     final_queries = FINAL_QUERIES | (LONG_FINAL_QUERIES | FEATURE_FINAL_QUERIES if is_long else {})
     settings = SETTINGS
     if is_heavy:
@@ -188,6 +191,9 @@ def record_run(
         cluster.initialize_cluster().nodes[0].execute_sql(schema)
         for node in cluster.nodes:
             execute_with_retry(node, FINAL_QUERIES["counters"])
+        if "cluster_version" not in cluster.find_sequencer().get_status():
+            record.first_release_nodes = [node.name for node in cluster.nodes]
+            record.earliest_upgrade_time = record.latest_upgrade_time = math.inf
         benchmark = cluster.start_benchmark(**benchmark_options) if benchmark_options else None
         load = Load(cluster, record, workloads, seed, is_weakened)
         stack.callback(load.stop_clients)

@@ -7,12 +7,13 @@ from dataclasses import dataclass
 from random import Random
 
 from promise_checks import check_writers
+from promise_long_checks import MAXIMUM_ROUNDING_FRACTION
 from promise_record import Client, Operation, Record
 
 # None is RESET (ttl).
 TTL_SECONDS = (1, 2, 4, 8, None)
 INITIAL_TTL_SECONDS = 4
-MAXIMUM_ROUNDING_SECONDS = 8 * 0.02002
+MAXIMUM_ROUNDING_SECONDS = 8 * MAXIMUM_ROUNDING_FRACTION
 
 TTL_SCHEMA = f"""
 CREATE TABLE sessions (id bigint PRIMARY KEY, tag bigint UNIQUE)
@@ -32,8 +33,8 @@ class TtlChange:
     end_time: float
 
 
-def use_changing_ttl(client: Client, generator: Random) -> None:
-    kind = generator.choices(["alter", "insert", "read"], [1, 30, 40])[0]
+def use_changing_ttl(client: Client, generator: Random, kind: str = "") -> None:
+    kind = kind or generator.choices(["alter", "insert", "read"], [1, 30, 40])[0]
     settings = {"read_consistency": "linearizable"} if kind == "read" else {}
     with client.record_operation("ttl", kind, kind != "read", **settings) as operation:
         if kind == "insert":
@@ -42,6 +43,7 @@ def use_changing_ttl(client: Client, generator: Random) -> None:
         client.begin_block()
         if kind == "alter":
             seconds = operation.values["seconds"] = generator.choice(TTL_SECONDS)
+            operation.needs_version_2 = seconds != INITIAL_TTL_SECONDS
             action = f"SET (ttl = '{seconds} s')" if seconds else "RESET (ttl)"
             client.execute_sql(
                 f"ALTER TABLE sessions {action};"

@@ -3,18 +3,14 @@
 import shutil
 import subprocess
 
-import pytest
-from cluster import REPOSITORY_DIRECTORY
+from cluster import get_release_directory
 from node_operations import restart_until_synced
 from outcomes import poll_until
 
 
 def get_old_binary_directory():
     """Returns the programs of the first release, which .ci/run builds."""
-    directory = REPOSITORY_DIRECTORY / "build/release-1"
-    if not (directory / "quorate").exists():
-        pytest.skip(f"{directory} lacks the first release; run tools/build-release 1")
-    return directory
+    return get_release_directory(1)
 
 
 def start_old_cluster(start_cluster, **options):

@@ -3,14 +3,11 @@
 import shutil
 import subprocess
 
-import pytest
-from cluster import REPOSITORY_DIRECTORY
+from cluster import get_release_directory
 
 
 def start_second_release_nodes(cluster):
-    binary_path = REPOSITORY_DIRECTORY / "build/release-2/quorate"
-    if not binary_path.exists():
-        pytest.skip(f"{binary_path} is missing; run tools/build-release 2")
+    binary_path = get_release_directory(2) / "quorate"
     command = [binary_path, "dev", "up", "--directory", cluster.directory]
     subprocess.run(command, check=True, capture_output=True)
 

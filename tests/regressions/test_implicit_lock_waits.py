@@ -1,14 +1,17 @@
 """A lock that nobody asked for delays others only briefly."""
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from node_operations import signal_until_exit, wait_for_state
 from outcomes import (
     SUCCESS,
     try_execute,
 )
 from sql_workloads import (
+    INCREMENT_DEPOT,
     LOCK_DEPOT,
     QUEUE_TABLES,
     execute_all,
@@ -74,3 +77,21 @@ def test_row_locks_of_one_session_do_not_exhaust_lock_table(start_cluster, lock_
             break
     outcome = cluster.try_execute(0, query.format(0))
     assert outcome.sqlstate == SUCCESS, f"{index=}, {outcome=}"
+
+
+@pytest.mark.parametrize("conflict_count", [2, 0], ids=["after_conflicts", "control"])
+def test_stale_read_needs_no_implicit_lock_and_its_write_is_refused(start_cluster, conflict_count):
+    cluster = start_cluster()
+    winner = cluster.execute_setup(QUEUE_TABLES)
+    client = cluster.open_connection()
+    client.execute("SET quorate.allow_stale_reads = on")
+    for _ in range(conflict_count):
+        lose_conflict_on_depot(client, winner)
+    for node in (1, 2):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+    assert wait_for_state(cluster, 0, "non_primary", 60)
+
+    client.execute("BEGIN")
+    outcome = try_execute(client, "SELECT job_count FROM depots WHERE id = 0")
+    assert outcome.rows == [(conflict_count,)], outcome
+    assert try_execute(client, f"{INCREMENT_DEPOT}; COMMIT").sqlstate == "25006"

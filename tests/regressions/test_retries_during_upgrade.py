@@ -28,3 +28,15 @@ def test_retried_block_commits_beside_short_writers(start_cluster, upgraded_coun
 
     with cluster.run_loops(lambda writer: try_execute(writer, INCREMENT), range(3), 0.005):
         assert any(try_block() for _ in range(100))
+
+
+@pytest.mark.known_bug("at cluster version 1, a write certifies the whole catalog")
+@pytest.mark.parametrize("upgraded_count", [1, pytest.param(3, id="control")])
+def test_block_commits_beside_schema_change_of_another_table(start_cluster, upgraded_count):
+    cluster = start_old_cluster(start_cluster)
+    cluster.execute_setup("CREATE TABLE depots (id int PRIMARY KEY); CREATE TABLE scans (id int)")
+    upgrade_nodes(cluster, range(upgraded_count))
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; INSERT INTO depots VALUES (1)")
+    cluster.open_connection().execute("ALTER TABLE scans ADD note text")
+    assert try_execute(connection, "COMMIT").sqlstate == SUCCESS

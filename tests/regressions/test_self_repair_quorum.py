@@ -13,18 +13,22 @@ from node_operations import (
     get_log_path,
     get_sequencer_and_followers,
     read_log_tail,
+    restart_node,
     run_command,
     set_weight,
     signal_until_exit,
     start_node,
+    wait_until_synced,
 )
-from outcomes import SUCCESS, fetch_value, poll_until, try_execute
+from outcomes import SUCCESS, execute_with_retry, fetch_value, poll_until, try_execute
 from sql_workloads import SCAN_BULK, load_keyed_rows, select_ids
 
 
-def start_cluster_with_evicted_log(start_cluster, node_count=3, weight=1):
+def start_cluster_with_evicted_log(start_cluster, node_count=3, weight=1, **settings):
     """Node 0 has `weight`. No log can restore the table `bulk`."""
-    cluster = start_cluster(node_count, memory_budget_mib=256, log_retention_size="1MiB")
+    cluster = start_cluster(
+        node_count, memory_budget_mib=256, log_retention_size="1MiB", **settings
+    )
     set_weight(cluster, 0, weight)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
     load_keyed_rows(cluster, 70)
@@ -80,7 +84,8 @@ def damage_value(cluster, node, value):
                 os.fsync(file.fileno())
 
 
-def test_verify_keeps_vote_of_node_that_quorum_needs(start_cluster):
+@pytest.mark.parametrize("is_node_stopped", [True, False], ids=["node_stopped", "control"])
+def test_verify_keeps_vote_of_node_that_quorum_needs(start_cluster, is_node_stopped):
     """A follower with a damaged block computes its checksum after the other follower stopped."""
     cluster = start_cluster_with_evicted_log(start_cluster)
     incarnations = list_incarnations(cluster)
@@ -95,17 +100,21 @@ def test_verify_keeps_vote_of_node_that_quorum_needs(start_cluster):
     cluster.send_signal(damaged_node, signal.SIGSTOP)
     cluster.run_quorate("verify", "--config", partial_config_path, check=False)
     time.sleep(0.3)
-    signal_until_exit(cluster, stopped_node)
+    if is_node_stopped:
+        signal_until_exit(cluster, stopped_node)
     cluster.send_signal(damaged_node, signal.SIGCONT)
     # The node may or may not start its repair before it notices that the other one has stopped.
     log_path = get_log_path(cluster, damaged_node)
     assert poll_until(lambda: "storage is damaged" in log_path.read_text(), 60)
     wait_for_commit(cluster, sequencer)
-    start_node(cluster, stopped_node)
+    if is_node_stopped:
+        start_node(cluster, stopped_node)
     check_repair(cluster, incarnations)
 
 
-@pytest.mark.parametrize(("node_count", "weight"), [(2, 1), (3, 2)], ids=["two_nodes", "2_1_1"])
+@pytest.mark.parametrize(
+    ("node_count", "weight"), [(2, 1), (3, 2), (3, 1)], ids=["two_nodes", "2_1_1", "control"]
+)
 def test_node_that_every_quorum_needs_repairs_a_damaged_block(start_cluster, node_count, weight):
     cluster = start_cluster_with_evicted_log(start_cluster, node_count, weight)
     incarnations = list_incarnations(cluster)
@@ -115,17 +124,21 @@ def test_node_that_every_quorum_needs_repairs_a_damaged_block(start_cluster, nod
     assert any(get_data_directory(cluster, 0).glob("quarantine-*-storage/*/*.table"))
 
 
-@pytest.mark.parametrize("trigger", ["verify", "return_of_third_node"])
+@pytest.mark.parametrize(
+    "trigger", ["verify", "return_of_third_node", "control_one_at_a_time", "control_one_node"]
+)
 def test_two_nodes_repair_damage_that_they_find_together(start_cluster, trigger):
     cluster = start_cluster_with_evicted_log(start_cluster)
     incarnations = list_incarnations(cluster)
-    damage_stopped_nodes(cluster, [0, 1])
-    if trigger == "verify":
-        run_command(cluster, "verify", check=False)
+    damaged_nodes = [0] if trigger == "control_one_node" else [0, 1]
+    damage_stopped_nodes(cluster, damaged_nodes)
+    if trigger in ("verify", "control_one_at_a_time"):
+        if trigger == "verify":
+            run_command(cluster, "verify", check=False)
         check_repair(cluster, incarnations)
         return
     signal_until_exit(cluster, 2)
-    for node in (0, 1):
+    for node in damaged_nodes:
         wait_for_scan(cluster, node, "58030")
     with cluster.run_loops(lambda connection: try_execute(connection, SCAN_BULK).sqlstate, [0, 1]):
         start_node(cluster, 2)
@@ -144,7 +157,8 @@ def test_cluster_restarts_with_a_damaged_block_on_every_node(start_cluster):
         assert not any(get_data_directory(cluster, node).glob("quarantine-*"))
 
 
-def test_self_repair_keeps_commit_that_crashed_node_lacks(start_cluster):
+@pytest.mark.parametrize("damaged_count", [2, 1], ids=["two_damaged_nodes", "control"])
+def test_self_repair_keeps_commit_that_crashed_node_lacks(start_cluster, damaged_count):
     """A follower crashes. Within 500 ms the other two nodes commit a row and read one row."""
     cluster = start_cluster_with_evicted_log(start_cluster)
     incarnations = list_incarnations(cluster)
@@ -153,7 +167,7 @@ def test_self_repair_keeps_commit_that_crashed_node_lacks(start_cluster):
     cluster.run_dev("down")
     cluster.run_dev("up")
     *nodes, crashed_node = get_sequencer_and_followers(cluster)
-    for node in nodes:
+    for node in nodes[:damaged_count]:
         damage_value(cluster, node, value)
     connections = [cluster.open_connection(node) for node in nodes]
     cluster.send_signal(crashed_node, signal.SIGKILL)
@@ -180,3 +194,27 @@ def test_node_without_storage_keeps_the_only_copy_of_a_commit(start_cluster):
     assert poll_until(lambda: select_ids(cluster, 1) == [1], 60), cluster.get_states()
     start_node(cluster, 2)
     check_repair(cluster, incarnations)
+
+
+def test_lost_storage_is_replaced_by_one_slow_snapshot(start_cluster):
+    """No peer has the entries that node 2 lacks, and its snapshot outlasts the wait for a donor."""
+    cluster = start_cluster_with_evicted_log(start_cluster, transfer_rate_limit="32MiB")
+    signal_until_exit(cluster, 2)
+    shutil.rmtree(get_data_directory(cluster, 2) / "storage")
+    last_number = cluster.get_status(0)["durable_sequence_number"]
+    connection = cluster.open_connection()
+    for _ in range(70):
+        statement = "INSERT INTO bulk (body) SELECT body FROM bulk WHERE id <= 16"
+        assert execute_with_retry(connection, statement).sqlstate == SUCCESS
+    for node in (0, 1):  # A restart flushes the storage, which allows the log's eviction.
+        restart_node(cluster, node)
+        assert wait_until_synced(cluster, [0, 1], 60), cluster.get_states()
+    field = "first_retained_sequence_number"
+    assert poll_until(lambda: min(cluster.get_status(n)[field] for n in (0, 1)) > last_number, 60)
+    start_node(cluster, 2)
+    wait_for_scan(cluster, 2, SUCCESS)
+    log_path = get_log_path(cluster, 2)
+    assert poll_until(lambda: "snapshot installed" in log_path.read_text(), 60)
+    earlier_text, _, later_text = log_path.read_text().partition("snapshot installed")
+    assert "replacing the lost storage" in earlier_text
+    assert "taking a snapshot" not in later_text
