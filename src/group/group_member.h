@@ -60,6 +60,8 @@ class GroupMember {
   // The storage now holds the stable state through `position`, where `view` is the latest view.
   void handle_installed_snapshot(LogPosition position, View view);
   void handle_log_eviction(LogPosition base_position) { context_.disk.advance_base(base_position); }
+  // Log writes wait for disk space, so they are not merely slow.
+  void set_log_suspended(bool is_suspended) { is_log_suspended_ = is_suspended; }
   // True if the log lacks entries that the live stream will not bring.
   [[nodiscard]] bool is_fetch_needed() const;
   // True if the live stream has brought the entries from `sequence_number` on.
@@ -109,9 +111,10 @@ class GroupMember {
   [[nodiscard]] bool is_disk_stalled() const {
     const GroupOptions& options = context_.options;
     const bool is_single_node = context_.get_latest_view().nodes.size() == 1;
-    return context_.disk.is_stalled(
-        is_single_node ? options.single_node_stall_timeout : options.stall_timeout,
-        context_.current_time);
+    return context_.disk.is_stalled(is_single_node && !is_log_suspended_
+                                        ? options.single_node_stall_timeout
+                                        : options.stall_timeout,
+                                    context_.current_time);
   }
   [[nodiscard]] const LogIndex& get_log() const { return context_.disk.get_log(); }
   [[nodiscard]] SequenceNumber get_durable_sequence_number() const {
@@ -178,6 +181,7 @@ class GroupMember {
   std::string candidacy_reason_;
   bool is_view_check_due_ = false;
   bool is_ordering_blocked_ = false;
+  bool is_log_suspended_ = false;
 
   WallTime wall_time_;
   ServiceStatus service_status_;

@@ -98,6 +98,7 @@ void LogWriter::report_write_progress() {
 
 void LogWriter::set_suspended(bool is_suspended) {
   is_suspended_ = is_suspended;
+  parts_.group.set_log_suspended(is_suspended);
   dispatch_write();
 }
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from node_operations import get_data_directory
-from outcomes import SUCCESS
+from outcomes import SUCCESS, poll_until
 
 SSL_REQUEST = struct.pack("!ii", 8, 80877103)
 STARTUP_PACKET = struct.pack("!ii", 20, 3 << 16) + b"user\0admin\0\0"
@@ -60,7 +60,6 @@ def test_login_succeeds_beside_unauthenticated_sockets(start_cluster, socket_cou
     assert sqlstates.count(SUCCESS) > 45, f"{sqlstates.count(SUCCESS)=}"
 
 
-@pytest.mark.known_bug("the login waits for a log write", strict=False)
 @pytest.mark.parametrize("free_mib", [20, 400], ids=["full_disk", "control_free_space"])
 def test_login_is_answered_on_synced_node(start_cluster, free_mib):
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
@@ -74,6 +73,9 @@ def test_login_is_answered_on_synced_node(start_cluster, free_mib):
     outcome = cluster.try_execute(0, "TABLE parcels")
     duration_s = time.monotonic() - start_time
     assert outcome.sqlstate == SUCCESS or duration_s < 5
+    (directory / "filler").unlink()
+    statement = "INSERT INTO parcels VALUES (1)"
+    assert poll_until(lambda: cluster.try_execute(0, statement).sqlstate == SUCCESS, 30)
 
 
 def test_login_threads_have_the_priority_of_the_process(start_cluster):
