@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** That test under ThreadSanitizer. It showed the race only once, and no deterministic test exists.
+**Tests.** `ExecutorTest.CanBeDestroyedAsSoonAsAPostedTaskHasRun` under ThreadSanitizer, and `EpollLoopTest.DestructorWaitsForAThreadThatIsStillWakingTheLoop`. Without the fix, each failed in 5 of 5 runs.

@@ -2,6 +2,7 @@
 #include <atomic>
 #include <numeric>
 #include <stdexcept>
+#include <thread>
 #include <vector>
 
 #include <alloca.h>
@@ -52,6 +53,21 @@ TYPED_TEST(ExecutorTest, DestroysPendingTasks) {
     stopped_loop.post([value] { ADD_FAILURE(); });
   }
   EXPECT_EQ(value.use_count(), 1);
+}
+
+// ThreadSanitizer reports any access of post() to the loop that the destructor does not wait for.
+TYPED_TEST(ExecutorTest, CanBeDestroyedAsSoonAsAPostedTaskHasRun) {
+  for (int iteration = 0; iteration < 300; ++iteration) {
+    OneShotEvent started;
+    OneShotEvent done;
+    auto short_lived_loop = std::make_unique<TypeParam>("short-lived");
+    short_lived_loop->post([&] { started.signal(); });
+    started.wait();
+    const std::jthread poster(
+        [&target = *short_lived_loop, &done] { target.post([&done] { done.signal(); }); });
+    EXPECT_TRUE(done.wait_for(1min));
+    short_lived_loop.reset();
+  }
 }
 
 TYPED_TEST(ExecutorTest, FibersResumeAfterSignalsFromAnotherThread) {

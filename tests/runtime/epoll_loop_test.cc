@@ -1,0 +1,61 @@
+#include "runtime/epoll_loop.h"
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include "runtime/one_shot_event.h"
+
+namespace {
+
+thread_local std::function<void()> before_eventfd_write;
+
+}  // namespace
+
+// Replaces the C library's function, so that a test can delay the wake-up of a loop.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int eventfd_write(int descriptor, eventfd_t value) {
+  if (before_eventfd_write) {
+    before_eventfd_write();
+  }
+  return write(descriptor, &value, sizeof(value)) == sizeof(value) ? 0 : -1;
+}
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+void schedule_ticks(EpollLoop& loop) {
+  loop.post_after(1ms, [&loop] { schedule_ticks(loop); });
+}
+
+TEST(EpollLoopTest, DestructorWaitsForAThreadThatIsStillWakingTheLoop) {
+  // A post to a loop that is not waiting writes no wake-up.
+  for (bool is_wakeup_delayed = false; !is_wakeup_delayed;) {
+    OneShotEvent task_completion;
+    std::atomic<bool> is_destroyed = false;
+    auto loop = std::make_unique<EpollLoop>("test");
+    // The timer makes the loop run the task before the wake-up.
+    schedule_ticks(*loop);
+    const std::jthread poster([&, &target = *loop] {
+      before_eventfd_write = [&] {
+        is_wakeup_delayed = true;
+        std::this_thread::sleep_for(100ms);
+        EXPECT_FALSE(is_destroyed);
+      };
+      target.post([&task_completion] { task_completion.signal(); });
+    });
+    task_completion.wait();
+    loop.reset();
+    is_destroyed = true;
+  }
+}
+
+}  // namespace
+}  // namespace quorate
