@@ -1,6 +1,9 @@
 #include "transaction/snapshot_reads.h"
 
+#include <algorithm>
 #include <cerrno>
+#include <deque>
+#include <optional>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -20,8 +23,45 @@ namespace {
 // The process's blocking disk reads in flight.
 constexpr std::size_t reader_thread_count = 32;
 
+// A larger read is that of a wide row.
+constexpr std::size_t max_concurrent_read_size = std::size_t{1} << 20U;
+
+// Admits one fiber of a thread at a time, in arrival order. A buffer becomes resident as it is
+// filled, before its statement can be refused, so concurrent wide reads would exceed memory_budget.
+class WideReadLock {
+ public:
+  WideReadLock() {
+    get_queue().push_back(&granted_);
+    if (get_queue().size() > 1) {
+      granted_.wait();
+    }
+  }
+  WideReadLock(const WideReadLock&) = delete;
+  WideReadLock& operator=(const WideReadLock&) = delete;
+  ~WideReadLock() {
+    get_queue().pop_front();
+    if (!get_queue().empty()) {
+      get_queue().front()->signal();
+    }
+  }
+
+ private:
+  static std::deque<OneShotEvent*>& get_queue() {
+    thread_local std::deque<OneShotEvent*> queue;
+    return queue;
+  }
+
+  OneShotEvent granted_;
+};
+
 void read_files(std::span<FileRead> reads) {
   const WaitScope wait(WaitEvent::disk_read);
+  std::optional<WideReadLock> lock;
+  if (std::ranges::any_of(reads, [](const FileRead& read) {
+        return read.buffer.size() > max_concurrent_read_size;
+      })) {
+    lock.emplace();
+  }
   if (try_read_through_ring(reads)) {
     return;
   }

@@ -70,6 +70,9 @@ bool Execution::next() {
   if (row_size >= EvaluationScope::large_value_size) [[unlikely]] {
     // The row's text, which stays buffered for as long as the client does not read it.
     EvaluationScope::check_limits(2 * row_size);
+  } else if (const auto& check_memory = instance_->frame.evaluation->check_memory) {
+    // A cursor or portal may stay at this row, and keep the blocks that its scans have read.
+    check_memory(0);
   }
   return true;
 }
