@@ -7,6 +7,7 @@
 
 #include "common/prefetch.h"
 #include "runtime/fiber.h"
+#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::pgwire {
@@ -121,7 +122,7 @@ void ProtocolChannel::send_diagnostic(char type, std::string_view severity,
   const auto append_field = [this](char code, std::string_view value) {
     if (!value.empty()) {
       output_.push_back(code);
-      append_string(value);
+      append_string(sql::truncate_text(value, sql::SqlError::max_field_size));
     }
   };
   append_field('S', severity);

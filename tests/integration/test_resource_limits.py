@@ -13,11 +13,11 @@ MEMORY_BUDGET = 512 << 20
 
 @pytest.fixture
 def node(create_cluster):
-    """A node whose peak memory must stay within its budget and the allocator's slack."""
+    """A node whose peak memory must stay within its budget."""
     [node] = create_cluster(node_count=1).initialize_cluster().nodes
     yield node
     status = Path(f"/proc/{node.process.pid}/status").read_text()
-    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10 < 1.25 * MEMORY_BUDGET
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10 < MEMORY_BUDGET
 
 
 @pytest.fixture
@@ -36,6 +36,18 @@ def test_unread_results_are_refused_and_small_statements_still_run(node, open_co
         "the statements that exceed the budget are refused",
     )
     assert node.execute_sql("SELECT 1") == [(1,)]
+
+
+def test_unread_errors_do_not_keep_the_values_that_they_quote(node, open_connections):
+    connections = open_connections(60)
+    for connection in connections:
+        connection.pgconn.send_query("SELECT repeat('€', 7000000)::int".encode())
+    wait_until(
+        lambda: node.get_metrics()["quorate_statement_errors_total"] >= len(connections),
+        "every statement has failed",
+    )
+    message = connections[0].pgconn.get_result().error_message.decode()
+    assert 'invalid input syntax for type integer: "€€' in message
 
 
 def test_idle_connections_do_not_keep_large_plans(node, open_connections):

@@ -126,9 +126,8 @@ class DevCluster:
                     print(f"watchdog: SIGKILL to {node=}: {rss_mib=}, {elapsed_s=:.0f}")
                     self.send_signal(node, signal.SIGKILL)
 
-    def assert_memory_within_budget(self):
-        """Allows 25% above memory_budget for allocator overhead."""
-        if self.peak_rss_mib > 1.25 * self.memory_budget_mib:
+    def assert_memory_within_budget(self, max_ratio=1):
+        if self.peak_rss_mib > max_ratio * self.memory_budget_mib:
             pytest.fail(f"peak_rss_mib={self.peak_rss_mib}, budget_mib={self.memory_budget_mib}")
 
     def get_status(self, node):

@@ -2,7 +2,19 @@
 
 #include <fmt/format.h>
 
+#include "sql/types/text.h"
+
 namespace quorate::sql {
+namespace {
+
+std::string truncate_field(std::string text) {
+  if (text.size() > SqlError::max_field_size) {
+    return std::string(truncate_text(text, SqlError::max_field_size));
+  }
+  return text;
+}
+
+}  // namespace
 
 std::string format_sqlstate(SqlState sqlstate) {
   std::string code;
@@ -12,8 +24,11 @@ std::string format_sqlstate(SqlState sqlstate) {
   return code;
 }
 
+SqlError::SqlError(SqlState error_sqlstate, std::string error_message)
+    : sqlstate(error_sqlstate), message(truncate_field(std::move(error_message))) {}
+
 SqlError SqlError::with_detail(std::string text) && {
-  detail = std::move(text);
+  detail = truncate_field(std::move(text));
   return std::move(*this);
 }
 

@@ -15,9 +15,11 @@ namespace quorate::sql {
 //
 //   throw SqlError(SqlState::undefined_table, fmt::format(...)).with_position(position);
 struct SqlError : std::exception {
+  // Longer texts are truncated: they quote a value, and no memory limit counts an error.
+  static constexpr std::size_t max_field_size = std::size_t{64} << 10U;
+
   SqlError() = default;
-  SqlError(SqlState error_sqlstate, std::string error_message)
-      : sqlstate(error_sqlstate), message(std::move(error_message)) {}
+  SqlError(SqlState error_sqlstate, std::string error_message);
 
   [[nodiscard]] const char* what() const noexcept override { return message.c_str(); }
 

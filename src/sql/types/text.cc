@@ -108,12 +108,16 @@ void append_code_point(std::string& output, char32_t code_point) {
   Utf8::encode(code_point, std::back_inserter(output));
 }
 
-std::string_view truncate_name(std::string_view name) {
-  std::size_t size = std::min(name.size(), max_name_size);
-  while (size > 0 && size < name.size() && is_continuation_byte(name[size])) {
+std::string_view truncate_text(std::string_view text, std::size_t max_size) {
+  std::size_t size = std::min(text.size(), max_size);
+  while (size > 0 && size < text.size() && is_continuation_byte(text[size])) {
     --size;
   }
-  return name.substr(0, size);
+  return text.substr(0, size);
+}
+
+std::string_view truncate_name(std::string_view name) {
+  return truncate_text(name, max_name_size);
 }
 
 std::string convert_to_lower_case(std::string_view text) {

@@ -25,6 +25,8 @@ void validate_utf8(std::string_view text);
 void append_code_point(std::string& output, char32_t code_point);
 // Cuts to the 63 bytes of an identifier at a character boundary.
 [[nodiscard]] std::string_view truncate_name(std::string_view name);
+// The longest prefix of whole characters within `max_size` bytes.
+[[nodiscard]] std::string_view truncate_text(std::string_view text, std::size_t max_size);
 [[nodiscard]] constexpr std::string_view trim_padding(std::string_view text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }

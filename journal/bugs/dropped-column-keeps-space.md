@@ -1,0 +1,7 @@
+# A dropped column's values keep their disk space (open)
+
+- **Found by** independent testing of storage (a model).
+- **Symptom:** after `DROP COLUMN`, the files keep their size until each row is updated or the table is rewritten. The manual promises that storage is reclaimed in the background. PostgreSQL keeps the space too, until the rows are updated or `VACUUM FULL` runs, which has no effect here.
+- **Cause:** storage treats a row as bytes, and only the catalog knows the dropped column.
+- **Not fixed.** Two designs were weighed, and neither was built. Rewriting the rows through the log gives concurrent writers 40001, and logs the whole table. Removing the values in merges changes rows under earlier snapshots, and makes the nodes' checksums differ.
+- **Test:** `test_removed_data_is_reclaimed[drop_column]`, an expected failure.
