@@ -151,6 +151,11 @@ void PeerSession::set_next_hop(NodeId next_hop, MonotonicTime now) {
   if (next_hop == next_hop_) {
     return;
   }
+  if (next_hop_ && next_hop != peer_) {
+    for (ReliableSender& sender : senders_) {
+      sender.record_route_failure(now);
+    }
+  }
   // Blocks on a failed route are resent at once, a round trip before feedback would ask for them.
   if (next_hop && next_hop != peer_) {
     std::ranges::for_each(senders_, &ReliableSender::mark_in_flight_blocks_lost);
@@ -200,8 +205,12 @@ void PeerSession::transmit_block(Channel channel, const OutboundBlock& block, Mo
   const bool is_frequent_control_block =
       channel == Channel::control &&
       now - std::exchange(last_control_time_, now) < frequent_control_interval;
+  // On a slow link, most loss comes from its buffer, and small blocks would be half parity.
+  const bool is_slow_link_block =
+      channel != Channel::control && !block.is_retransmission &&
+      senders_[get_reliable_index(channel)].get_window().is_below_minimum();
   const std::size_t parity_shard_count =
-      is_frequent_control_block
+      is_frequent_control_block || is_slow_link_block
           ? 0
           : choose_parity_shard_count(
                 data_shard_count, std::clamp(path_.get_loss_probability(), min_loss_probability_,
@@ -213,13 +222,17 @@ void PeerSession::transmit_block(Channel channel, const OutboundBlock& block, Mo
                                .block_number = block.block_number,
                                .retained_block_count = block.retained_block_count,
                                .data_shard_count = static_cast<std::uint8_t>(data_shard_count)});
-  for (const std::string_view shards : {block.bytes, std::string_view(parity_buffer_)}) {
-    for (std::size_t offset = 0; offset < shards.size(); offset += shard_byte_count) {
-      send_packet(next_hop_ ? next_hop_ : peer_, shards.substr(offset, shard_byte_count));
-      ++header_buffer_.back();  // shard_index is the header's last byte.
-    }
-  }
   const std::size_t shard_count = data_shard_count + parity_shard_count;
+  // A buffer that is smaller than the block would drop the same shards of every attempt.
+  const std::size_t first_index = block.is_retransmission ? random_() % shard_count : 0;
+  for (std::size_t count = 0; count < shard_count; ++count) {
+    const std::size_t index = (first_index + count) % shard_count;
+    const bool is_parity = index >= data_shard_count;
+    const std::string_view shards = is_parity ? parity_buffer_ : block.bytes;
+    const std::size_t offset = (is_parity ? index - data_shard_count : index) * shard_byte_count;
+    header_buffer_.back() = static_cast<char>(index);  // shard_index is the header's last byte.
+    send_packet(next_hop_ ? next_hop_ : peer_, shards.substr(offset, shard_byte_count));
+  }
   sent_shard_count_ += shard_count;
   counters_.retransmitted_packet_count += block.is_retransmission ? shard_count : 0;
 }

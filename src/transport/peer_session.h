@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <random>
 #include <string>
 
 #include "transport/channel_receiver.h"
@@ -111,6 +112,7 @@ class PeerSession {
   std::uint64_t sent_shard_count_ = 0;
   Inbound inbound_;
   SessionCounters counters_;
+  std::minstd_rand random_{local_session_id_.value};
   std::string header_buffer_;
   std::string parity_buffer_;
 };

@@ -419,6 +419,31 @@ TEST(CongestionTest, ShallowBufferDoesNotCollapseGoodput) {
             megabyte_count * megabyte * 3 / 2);
 }
 
+TEST(CongestionTest, TransferFillsASlowLink) {
+  for (const Duration max_queue_delay : {20ms, 50ms, 1000ms}) {
+    for (const double bytes_per_second : {250'000, 625'000, 2'500'000}) {
+      Scenario scenario;
+      scenario.get_link(0, 1) = {.bytes_per_second = bytes_per_second,
+                                 .max_queue_delay = max_queue_delay};
+      const std::chrono::seconds duration(std::lround(20 * megabyte / bytes_per_second));
+      EXPECT_GE(scenario.measure_transfer(duration, 0), 13U)
+          << "bytes_per_second=" << bytes_per_second << " max_queue_delay=" << max_queue_delay;
+    }
+  }
+}
+
+TEST(CongestionTest, TransferRegainsItsRateOnALossyLinkAfterASlowPeriod) {
+  for (const double loss_probability : {0.0, 0.01, 0.03}) {
+    Scenario scenario;
+    scenario.get_link(0, 1) = {
+        .loss_probability = loss_probability, .bytes_per_second = 250'000, .max_queue_delay = 50ms};
+    scenario.measure_transfer(5s, 0);
+    scenario.get_link(0, 1).bytes_per_second = 20 * megabyte;
+    scenario.measure_transfer(5s, 0);
+    EXPECT_GE(scenario.measure_transfer(2s, 0), 24U) << "loss_probability=" << loss_probability;
+  }
+}
+
 TEST(CongestionTest, LateThreadsDoNotThrottleTheStream) {
   for (const Duration max_wake_interval : {10ms, 40ms, 100ms}) {
     Scenario scenario({"east", "west", "central"});
