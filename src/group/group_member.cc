@@ -218,16 +218,13 @@ bool GroupMember::can_rollback_lose_entry(SequenceNumber sequence_number) const 
         peer != get_peers().end() ? peer->second.get_acknowledgement().position : LogPosition{};
     return position.epoch != get_promised_epoch() || position.sequence_number < sequence_number;
   };
-  const auto can_lose_entry_in = [&](const View& view) {
-    return std::ranges::any_of(view.nodes, [&](const ViewNode& rolled_back_node) {
-      return view.is_quorum([&](const ViewNode& node) {
-        return node.id != context_.identity.node &&
-               (node.id == rolled_back_node.id || may_lack_entry(node));
-      });
+  const View& view = context_.get_latest_view();
+  return std::ranges::any_of(view.nodes, [&](const ViewNode& rolled_back_node) {
+    return view.is_quorum([&](const ViewNode& node) {
+      return node.id != context_.identity.node &&
+             (node.id == rolled_back_node.id || may_lack_entry(node));
     });
-  };
-  return can_lose_entry_in(get_log().get_stable_view()) ||
-         can_lose_entry_in(context_.get_latest_view());
+  });
 }
 
 bool GroupMember::has_live_sequencer() const {

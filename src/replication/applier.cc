@@ -59,11 +59,15 @@ void Applier::apply_stable_batches() {
     return;
   }
   is_busy_ = true;
+  // A node that is rolled back to before a configuration change counts quorums as it did then.
+  const bool is_sync_needed =
+      parts_.group.can_rollback_lose_entry(last_sequence_number) ||
+      view_.configuration_sequence_number !=
+          parts_.group.get_log().get_latest_view().configuration_sequence_number;
   const std::size_t max_byte_count = parts_.options.max_apply_byte_count;
   parts_.thread.run_async(
       parts_.apply_executor,
       [=, this, state = state_, boot = parts_.group.get_identity().boot,
-       is_sync_needed = parts_.group.can_rollback_lose_entry(last_sequence_number),
        batches = parts_.cache.read(first_sequence_number, last_sequence_number,
                                    max_byte_count)]() mutable -> absl::StatusOr<ReplayResult> {
         if (batches.empty()) {

@@ -196,8 +196,8 @@ void SimulatedNode::handle_state_change(NodeState state) {
 }
 
 void SimulatedNode::check_stable_position(SequenceNumber acknowledged_sequence_number) const {
-  if (is_disk_damaged_ || !environment_.model.can_rollback_lose_entry(
-                              index_, disk_.storage->get_applied_state().position)) {
+  if (is_disk_damaged_ ||
+      !environment_.model.can_rollback_lose_entry(index_, disk_.storage->get_applied_state())) {
     return;
   }
   SimulatedFileSystem directory(0);
