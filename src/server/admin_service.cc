@@ -5,6 +5,7 @@
 #include "server/errors.h"
 #include "sql/catalog/bootstrap.h"
 #include "storage/expiry_history.h"
+#include "transaction/errors.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate {
@@ -45,9 +46,13 @@ absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_ma
   if (!sql::reset_administrator_login(transaction, admin_password)) {
     return absl::FailedPreconditionError("the cluster has no catalog; run `quorate init`");
   }
-  const SequenceNumber sequence_number = transaction.commit();
-  spdlog::info("reset the administrator's password: sequence_number={}", sequence_number);
-  return sequence_number;
+  try {
+    const SequenceNumber sequence_number = transaction.commit();
+    spdlog::info("reset the administrator's password: sequence_number={}", sequence_number);
+    return sequence_number;
+  } catch (const ConflictError& error) {
+    return absl::AbortedError(error.what());
+  }
 }
 
 absl::StatusOr<bool> resume_expiry(TransactionManager& transaction_manager) {
