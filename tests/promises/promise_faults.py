@@ -10,7 +10,9 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from random import Random
+from typing import Any
 
+import psycopg
 from cluster import BINARY_DIRECTORY, SITES, Cluster, Node, wait_until
 from promise_checks import REFUSAL_SECONDS
 from promise_locks import MUTEX_STATEMENTS, use_job_queue, write_under_mutex
@@ -20,6 +22,20 @@ from promise_workloads import read_counters
 from volume import Volume
 
 LATEST_CLUSTER_VERSION = 3
+
+
+def execute_with_retry(node: Node, sql: str) -> list[Any]:
+    """Retries while the node refuses, as it may when the machine is overloaded."""
+
+    def try_statement() -> list[list[Any]]:
+        try:
+            return [node.execute_sql(sql)]
+        except psycopg.Error as error:
+            if error.sqlstate not in (None, "57P03", "25006", "08007"):
+                raise
+            return []
+
+    return wait_until(try_statement, f"{node.name} answers {sql}")[0]
 
 
 def insert_probe(client: Client, kind: str, **settings: str) -> None:
@@ -302,6 +318,9 @@ class Faults:
         if len(nodes) <= 1:
             wait_until(self._has_latest_version, "every node has the latest cluster_version")
             if self.record.is_upgrade:
+                # /status shows a view once it is logged, but it takes effect once it is committed.
+                for upgraded_node in self.cluster.nodes:
+                    execute_with_retry(upgraded_node, "SELECT n FROM counters")
                 self.record.latest_upgrade_time = time.monotonic()
         if nodes:
             self._probe_versioned_statements(node)

@@ -15,12 +15,10 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from random import Random
-from typing import Any
 
-import psycopg
-from cluster import Cluster, Node, wait_until
+from cluster import Cluster, wait_until
 from promise_checks import CHECKS
-from promise_faults import FAULT_NAMES, POWER_LOSS_FAULT_NAMES
+from promise_faults import FAULT_NAMES, POWER_LOSS_FAULT_NAMES, execute_with_retry
 from promise_heavy_faults import HEAVY_FAULT_NAMES, HeavyFaults
 from promise_heavy_workloads import (
     HEAVY_FINAL_QUERIES,
@@ -74,20 +72,6 @@ LONG_WORKLOAD_NAMES = [
     *LONG_TWO_CLIENT_WORKLOADS,
     *FEATURE_WORKLOADS,
 ]
-
-
-def execute_with_retry(node: Node, sql: str) -> list[Any]:
-    """Retries while the node refuses, as it may when the machine is overloaded."""
-
-    def try_statement() -> list[list[Any]]:
-        try:
-            return [node.execute_sql(sql)]
-        except psycopg.Error as error:
-            if error.sqlstate not in (None, "57P03", "25006", "08007"):
-                raise
-            return []
-
-    return wait_until(try_statement, f"{node.name} answers {sql}")[0]
 
 
 class Load:

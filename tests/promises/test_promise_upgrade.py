@@ -30,8 +30,8 @@ def test_features_are_refused_until_the_upgrade_ends_and_then_hold(tmp_path: Pat
         initial_binary_directory=get_release_directory(1),
         workloads=[*FEATURE_WORKLOADS, "counter"],
     )
-    violations = {check.__name__: list(check(record))[:5] for check in CHECKS}
-    assert not any(violations.values()), violations
+    violations = [violation for check in CHECKS for violation in list(check(record))[:5]]
+    assert not violations, "\n".join([f"{record.latest_upgrade_time=}", *violations])
 
     refused_kinds = {each.kind for each in record.operations if each.sqlstate == "0A000"}
     assert refused_kinds == {*MUTEX_STATEMENTS, "dequeue", "alter"} - {"row"}
