@@ -53,6 +53,24 @@ def test_damaged_node_rebuilds_itself_after_node_remove(start_cluster):
     )
 
 
+@pytest.mark.parametrize("command", ["verify", "backup"])
+def test_running_node_rebuilds_itself_after_table_file_is_deleted(start_cluster, tmp_path, command):
+    cluster = start_cluster()
+    cluster.execute_setup("CREATE TABLE parcels AS SELECT generate_series(1, 5000) AS id")
+    backup = ["backup", "--node", cluster.nodes[2]["name"], "--directory"]
+    # A backup flushes the rows to a table file.
+    run_command(cluster, *backup, tmp_path / "first")
+    max(list_table_files(cluster, 2), key=lambda path: path.stat().st_size).unlink()
+
+    arguments = [*backup, tmp_path / "second"] if command == "backup" else [command]
+    run_command(cluster, *arguments, check=False)
+
+    assert poll_until(lambda: any(get_data_directory(cluster, 2).glob("quarantine-*")), 30)
+    run_command(cluster, "status", "--wait", 60)
+    run_command(cluster, "verify")
+    assert cluster.try_execute(2, "SELECT count(*) FROM parcels").rows == [(5000,)]
+
+
 @pytest.mark.parametrize("has_read_error", [True, False], ids=["earlier_read_error", "control"])
 def test_node_starts_after_crash_once_damaged_table_is_dropped(start_cluster, has_read_error):
     """The table with the damaged block is dropped. The node is later killed during a flush."""

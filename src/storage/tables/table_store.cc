@@ -259,8 +259,8 @@ absl::Status TableStore::verify_files(absl::FunctionRef<bool()> should_continue)
     if (std::ranges::any_of(layout->get_extents(), [&](const Extent& extent) {
           return extent.file->get_descriptor().number == number;
         })) {
-      QUORATE_RETURN_IF_ERROR(
-          report_error(verify_table_file(context_.file_system, number, /*uses_direct_io=*/true)));
+      QUORATE_RETURN_IF_ERROR(report_listed_file_error(
+          verify_table_file(context_.file_system, number, /*uses_direct_io=*/true)));
     }
   }
   return absl::OkStatus();
@@ -271,6 +271,11 @@ absl::Status TableStore::report_error(absl::Status status) {
     options_.handle_damage(status);
   }
   return status;
+}
+
+absl::Status TableStore::report_listed_file_error(absl::Status status) {
+  return report_error(absl::IsNotFound(status) ? absl::DataLossError(status.message())
+                                               : std::move(status));
 }
 
 void TableStore::report_garbage(const Layout& layout, Region region) {
