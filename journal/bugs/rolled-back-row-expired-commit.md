@@ -3,7 +3,6 @@
 - **Found by:** Independent testing of schema changes (a model).
 - **Symptom:** A block that outlasted a table's `ttl` got 40001, although `ROLLBACK TO` had undone its row.
 - **Cause:** A written deadline was certified like a read, and reads stay certified.
-- **Fix:** Written deadlines are kept with their positions, and a rollback removes the later ones.
-- **Left:** A block that deletes its row has read it, and no commit may have read an expired row.
+- **Fix:** Written deadlines are kept apart from those of reads. See `deleted-row-expired-commit.md`.
 - **Cost:** None.
 - **Tests:** `tests/regressions/test_undone_expiring_rows.py` and `TtlTest.RollbackKeepsTheDeadlineOfAnEarlierRow`.

@@ -8,6 +8,6 @@
 
 **Fix.** At cluster version 1, a failed look-up also certifies the catalog's header.
 
-**Cost.** Until the version rises, any schema change conflicts with most concurrent writes.
+**Cost.** See `schema-change-aborted-writes-during-upgrade.md`.
 
 **Test.** `tests/regressions/test_mixed_release_names.py`.

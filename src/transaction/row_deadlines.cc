@@ -9,14 +9,17 @@
 namespace quorate {
 namespace {
 
-void certify_expiry(const Snapshot& snapshot, WallTime deadline, ReadSet* read_set) {
+void certify_expiry(const Snapshot& snapshot, WallTime deadline, ReadSet* read_set,
+                    bool is_own_write) {
   if (read_set == nullptr || deadline == no_expiry) {
     return;
   }
-  if (snapshot.get_expiry_pause_time() == no_expiry) {
-    read_set->add_expiry(deadline);
-  } else {
+  if (snapshot.get_expiry_pause_time() != no_expiry) {
     read_set->add({.key = expiry_pause_key});
+  } else if (is_own_write) {
+    read_set->add_write_expiry(deadline);
+  } else {
+    read_set->add_expiry(deadline);
   }
 }
 
@@ -37,7 +40,7 @@ RowVersion Transaction::State::observe_deadline(std::string_view key, RowVersion
                                                 ReadSet* read_set) const {
   const bool is_own_write = version.sequence_number == uncommitted_version;
   if (!is_own_write || !expiry_deferral_position) {
-    certify_expiry(*snapshot, version.expiry, read_set);
+    certify_expiry(*snapshot, version.expiry, read_set, is_own_write);
   }
   // change_ttl() has converted the transaction's own rows.
   if (!version.is_present() || is_own_write) {
@@ -52,11 +55,7 @@ RowVersion Transaction::State::observe_deadline(std::string_view key, RowVersion
 }
 
 void Transaction::certify_deadline(WallTime deadline) {
-  if (state_->snapshot->get_expiry_pause_time() == no_expiry) {
-    state_->reads.add_write_expiry(deadline);
-  } else {
-    certify_expiry(*state_->snapshot, deadline, &state_->reads);
-  }
+  certify_expiry(*state_->snapshot, deadline, &state_->reads, /*is_own_write=*/true);
 }
 
 void Transaction::defer_expiry() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "common/assert.h"
 #include "common/removal_spill_scope.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr std::size_t max_spilling_tree_size = std::size_t{16} << 20U;
 // Every point read tests each of them.
 constexpr std::size_t max_empty_range_count = 8;
+// Each compares all the reads of the transaction.
+constexpr std::uint32_t max_full_confirmation_count = 64;
 
 // A reference to a row that the snapshot has too does not depend on the command that updated it.
 void trace_own_write(Transaction::State& state, const BufferedWrite& write, ReadIntent intent) {
@@ -37,12 +40,19 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
                             ReadMode mode) {
   if (const auto* write = state.writes.find(key, state.get_visible_position(mode.visibility))) {
     trace_own_write(state, *write, mode.intent);
+    state.has_command_read_writes = true;
     const StoredRow row = make_uncommitted_row(*write);
     if (value != nullptr) {
       value->assign(row.value);
     }
     return row.version.is_live_at(state.get_write_expiry_time(mode.visibility)) ? row.version
                                                                                 : RowVersion{};
+  }
+  if (state.is_pinned_read(key, mode.intent)) [[unlikely]] {
+    const RowVersion version = read_row(*state.pins.get_resumed_pin()->snapshot, key, value);
+    ReadSet* read_set = state.select_pinned_read_set();
+    read_set->add({.key = key});
+    return state.observe_deadline(key, version, read_set);
   }
   state.locks.get_implicit_locks().observe_read({key, {}}, mode.intent);
   const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
@@ -123,6 +133,35 @@ void validate_after_barrier(Transaction::State& state,
   }
 }
 
+void validate_pinned_reads(Transaction::State& state) {
+  state.record_cursor_ranges();
+  try {
+    state.pins.validate_pins(state, !state.writes.is_empty() || state.requires_certification,
+                             state.writes.has_catalog_writes());
+  } catch (const ConflictError& conflict) {
+    ++state.services.counters.conflict_count;
+    state.locks.get_implicit_locks().record_conflict(conflict);
+    throw;
+  }
+}
+
+void record_undone_write(Transaction::State& state) {
+  state.reads.record_undone_write();
+  state.query_reads.record_undone_write();
+}
+
+bool conflicts_with_change(const ReadSet& reads, std::string_view key) {
+  bool has_conflict = false;
+  reads.visit_recorded_reads(
+      [&](const CertifiedRead& read) { has_conflict |= read.conflicts_with({.key = key}); });
+  return has_conflict;
+}
+
+// `snapshot` must outlive the result.
+Transaction make_reader(TransactionServices& services, const Snapshot& snapshot) {
+  return {services, std::shared_ptr<const Snapshot>(std::shared_ptr<void>(), &snapshot), {}};
+}
+
 }  // namespace
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -151,6 +190,15 @@ Transaction::State::~State() {
     cursor->rows.reset();
     cursor->snapshot.reset();
   }
+}
+
+ReadSet* Transaction::State::select_pinned_read_set() {
+  SnapshotPin& pin = *pins.get_resumed_pin();
+  pin.is_certified |= isolation_level == IsolationLevel::serializable || is_command_writing;
+  if (!pin.reads) {
+    pin.reads = std::make_unique<DetachedReadSet>();
+  }
+  return &pin.reads->reads;
 }
 
 void Transaction::State::record_cursor_ranges() {
@@ -192,7 +240,9 @@ SequenceNumber Transaction::read_committed_version(std::string_view key) {
 }
 
 Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
-  state_->locks.get_implicit_locks().observe_read(range, mode.intent);
+  if (!state_->is_pinned_read(range.begin, mode.intent)) {
+    state_->locks.get_implicit_locks().observe_read(range, mode.intent);
+  }
   auto cursor = std::make_unique<Cursor::State>();
   cursor->direction = direction;
   cursor->read_set = state_->select_read_set(mode.intent);
@@ -201,9 +251,11 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
     cursor->end = range.end;
   }
   cursor->write_position = state_->get_visible_position(mode.visibility);
+  cursor->intent = mode.intent;
   cursor->visibility = mode.visibility;
   state_->cursors.push_back(cursor.get());
   cursor->transaction = state_.get();
+  cursor->adopt_resumed_pin();
   cursor->open_rows(range);
   return Cursor(std::move(cursor));
 }
@@ -241,6 +293,28 @@ void Transaction::find_empty_range(KeyRange range, std::string_view start_key) {
 
 void Transaction::certify_key(std::string_view key) {
   state_->reads.add({.key = key});
+  if (state_->substitute_read && state_->substitute_read->key == key) [[unlikely]] {
+    state_->substitute_read->has_conflict = nullptr;
+  }
+}
+
+void Transaction::certify_substitute_key(std::string_view key, ChangedKeyLister list_changed_keys) {
+  State& state = *state_;
+  if (!state.substitute_read) {
+    state.substitute_read = {.key = std::string(key)};
+    if (!conflicts_with_change(state.reads, key)) {
+      state.substitute_read->has_conflict = [&state, list_keys = std::move(list_changed_keys)](
+                                                const Snapshot& original, const Snapshot& later) {
+        Transaction original_reader = make_reader(state.services, original);
+        Transaction later_reader = make_reader(state.services, later);
+        return std::ranges::any_of(list_keys(original_reader, later_reader),
+                                   [&state](const std::string& changed_key) {
+                                     return conflicts_with_change(state.reads, changed_key);
+                                   });
+      };
+    }
+  }
+  state.reads.add({.key = key});
 }
 
 void Transaction::certify_range(KeyRange range) {
@@ -268,6 +342,10 @@ void Transaction::put(std::string_view key, std::string_view value, WallTime exp
 }
 
 void Transaction::remove(std::string_view key) {
+  if ((state_->reads.has_write_expiry() || state_->query_reads.has_write_expiry()) &&
+      has_written_key(key)) [[unlikely]] {
+    record_undone_write(*state_);
+  }
   add_write(*state_, {.kind = MutationKind::remove, .key = key});
 }
 
@@ -289,6 +367,22 @@ void Transaction::resume_statement(WritePosition statement_start) {
   state_->statement_start = statement_start;
 }
 
+std::shared_ptr<SnapshotPin> Transaction::pin_snapshot() {
+  return state_->pins.get_current_pin(state_->snapshot);
+}
+
+void Transaction::resume_query(const std::shared_ptr<SnapshotPin>& pin) {
+  // The query may have started in an attempt that was replaced before its first read.
+  state_->pins.resume_query(pin->snapshot ? pin : pin_snapshot());
+}
+
+void Transaction::suspend_query(std::shared_ptr<SnapshotPin>& pin) {
+  if (!state_->pins.get_resumed_pin() && pin->snapshot != state_->snapshot) [[unlikely]] {
+    pin = pin_snapshot();
+  }
+  state_->pins.suspend_query();
+}
+
 bool Transaction::is_written_by_current_statement(std::string_view key,
                                                   std::optional<WritePosition> end) const {
   const auto* write = state_->writes.find(key, end.value_or(state_->writes.get_position()));
@@ -306,7 +400,7 @@ WritePosition Transaction::create_savepoint() const {
 void Transaction::roll_back_to(WritePosition savepoint) {
   state_->writes.roll_back_to(savepoint);
   state_->trace.roll_back_to(savepoint);
-  state_->reads.remove_write_expiries_after(savepoint);
+  record_undone_write(*state_);
   std::erase_if(state_->ttl_changes, [&](const State::UncommittedTtlChange& change) {
     return change.position.write_count > savepoint.write_count;
   });
@@ -321,6 +415,15 @@ void Transaction::set_isolation_level(IsolationLevel level) {
 
 void Transaction::begin_command(bool is_for_write) {
   state_->is_command_writing = state_->has_command_queried = false;
+  if (state_->confirmation_count >= max_full_confirmation_count) [[unlikely]] {
+    if (!state_->command_reads) {
+      state_->command_reads = std::make_unique<DetachedReadSet>();
+      state_->reads.set_copy(state_->command_reads->reads);
+    }
+    state_->command_reads->reads.clear();
+    state_->has_command_read_writes = false;
+  }
+  state_->pins.begin_command();
   state_->locks.begin_command(is_for_write);
 }
 
@@ -363,8 +466,13 @@ void Transaction::require_certification() {
   if (std::exchange(state_->has_command_queried, false)) [[unlikely]] {
     state_->reads.add_all(state_->query_reads);
     for (Cursor::State* cursor : state_->cursors) {
-      cursor->read_set = cursor->read_set != nullptr ? &state_->reads : nullptr;
+      if (cursor->read_set != nullptr && !cursor->pin) {
+        cursor->read_set = &state_->reads;
+      }
     }
+  }
+  if (const std::shared_ptr<SnapshotPin>& pin = state_->pins.get_resumed_pin()) [[unlikely]] {
+    pin->is_certified = true;
   }
 }
 
@@ -391,8 +499,25 @@ void Transaction::confirm_reads() {
   });
 }
 
+void Transaction::confirm_command_reads() {
+  State& state = *state_;
+  if (!state.command_reads || state.has_command_read_writes || !state.is_command_writing) {
+    state.confirmation_count += state.command_reads ? 0 : 1;
+    confirm_reads();
+    return;
+  }
+  validate_after_barrier(state, [&state](const Revalidator& revalidator) {
+    std::string reads;
+    state.reads.append_untraced_reads(reads);
+    state.command_reads->reads.visit_recorded_reads(
+        [&reads](const CertifiedRead& read) { append_read(reads, read); });
+    std::ignore = revalidator.validate_reads(reads);
+  });
+}
+
 void Transaction::confirm_all_reads() {
   validate_after_barrier(*state_, [this](Revalidator& revalidator) {
+    state_->pins.validate_pins(*state_, /*certifies_reads=*/true, /*certifies_all=*/true);
     revalidator.advance_snapshot();
     std::string reads;
     state_->query_reads.visit_recorded_reads(
@@ -415,6 +540,9 @@ CommitResult Transaction::commit(const CommitOptions& options) {
                  "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
   state.is_finished = true;
   state.locks.throw_if_lock_lost();
+  if (state.pins.has_retired_pins()) [[unlikely]] {
+    validate_pinned_reads(state);
+  }
   if (state.writes.is_empty() && !state.requires_certification) {
     if (!state.locks.has_explicit_locks()) {
       return {};
@@ -424,6 +552,7 @@ CommitResult Transaction::commit(const CommitOptions& options) {
     return drive_commit(state, state.locks, {});
   }
   state.locks.lock_merged_references();
+  state.reads.fix_write_expiry();
   // The destructor reads these after the wait.
   add_fiber_working_set(&state.trace, sizeof(state.trace));
   add_fiber_working_set(&state.reads, sizeof(state.reads));

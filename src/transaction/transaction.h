@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/cluster_version.h"
 #include "common/identifiers.h"
@@ -17,6 +19,7 @@
 
 namespace quorate {
 
+struct SnapshotPin;
 struct TransactionServices;
 struct TtlChange;
 class TransactionLocks;
@@ -89,6 +92,11 @@ class Transaction {
   // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);
+  // Certifies `key` in place of certified keys that some writers of `key` fail to write. A change
+  // of `key` conflicts only if `list_changed_keys` returns one of those. Always pass the same key.
+  using ChangedKeyLister =
+      std::function<std::vector<std::string>(Transaction& original, Transaction& later)>;
+  void certify_substitute_key(std::string_view key, ChangedKeyLister list_changed_keys);
   // Forgets the reads of `key`, before the caller changes it in a transaction of its own.
   void uncertify_key(std::string_view key);
   // The caller has committed `entry` separately. The single keys that it has put do not conflict
@@ -117,7 +125,7 @@ class Transaction {
   // From now on, the rows that this transaction writes expire only after its commit. Call it before
   // writing deadlines that a later change_ttl() may yet replace.
   void defer_expiry();
-  // The commit conflicts unless it precedes `deadline`, or roll_back_to() undoes the next write.
+  // The commit conflicts unless it precedes `deadline`, or no written row has that deadline.
   void certify_deadline(WallTime deadline);
 
   // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
@@ -125,6 +133,12 @@ class Transaction {
   WritePosition begin_statement();
   // Returns to the visibility of an earlier statement, to continue a suspended portal.
   void resume_statement(WritePosition statement_start);
+  // Keeps a read-only query on the current snapshot. The result may outlive the transaction.
+  [[nodiscard]] std::shared_ptr<SnapshotPin> pin_snapshot();
+  // These enclose each step of that query, whose plain reads of rows then use the pinned snapshot.
+  // An advance during a step moves `pin` too.
+  void resume_query(const std::shared_ptr<SnapshotPin>& pin);
+  void suspend_query(std::shared_ptr<SnapshotPin>& pin);
   // With `end`, only the writes before that position count.
   [[nodiscard]] bool is_written_by_current_statement(
       std::string_view key, std::optional<WritePosition> end = std::nullopt) const;
@@ -157,6 +171,8 @@ class Transaction {
   // Waits. Call before reporting an error or a missing row to a write. Throws ConflictError if a
   // certified read is stale, which makes that answer doubtful.
   void confirm_reads();
+  // As confirm_reads(), but may ignore the rows that the current command does not depend on.
+  void confirm_command_reads();
   // As confirm_reads(), for every read at every level, whatever the ConfirmationScope.
   void confirm_all_reads();
   // As confirm_reads(), but ignores the rows.

@@ -3,11 +3,11 @@
 from pathlib import Path
 
 import pytest
+from outcomes import try_execute
 
 STATEMENT_COUNT = 500
 
 
-@pytest.mark.known_bug("each confirmation compares all reads of the block", strict=False)
 def test_processor_time_of_skipped_row_does_not_grow_with_block(start_cluster):
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(
@@ -27,3 +27,33 @@ def test_processor_time_of_skipped_row_does_not_grow_with_block(start_cluster):
             connection.execute(f"INSERT INTO scans VALUES ({31 * key}) ON CONFLICT DO NOTHING")
         durations_ns.append(get_processor_time_ns() - start_time_ns)
     assert durations_ns[-1] < 2.5 * durations_ns[0], durations_ns
+
+
+@pytest.mark.parametrize(
+    ("earlier_statement", "concurrent_statement", "statement"),
+    [
+        ("SELECT 1", "INSERT INTO scans VALUES (500)", "DELETE FROM scans WHERE id = 500"),
+        ("SELECT 1", "INSERT INTO scans VALUES (500)", "DELETE FROM scans WHERE id > 400"),
+        ("SELECT 1", "INSERT INTO scans VALUES (7)", "DELETE FROM scans WHERE id = 7"),
+        ("SELECT 1", "DELETE FROM scans", "INSERT INTO scans VALUES (0) ON CONFLICT DO NOTHING"),
+        ("SELECT 1", "TRUNCATE scans", "INSERT INTO scans VALUES (0) ON CONFLICT DO NOTHING"),
+        (
+            "INSERT INTO scans SELECT id + 500 FROM scans WHERE id = 0",
+            "DELETE FROM scans",
+            "INSERT INTO scans VALUES (500) ON CONFLICT DO NOTHING",
+        ),
+    ],
+    ids=["key", "range", "repeated_key", "skipped_row", "schema", "own_write"],
+)
+def test_long_block_gets_no_stale_negative_answer(
+    start_cluster, earlier_statement, concurrent_statement, statement
+):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY); INSERT INTO scans VALUES (0)",
+        "BEGIN",
+        *(f"DELETE FROM scans WHERE id = {key}" for key in range(1, 100)),
+        earlier_statement,
+    )
+    cluster.execute_setup(concurrent_statement)
+    assert try_execute(connection, statement).sqlstate == "40001"

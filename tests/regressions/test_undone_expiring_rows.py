@@ -10,16 +10,7 @@ STATEMENTS = {
 
 
 @pytest.mark.parametrize("ttl", ["2 s", "1 hour"], ids=["shorter_than_block", "control"])
-@pytest.mark.parametrize(
-    "case",
-    [
-        "rolled_back",
-        pytest.param(
-            "deleted",
-            marks=pytest.mark.known_bug("a deleted row's deadline stays certified", strict=False),
-        ),
-    ],
-)
+@pytest.mark.parametrize("case", STATEMENTS)
 def test_block_commits_after_undoing_its_expiring_row(start_cluster, case, ttl):
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(
@@ -32,3 +23,19 @@ def test_block_commits_after_undoing_its_expiring_row(start_cluster, case, ttl):
     connection.execute("INSERT INTO parcels VALUES (1)")
     outcome = try_execute(connection, "COMMIT")
     assert outcome.sqlstate == SUCCESS, outcome
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "INSERT INTO leases VALUES (1), (2); DELETE FROM leases WHERE id = 1",
+        "INSERT INTO leases VALUES (1); SAVEPOINT a; DELETE FROM leases; ROLLBACK TO a",
+    ],
+    ids=["other_row", "restored_row"],
+)
+def test_block_fails_if_an_expired_row_remains(start_cluster, statements):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE leases (id int PRIMARY KEY) WITH (ttl = '2 s')",
+        f"BEGIN; {statements}; SELECT pg_sleep(3.5)",
+    )
+    assert try_execute(connection, "COMMIT").sqlstate == "40001"

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/catalog/schema_session.h"
 #include "sql/executor/constant_folding.h"
 #include "sql/executor/explain.h"
@@ -109,11 +111,27 @@ void PlanInstance::start(std::span<const Value> parameters, StatementContext& co
   memory.open(context);
   std::ranges::copy(parameters, parameters_.begin());
   statement_start_ = context.transaction->begin_statement();
+  snapshot_pin_ = is_writing_ ? nullptr : context.transaction->pin_snapshot();
   state_ = State::not_started;
   modified_row_count = returned_row_count_ = 0;
 }
 
 bool PlanInstance::next() {
+  if (!snapshot_pin_) {
+    return read_next_row();
+  }
+  Transaction& transaction = *context_->transaction;
+  transaction.resume_query(snapshot_pin_);
+  const absl::Cleanup suspend = [&] {
+    transaction.suspend_query(snapshot_pin_);
+    if (state_ == State::finished) {
+      snapshot_pin_.reset();
+    }
+  };
+  return read_next_row();
+}
+
+bool PlanInstance::read_next_row() {
   const bool may_set_sequence = body_.has_setval_call && !body_.explain && !context_->is_read_only;
   if (state_ == State::not_started && (is_writing_ || may_set_sequence)) {
     // A cursor runs in a later command than start(), and must not undo the statements in between.
@@ -187,7 +205,7 @@ void PlanInstance::run_to_completion() {
 void PlanInstance::confirm_answer_in_block() {
   if (context_->is_in_block && std::exchange(context_->has_unconfirmed_answer, false) &&
       !context_->is_snapshot_current) {
-    context_->transaction->confirm_reads();
+    context_->transaction->confirm_command_reads();
   }
 }
 
@@ -200,6 +218,10 @@ void PlanInstance::require_current_snapshot() const {
 }
 
 void PlanInstance::run_once() {
+  // SKIP LOCKED may need this restart later, when setval has forbidden it.
+  if (body_.has_setval_call && !skip_locked_slots.empty()) {
+    require_current_snapshot();
+  }
   const bool keeps_rows =
       !body_.explain && (body_.command == CommandKind::select || !output_values_.empty());
   for (root_->open(); root_->next();) {
@@ -238,6 +260,7 @@ const ValueSet& PlanInstance::get_element_set(std::uint32_t cache_index,
 
 void PlanInstance::reset() {
   reset_operators();
+  snapshot_pin_.reset();
   for (std::vector<Value>* values : {&slots_, &parameters_, &output_values_}) {
     for (Value& value : *values) {
       value = Value();

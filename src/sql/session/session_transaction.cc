@@ -4,6 +4,7 @@
 
 #include "sql/session/error_mapping.h"
 #include "sql/session/settings_memory.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -145,6 +146,9 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
     has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
   } else if (!has_run_query) {
     attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
+    if (has_used_snapshot) {
+      attempt_->get_locks().advance_to_first_query(request.is_linearizable);
+    }
   }
   record_statement(request.is_for_write);
   attempt_->begin_command(request.is_for_write);

@@ -13,6 +13,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/functions/registry.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -254,6 +255,7 @@ Value set_value(const FunctionCall& call) {
   if (call.context.begin_irreversible_effect) {
     call.context.begin_irreversible_effect();
   }
+  context.transaction->get_locks().forbid_restart();
   SequenceReset reset;
   const SequenceNumber entry =
       commit_separately(session.get_service().get_transaction_manager(), sequence, context,

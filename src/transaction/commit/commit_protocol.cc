@@ -234,6 +234,10 @@ void CommitProtocol::handle_fragment_outcome(OutcomeKind kind) {
 void CommitProtocol::handle_commit_outcome(Outcome outcome) {
   may_have_committed_ =
       outcome.kind == OutcomeKind::committed || outcome.kind == OutcomeKind::unknown;
+  if (outcome.kind == OutcomeKind::conflict &&
+      workspace_.is_substitute_key(outcome.verdict.conflicting_key)) {
+    outcome.kind = OutcomeKind::snapshot_too_old;
+  }
   if (outcome.kind == OutcomeKind::snapshot_too_old) {
     phase_ = Phase::revalidating;
   } else if (outcome.kind != OutcomeKind::conflict) {

@@ -69,6 +69,9 @@ class TransactionLocks {
   // Advances the snapshot beyond every commit acknowledged so far, if an earlier attempt has lost
   // on a read and the isolation level allows ReadIntent::search. Returns whether it has.
   [[nodiscard]] bool try_refresh_snapshot();
+  // Call before the first query, if statements that read no rows have opened the transaction.
+  // Advances the snapshot to the one that this query would have taken.
+  void advance_to_first_query(bool is_linearizable);
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {

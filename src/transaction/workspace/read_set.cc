@@ -54,6 +54,9 @@ void ReadSet::add(const CertifiedRead& read) {
   if (trace_ != nullptr) {
     trace_->record_access(access_kind_, read);
   }
+  if (copy_ != nullptr) [[unlikely]] {
+    copy_->add(read);
+  }
   if (reads_.empty()) {
     reads_.reserve(initial_capacity);
   }
@@ -88,15 +91,21 @@ void ReadSet::add_all(const ReadSet& other) {
   add_expiry(other.get_earliest_expiry());
 }
 
-void ReadSet::add_write_expiry(WallTime expiry) {
-  if (expiry < get_earliest_expiry()) {
-    write_expiries_.push_back({writes_.get_position().write_count, expiry});
+WallTime ReadSet::compute_write_expiry() const {
+  WallTime earliest = no_expiry;
+  for (auto reader = writes_.get_index().read_entries(); const auto entry = reader.read_next();) {
+    if (const BufferedWrite* write = entry->latest_write;
+        write != nullptr && write->mutation.kind == MutationKind::put) {
+      earliest = std::min(earliest, write->mutation.expiry);
+    }
   }
+  // An earlier deadline is that of a row which may expire before the commit.
+  return std::max(earliest, write_expiry_);
 }
 
-void ReadSet::remove_write_expiries_after(WritePosition savepoint) {
-  while (!write_expiries_.empty() && write_expiries_.back().write_count >= savepoint.write_count) {
-    write_expiries_.pop_back();
+void ReadSet::fix_write_expiry() {
+  if (std::exchange(has_undone_write_, false)) {
+    write_expiry_ = compute_write_expiry();
   }
 }
 
@@ -141,8 +150,8 @@ void ReadSet::clear() {
   reads_.clear();
   last_read_offset_ = statement_offset_ = std::string::npos;
   recent_read_offsets_.clear();
-  earliest_expiry_ = no_expiry;
-  write_expiries_.clear();
+  earliest_expiry_ = write_expiry_ = no_expiry;
+  has_undone_write_ = false;
 }
 
 void ReadSet::remove_statement_reads() {

@@ -35,13 +35,19 @@ class ReadSet {
   // Forgets the rows read since begin_statement(), unless reads have been merged or removed since.
   void remove_statement_reads();
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
-  // As add_expiry(), until the write that follows the current position is undone.
-  void add_write_expiry(WallTime expiry);
-  void remove_write_expiries_after(WritePosition savepoint);
+  // As add_expiry(), for the deadline of a row in the write buffer.
+  void add_write_expiry(WallTime expiry) { write_expiry_ = std::min(write_expiry_, expiry); }
+  [[nodiscard]] bool has_write_expiry() const { return write_expiry_ != no_expiry; }
+  // Call when a written row is removed or rolled back. Its deadline then no longer counts, and
+  // get_earliest_expiry() reads all the writes.
+  void record_undone_write() { has_undone_write_ = has_write_expiry(); }
+  // Makes get_earliest_expiry() cheap again. Precondition: the writes are final.
+  void fix_write_expiry();
   [[nodiscard]] WallTime get_earliest_expiry() const {
-    return write_expiries_.empty() ? earliest_expiry_
-                                   : std::min(earliest_expiry_, write_expiries_.back().expiry);
+    return std::min(earliest_expiry_, has_undone_write_ ? compute_write_expiry() : write_expiry_);
   }
+  // From now on, `copy` receives every read too.
+  void set_copy(ReadSet& copy) { copy_ = &copy; }
 
   // Calls `visit` with each read of a key that is not in the write buffer.
   void visit_recorded_reads(const auto& visit) const {
@@ -70,6 +76,7 @@ class ReadSet {
     return read.kind != ReadKind::range && writes_.contains_key(read.key);
   }
 
+  [[nodiscard]] WallTime compute_write_expiry() const;
   // The entry of recent_read_offsets_ for `key`.
   [[nodiscard]] std::uint32_t& locate_recent_read(std::string_view key);
 
@@ -84,12 +91,15 @@ class ReadSet {
   // By a hash of the key: the offset in reads_ of a read, or zero. Empty while reads_ is short.
   std::vector<std::uint32_t> recent_read_offsets_;
   WallTime earliest_expiry_ = no_expiry;
-  struct WriteExpiry {
-    std::uint32_t write_count = 0;
-    WallTime expiry;
-  };
-  // In descending order of expiry.
-  std::vector<WriteExpiry> write_expiries_;
+  WallTime write_expiry_ = no_expiry;
+  bool has_undone_write_ = false;
+  ReadSet* copy_ = nullptr;
+};
+
+// Keeps the reads of written keys too.
+struct DetachedReadSet {
+  WriteBuffer no_writes;
+  ReadSet reads{no_writes};
 };
 
 }  // namespace quorate

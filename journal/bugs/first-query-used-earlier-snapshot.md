@@ -1,0 +1,11 @@
+# After `SET CONSTRAINTS` or `LOCK TABLE`, the first query missed acknowledged commits
+
+- **Found by:** Independent testing against a record of clients' requests (a model).
+- **Symptom:** In a linearizable block, the first `SELECT` missed a commit that was acknowledged after
+  one of those statements. PostgreSQL takes no snapshot for them.
+- **Cause:** They need a catalog, so they opened the transaction, whose snapshot then stayed.
+- **Fix:** Until the first query, each statement advances the snapshot, after a barrier if the block is
+  linearizable. If an object that they named has changed, such a block gets 40001, and any other one
+  keeps its snapshot.
+- **Cost:** More barriers in a linearizable block that starts with these statements.
+- **Test:** `tests/regressions/test_first_query_snapshots.py`.
