@@ -75,8 +75,8 @@ void TransactionManager::set_write_memory_limit(std::size_t byte_count,
 }
 
 bool TransactionManager::handle_marker(std::string_view payload) {
-  // Until the cluster version rises, a node of the previous release may order a reservation.
-  return services_->lock_client.handle_marker(payload) || payload.starts_with("reservation/");
+  return services_->lock_client.handle_marker(payload) ||
+         services_->reservations.handle_marker(payload);
 }
 
 void TransactionManager::handle_state_change(NodeState node_state) {

@@ -9,15 +9,16 @@ from release_upgrades import start_old_cluster, upgrade_nodes
 INCREMENT = "UPDATE depots SET total = total + 1 WHERE id = 1"
 
 
-@pytest.mark.known_bug("cluster version 1 has no implicit locks", strict=False)
-@pytest.mark.parametrize("upgraded_count", [1, pytest.param(3, id="control")])
-def test_retried_block_commits_beside_short_writers(start_cluster, upgraded_count):
+@pytest.mark.parametrize(
+    ("upgraded_count", "client_node"), [(1, 0), (2, 0), (2, 2), pytest.param(3, 0, id="control")]
+)
+def test_retried_block_commits_beside_short_writers(start_cluster, upgraded_count, client_node):
     cluster = start_old_cluster(start_cluster)
     cluster.execute_setup(
         "CREATE TABLE depots (id int PRIMARY KEY, total int); INSERT INTO depots VALUES (1, 0)"
     )
     upgrade_nodes(cluster, range(upgraded_count))
-    connection = cluster.open_connection()
+    connection = cluster.open_connection(client_node)
 
     def try_block():
         try_execute(connection, "BEGIN; TABLE depots")

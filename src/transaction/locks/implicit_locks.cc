@@ -44,6 +44,12 @@ std::vector<KeyInterval> cover_rows(std::vector<KeyInterval> intervals) {
   return KeyIntervalSet(std::move(intervals), max_cover_size).get_intervals();
 }
 
+ImplicitLocks::~ImplicitLocks() {
+  if (reservation_id_ != 0) {
+    transaction_.services.reservations.release_keys(reservation_id_);
+  }
+}
+
 void ImplicitLocks::begin_attempt(AttemptKind kind) {
   kind_ = kind;
   start_time_ = SystemClock().get_monotonic_time();
@@ -106,6 +112,9 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
       history_->owner_number == requester_.get_owner().number &&
       std::ranges::all_of(history_->intervals, &KeyInterval::is_single_key);
   const int doubling_count = is_own_row_retry ? std::clamp(history_->abort_count - 1, 0, 7) : 0;
+  if (!requester_.can_lock()) {
+    reserve_history(lifetime);
+  }
   try {
     lock_intervals(history_->intervals, lifetime,
                    std::min(lifetime * (1 << doubling_count), max_lifetime));
@@ -121,6 +130,25 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
   } catch (const ConflictError&) {
     // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
     retry_lock_.reset();
+  }
+}
+
+// As in release 0.1, only for a client that has lost often.
+void ImplicitLocks::reserve_history(Duration lifetime) {
+  KeyIntervalSet keys(cover_rows(history_->intervals));
+  if (kind_ == AttemptKind::client_retriable && history_->abort_count >= min_covering_abort_count &&
+      history_->attempt_duration <= max_reservation_timeout && !keys.is_empty()) {
+    reservation_id_ = generate_random_id();
+    transaction_.services.reservations.reserve_keys(reservation_id_, std::move(keys), lifetime,
+                                                    transaction_.client);
+  }
+}
+
+void ImplicitLocks::wait_for_reservation() {
+  // Two owners that waited for each other would both time out.
+  if (reservation_id_ == 0 && !requester_.can_lock()) {
+    transaction_.services.reservations.wait_for_written_keys(transaction_.writes,
+                                                             transaction_.client);
   }
 }
 

@@ -23,6 +23,9 @@ class ImplicitLocks {
  public:
   ImplicitLocks(RunningTransaction& transaction, LockRequester& requester)
       : transaction_(transaction), requester_(requester) {}
+  ImplicitLocks(const ImplicitLocks&) = delete;
+  ImplicitLocks& operator=(const ImplicitLocks&) = delete;
+  ~ImplicitLocks();
 
   // Before the first read. May wait, and advance the snapshot.
   void begin_attempt(AttemptKind kind);
@@ -36,6 +39,8 @@ class ImplicitLocks {
       adopt_matching_history(range);
     }
   }
+  // Call before the commit. At cluster version 1, waits for the reservation of another retry.
+  void wait_for_reservation();
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
   // The commit waits for FOR UPDATE on the row `key`, up to a limit on the size of such keys.
@@ -75,6 +80,8 @@ class ImplicitLocks {
   [[nodiscard]] bool can_extend_claim() const;
   void adopt_matching_history(KeyRange range);
   void lock_history(AdvancePoint point);
+  // At cluster version 1.
+  void reserve_history(Duration lifetime);
   [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
   [[nodiscard]] Duration get_attempt_duration() const;
   [[nodiscard]] Duration get_turn_lifetime() const;
@@ -87,6 +94,8 @@ class ImplicitLocks {
   bool has_unrecorded_rows_ = false;
   bool was_blocked_ = false;
   MonotonicTime start_time_;
+  // Zero without a LegacyReservation.
+  std::uint64_t reservation_id_ = 0;
   std::unique_ptr<ConflictHistory> history_;
   std::unique_ptr<LockHandle> retry_lock_;
   std::unique_ptr<LockHandle> write_turn_;
