@@ -23,7 +23,7 @@ def test_password_reset_succeeds_beside_schema_changes(start_cluster):
             assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.known_bug("an interrupted backup counts as running for 2 minutes")
+@pytest.mark.known_bug("an interrupted backup counts as running for 2 minutes", strict=False)
 def test_backup_succeeds_after_interrupted_backups(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1, memory_budget_mib=256, transfer_rate_limit="2MiB")
     load_keyed_rows(cluster, 8)

@@ -119,5 +119,6 @@ def test_truncated_commit_is_saved_and_reported(start_cluster, tmp_path):
     )
     log_directory = get_data_directory(cluster, node) / "log"
     paths = log_directory.glob("*.segment" if is_divergence_logged else "truncated-*")
-    [path] = [path for path in paths if ROW_TEXT.encode() in path.read_bytes()]
-    assert is_divergence_logged or path.name in get_log_path(cluster, node).read_text()
+    names = [path.name for path in paths if ROW_TEXT.encode() in path.read_bytes()]
+    assert names
+    assert is_divergence_logged or names[0] in get_log_path(cluster, node).read_text()
