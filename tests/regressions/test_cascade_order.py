@@ -65,3 +65,26 @@ def test_update_of_all_keys_cascades(start_cluster, action, child_id, parent_id)
     expected_hub_id = parent_id + 1000 if action == "CASCADE" else None
     rows = connection.execute("SELECT hub_id FROM depots WHERE id = %s", [child_id + 1000])
     assert rows.fetchall() == [(expected_hub_id,)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "UPDATE parcels SET code = 5 FROM inserted",
+        "UPDATE parcels SET base = 5 FROM inserted",
+        "INSERT INTO parcels (id) SELECT 1 FROM inserted ON CONFLICT (id) DO UPDATE SET code = 5",
+    ],
+    ids=["assigned_key", "generated_key", "upsert"],
+)
+def test_statement_fails_if_it_changes_parent_key_of_its_row(start_cluster, change):
+    key = "doubled" if "base" in change else "code"
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, code int UNIQUE, base int,"
+        " doubled int UNIQUE GENERATED ALWAYS AS (base * 2) STORED)",
+        f"CREATE TABLE scans (code int REFERENCES parcels ({key}) ON UPDATE SET NULL)",
+        "INSERT INTO parcels VALUES (1, 2, 1)",
+    )
+    outcome = try_execute(
+        connection, f"WITH inserted AS (INSERT INTO scans VALUES (2) RETURNING 1) {change}"
+    )
+    assert outcome.sqlstate == "23503", f"scans={connection.execute('TABLE scans').fetchall()}"

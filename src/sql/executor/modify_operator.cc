@@ -1,4 +1,5 @@
 #include "sql/executor/plan_instance.h"
+#include "sql/table/foreign_keys.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/row_writer.h"
 
@@ -11,12 +12,31 @@ bool yields_each_row_once(const PlanNode& node) {
          (node.find_details<FilterNode>() != nullptr && yields_each_row_once(*node.children[0]));
 }
 
-// The tables whose existing rows a statement may update or delete, also by cascades.
+// Whether `modify` may delete a row, or change a column that a foreign key references.
+bool can_remove_referenced_key(const ModifyNode& modify, const Catalog& catalog) {
+  const auto can_remove_key = [&](const ModifyAction& action) {
+    if (action.command != CommandKind::update) {
+      return action.command == CommandKind::remove;
+    }
+    const auto can_change_column = [&](ColumnIndex column) {
+      return action.values[column] != nullptr ||
+             modify.table->columns[column].generation == ColumnGeneration::stored;
+    };
+    return std::ranges::any_of(
+        list_incoming_foreign_keys(catalog, *modify.table), [&](const ForeignKey& foreign_key) {
+          return std::ranges::any_of(foreign_key.constraint->referenced_columns, can_change_column);
+        });
+  };
+  return std::ranges::any_of(modify.actions, can_remove_key) ||
+         (modify.conflict_action && can_remove_key(*modify.conflict_action));
+}
+
+// The tables whose referenced keys a statement may change or delete, also by cascades.
 std::vector<Oid> list_changed_tables(const PlanBody& body, const Catalog& catalog) {
   std::vector<Oid> table_oids;
   const auto add_target = [&](const PlanNodePtr& root) {
     const auto* modify = root != nullptr ? root->find_details<ModifyNode>() : nullptr;
-    if (modify != nullptr && (modify->command != CommandKind::insert || modify->conflict_action)) {
+    if (modify != nullptr && can_remove_referenced_key(*modify, catalog)) {
       table_oids.push_back(modify->table->oid);
     }
   };

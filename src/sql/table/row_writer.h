@@ -33,8 +33,8 @@ class RowWriter {
   RowWriter& operator=(RowWriter&&) noexcept;
   ~RowWriter();
 
-  // Names the tables whose existing rows the statement may update or delete, which must outlive the
-  // writer's use.
+  // Names the tables whose referenced keys the statement may change or delete, which must outlive
+  // the writer's use.
   void set_changed_tables(std::span<const Oid> table_oids) { changed_table_oids_ = table_oids; }
 
   // Queues this writer's foreign-key events in `writer`, so that those of one statement run in the

@@ -1,0 +1,22 @@
+"""A large UPDATE of a self-referencing column must fit in memory_budget."""
+
+import pytest
+from outcomes import SUCCESS, try_execute
+
+ROW_COUNT = 1_600_000
+BATCH_SIZE = 200_000
+
+
+@pytest.mark.parametrize("parent", ["parcels", "pallets"], ids=["self_reference", "control"])
+def test_large_update_of_reference(start_cluster, parent):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    connection = cluster.execute_setup(
+        "CREATE TABLE pallets (id bigint PRIMARY KEY)",
+        "INSERT INTO pallets SELECT generate_series(0, 9)",
+        f"CREATE TABLE parcels (id bigint PRIMARY KEY, parent_id bigint REFERENCES {parent})",
+    )
+    for first_id in range(0, ROW_COUNT, BATCH_SIZE):
+        last_id = first_id + BATCH_SIZE - 1
+        connection.execute(f"INSERT INTO parcels SELECT generate_series({first_id}, {last_id})")
+    outcome = try_execute(connection, "UPDATE parcels SET parent_id = id % 10")
+    assert outcome.sqlstate == SUCCESS, outcome.message
