@@ -122,3 +122,32 @@ def test_regclass_parameter_names_sequence_created_through_other_node(start_clus
     client = cluster.open_connection(LAGGING_NODE)
     cluster.open_connection().execute("CREATE SEQUENCE labels")
     assert try_execute(client, "SELECT nextval(%s)", ["labels"]).rows == [(1,)]
+
+
+@pytest.mark.parametrize("uses_sql_prepare", [False, True], ids=["parse", "prepare"])
+def test_query_on_lagging_node_uses_new_parameter_type(start_cluster, uses_sql_prepare):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE TABLE parcels (weight int)")
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE)
+    admin.execute("ALTER TABLE parcels ALTER weight TYPE float8")
+    query = "SELECT count(*) FROM parcels WHERE weight > $1"
+    if uses_sql_prepare:
+        client.execute(f"PREPARE count_parcels AS {query}")
+    else:
+        client.pgconn.prepare(b"count_parcels", query.encode())
+    description = client.pgconn.describe_prepared(b"count_parcels")
+    assert description.param_type(0) == psycopg.postgres.types["float8"].oid
+
+
+@pytest.mark.parametrize("first_statement", ["SELECT 1", "BEGIN; SELECT 1"])
+def test_stale_read_is_prepared_after_loss_of_quorum(start_cluster, first_statement):
+    cluster = start_cluster(emulate_network=True)
+    client = cluster.open_connection(LAGGING_NODE)
+    client.execute("CREATE TABLE parcels (label text); INSERT INTO parcels VALUES ('a')")
+    client.execute("SET quorate.allow_stale_reads = on")
+    client.execute(first_statement)
+    cluster.set_network("--site", cluster.nodes[LAGGING_NODE]["site"], "--cut")
+    client.prepare_threshold = 0
+    rows = client.execute("SELECT count(*) FROM parcels WHERE label = %s", ["a"], prepare=True)
+    assert rows.fetchall() == [(1,)]

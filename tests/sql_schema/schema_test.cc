@@ -51,7 +51,7 @@ class ManualSession final : private UtilityClient {
 
  private:
   void send_notice(const SqlError&) override {}
-  void begin_copy_in(std::size_t, bool) override {}
+  void begin_copy_in(const Relation&, std::span<const ColumnIndex>, bool) override {}
   std::optional<std::string_view> read_copy_data() override { return std::nullopt; }
   void begin_copy_out(std::size_t, bool) override {}
   void write_copy_data(std::string_view) override {}

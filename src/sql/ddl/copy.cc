@@ -82,7 +82,7 @@ class CopyLoader {
     RowWriter writer(*plan, context_);
     Row row(table_.columns.size());
     std::uint64_t row_count = 0;
-    client_.begin_copy_in(columns_.size(), options_.is_binary);
+    client_.begin_copy_in(table_, columns_, options_.is_binary);
     try {
       if (options_.header != CopyHeader::absent) {
         std::ignore = reader_.read_record();

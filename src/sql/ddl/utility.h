@@ -3,9 +3,11 @@
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
+#include "sql/catalog/descriptors.h"
 #include "sql/executor/statement_context.h"
 #include "sql/parser/parser.h"
 #include "sql/types/sql_error.h"
@@ -24,7 +26,8 @@ class UtilityClient {
   virtual void send_notice(const SqlError& notice) = 0;
 
   // Sends CopyInResponse. The statement cannot be retried from here on.
-  virtual void begin_copy_in(std::size_t column_count, bool is_binary) = 0;
+  virtual void begin_copy_in(const Relation& table, std::span<const ColumnIndex> columns,
+                             bool is_binary) = 0;
   // Returns the next CopyData payload, valid until the next call, or nullopt after CopyDone.
   // Throws 57014 after CopyFail.
   virtual std::optional<std::string_view> read_copy_data() = 0;

@@ -50,12 +50,12 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
     statement = classify_statement(query, text, type_hints);
     environment.plan_named_statement(statement);
   });
-  session.prepared_statements.replace_statement(
-      command.name,
-      PreparedStatement{.statement = std::move(statement),
-                        .is_used = true,
-                        .is_from_sql = true,
-                        .preparation_time = environment.get_evaluation().statement_time});
+  PreparedStatement prepared{.statement = std::move(statement),
+                             .is_used = true,
+                             .is_from_sql = true,
+                             .preparation_time = environment.get_evaluation().statement_time};
+  refresh_query_parameters(session, prepared);
+  session.prepared_statements.replace_statement(command.name, std::move(prepared));
   return "PREPARE";
 }
 
@@ -74,7 +74,8 @@ void bind_execute_command(SessionState& session, Portal& portal) {
   const StatementPointer execute_statement = portal.statement;
   const PgQuery__ExecuteStmt& command = *execute_statement->parsed.node->execute_stmt;
   StatementEnvironment& environment = session.environment;
-  StatementPointer& target = session.prepared_statements.resolve_statement(command.name).statement;
+  PreparedStatement& prepared = session.prepared_statements.resolve_statement(command.name);
+  StatementPointer& target = prepared.statement;
   if (target->kind != StatementKind::query) {
     throw_unsupported("EXECUTE of a statement that is not a query");
   }
@@ -87,7 +88,7 @@ void bind_execute_command(SessionState& session, Portal& portal) {
   }
   portal.has_failed = true;
   run_with_snapshot(session, target->is_writing, [&] {
-    environment.revalidate_statement(target);
+    environment.revalidate_statement(target, prepared.may_have_outdated_types);
     // An argument may call set_config(), which must not replace the snapshot.
     session.transaction.mark_snapshot_used();
     portal.parameters.clear();

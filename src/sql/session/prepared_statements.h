@@ -20,6 +20,9 @@ struct PreparedStatement {
   bool has_fixed_types = true;
   // Set for an unnamed write whose types come from a snapshot that may lag.
   bool has_unconfirmed_types = false;
+  // Set for a named query whose types may lack a change that was acknowledged before its
+  // preparation.
+  bool may_have_outdated_types = false;
   // It has been described or bound.
   bool is_used = false;
   // It selects only columns of tables, and has been described but never bound.

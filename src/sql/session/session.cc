@@ -210,6 +210,9 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
   // own snapshot. A write must not fail later because this snapshot lags.
   prepared.has_fixed_types = !name.empty() && !prepared.statement->is_writing;
   session.prepared_statements.check_new_statement(name, text);
+  if (!name.empty()) {
+    refresh_query_parameters(session, prepared);
+  }
   session.replace_prepared_statement(name, std::move(prepared));
   const auto& statements = session.prepared_statements.get_statements();
   statement_table_ = &*statements.begin();

@@ -54,9 +54,8 @@ struct Session::State {
   PreparedStatementSet prepared_statements;
   RestartPoint restart_point{*this};
   ReplayLog replay_log{environment, channel};
-  // The plan of the unnamed statement, if that was a table description. It outlasts a Query
-  // message.
-  std::shared_ptr<const Plan> unnamed_table_description;
+  // The unnamed statement, if that was a table description. It outlasts a Query message.
+  StatementPointer unnamed_table_description;
   // The transaction's only statement so far, if it has left a scan or rewrite for after the commit.
   StatementPointer online_change;
   // Counts the calls of forbid_rerun().

@@ -164,7 +164,8 @@ void StatementEnvironment::plan_named_statement(StatementPointer& statement) {
   }
 }
 
-void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement) {
+void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement,
+                                                   bool infers_parameter_types) {
   for (const Type type : statement->plan->parameter_types) {
     // A rollback frees the OID. The enum that gets it again is the same only if its name is.
     if (const Oid oid = get_scalar_type(type).oid;
@@ -174,8 +175,13 @@ void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement) 
       throw_outdated_plan("cached plan must not change parameter type");
     }
   }
-  StatementPointer replanned =
-      find_or_create_plan(*statement, statement->plan->parameter_types, true);
+  StatementPointer replanned = find_or_create_plan(
+      *statement, infers_parameter_types ? statement->type_hints : statement->plan->parameter_types,
+      true);
+  if (infers_parameter_types &&
+      replanned->plan->parameter_types != statement->plan->parameter_types) {
+    throw_outdated_plan("cached plan must not change parameter type");
+  }
   if (statement->kind == StatementKind::query &&
       !have_same_result_types(*statement->plan, *replanned->plan)) {
     throw_outdated_plan("cached plan must not change result type");

@@ -45,9 +45,10 @@ class StatementEnvironment {
   void plan_named_statement(StatementPointer& statement);
   // As plan_statement(), but the client relies on the current types: keeps those of the parameters,
   // and throws 0A000 if those of the result would change.
-  void revalidate_statement(StatementPointer& statement) {
+  // With `infers_parameter_types`, it infers those anew and also throws if they would change.
+  void revalidate_statement(StatementPointer& statement, bool infers_parameter_types = false) {
     if (!has_current_plan(*statement)) [[unlikely]] {
-      replan_with_fixed_types(statement);
+      replan_with_fixed_types(statement, infers_parameter_types);
     }
   }
 
@@ -70,7 +71,7 @@ class StatementEnvironment {
   void update_search_path();
   // Makes the transaction depend on the privileges whose absence shortened the search path.
   void certify_skipped_schemas();
-  void replan_with_fixed_types(StatementPointer& statement);
+  void replan_with_fixed_types(StatementPointer& statement, bool infers_parameter_types);
   StatementPointer find_or_create_plan(const CompiledStatement& source,
                                        std::span<const Type> type_hints, bool allows_parameters);
 

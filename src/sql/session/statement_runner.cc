@@ -21,23 +21,21 @@ namespace {
 
 class SessionUtilityClient final : public UtilityClient {
  public:
-  SessionUtilityClient(SessionState& session, const Node& statement, bool sends_notices = true)
-      : session_(session), statement_(statement), sends_notices_(sends_notices) {}
+  explicit SessionUtilityClient(SessionState& session, bool sends_notices = true)
+      : session_(session), sends_notices_(sends_notices) {}
 
   void send_notice(const SqlError& notice) override {
     if (sends_notices_) {
       session_.send_notice(notice);
     }
   }
-  void begin_copy_in(std::size_t column_count, bool is_binary) override {
+  void begin_copy_in(const Relation& table, std::span<const ColumnIndex> columns,
+                     bool is_binary) override {
     if (is_binary) {
-      const StatementContext& context = session_.environment.get_context();
-      check_table_descriptions(
-          session_, context.catalog->resolve_relation(get_name(*statement_.copy_stmt->relation),
-                                                      context.search_path));
+      check_table_descriptions(session_, table, columns);
     }
     session_.forbid_rerun();
-    session_.channel.begin_copy_in(column_count,
+    session_.channel.begin_copy_in(columns.size(),
                                    is_binary ? ValueFormat::binary : ValueFormat::text);
   }
   std::optional<std::string_view> read_copy_data() override {
@@ -58,7 +56,6 @@ class SessionUtilityClient final : public UtilityClient {
 
  private:
   SessionState& session_;
-  const Node& statement_;
   bool sends_notices_;
 };
 
@@ -169,7 +166,7 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     if (portal.statement->plan) {
       revalidate_portal(session, portal);
     }
-    SessionUtilityClient client(session, *portal.statement->parsed.node);
+    SessionUtilityClient client(session);
     session.send_command_complete(execute_utility_statement(
         portal.statement->parsed, environment.get_context(), client,
         {.is_only_statement = is_first && !session.is_in_statement_group(),
@@ -392,7 +389,7 @@ void complete_online_change(SessionState& session) {
       // As in a block, CREATE INDEX can then build a provisional index beside writers.
       session.environment.get_context().is_in_block |=
           node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT;
-      SessionUtilityClient client(session, node, /*sends_notices=*/false);
+      SessionUtilityClient client(session, /*sends_notices=*/false);
       std::ignore =
           execute_utility_statement(parsed, session.environment.get_context(), client, {});
     });

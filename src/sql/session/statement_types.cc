@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/planner/plan_body.h"
+#include "sql/session/error_mapping.h"
 #include "sql/session/statement_runner.h"
 
 namespace quorate::sql {
@@ -36,37 +37,141 @@ bool selects_only_table_columns(const CompiledStatement& statement) {
          std::ranges::all_of(statement.plan->columns, &ResultColumn::table_oid);
 }
 
-bool has_outdated_columns(const Plan& plan, const Relation& table) {
-  return std::ranges::any_of(plan.columns, [&table](const ResultColumn& column) {
-    const auto index = static_cast<std::size_t>(column.column_number - 1);
-    return column.table_oid == table.oid &&
-           (index >= table.columns.size() || table.columns[index].is_dropped ||
-            table.columns[index].type.oid != column.type.oid);
-  });
+bool has_inferred_parameters(const CompiledStatement& statement) {
+  const auto is_declared = [](Type hint) { return hint.oid != 0 && !hint.is(types::unknown); };
+  return std::ranges::count_if(statement.type_hints, is_declared) <
+         std::ssize(statement.plan->parameter_types);
 }
 
-// A transaction that has its snapshot keeps the description of that, because it may only read.
-void refresh_table_description(SessionState& session, PreparedStatement& prepared) {
-  if (session.transaction.find_attempt() != nullptr) {
-    return;
+// Throws ConflictError if an acknowledged commit has changed the schema objects that `attempt` or
+// `statement` has read.
+void confirm_plan(SessionState& session, Transaction& attempt, const CompiledStatement& statement) {
+  if (!session.restart_point.is_attempt_linearizable()) {
+    session.environment.get_context().catalog->repeat_reads(statement.plan->body->catalog_reads);
+    attempt.confirm_catalog_reads();
   }
+}
+
+// Returns `statement` with a plan for the attached catalog, or null if it is invalid there.
+StatementPointer try_plan_statement(SessionState& session, StatementPointer statement) {
   try {
-    infer_types(session, prepared.statement, /*must_be_current=*/true,
-                [&] { session.environment.plan_named_statement(prepared.statement); });
-  } catch (const NotSyncedError&) {
-    if (!session.environment.get_settings().allows_stale_reads) {
+    session.environment.plan_statement(statement);
+  } catch (const SqlError& error) {
+    if (!may_depend_on_snapshot(error)) {
       throw;
     }
+    return nullptr;
   }
+  return statement;
+}
+
+// A transaction that has only read must not abort, so `statement` keeps the result types of its
+// snapshot. Returns whether it could take the parameter types of the current catalog.
+bool adopt_current_parameters(SessionState& session, Transaction& attempt,
+                              StatementPointer& statement) {
+  StatementEnvironment& environment = session.environment;
+  Transaction snapshot = session.transaction.take_snapshot({.is_linearizable = true});
+  if (snapshot.get_catalog_version() == attempt.get_catalog_version()) {
+    return true;
+  }
+  StatementPointer current;
+  try {
+    environment.attach_transaction(snapshot);
+    current = try_plan_statement(session, statement);
+  } catch (...) {
+    environment.attach_transaction(attempt);
+    throw;
+  }
+  environment.attach_transaction(attempt);
+  if (!current) {
+    return false;
+  }
+  if (current->plan->parameter_types != statement->plan->parameter_types) {
+    auto retyped = std::make_shared<CompiledStatement>(*statement);
+    retyped->type_hints = current->plan->parameter_types;
+    retyped->plan = nullptr;
+    current = try_plan_statement(session, std::move(retyped));
+    if (!current) {
+      return false;
+    }
+    statement = std::move(current);
+  }
+  return true;
+}
+
+// Gives the named query `prepared` the types of a catalog that has every acknowledged change, as
+// far as the transaction's snapshot and the node's state allow.
+void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
+  StatementEnvironment& environment = session.environment;
+  const auto plan_query = [&] { environment.plan_named_statement(prepared.statement); };
+  Transaction* attempt = session.transaction.find_attempt();
+  try {
+    if (attempt == nullptr) {
+      // With this setting, the first plan is current.
+      if (!environment.get_settings().is_linearizable) {
+        run_with_catalog(session, {.is_linearizable = true}, plan_query);
+      }
+    } else if (attempt->has_writes()) {
+      run_with_catalog(session, {}, plan_query);
+      confirm_plan(session, *attempt, *prepared.statement);
+    } else if (has_inferred_parameters(*prepared.statement)) {
+      prepared.may_have_outdated_types =
+          !adopt_current_parameters(session, *attempt, prepared.statement);
+    }
+  } catch (const NotSyncedError&) {
+    prepared.may_have_outdated_types = true;
+  }
+}
+
+bool have_same_binary_format(Type left, Type right) {
+  const auto is_sent_as_text = [](Type type) {
+    return type.is(types::text) || type.is(types::varchar) || type.is(types::bpchar) ||
+           type.is(types::name) || type.is(types::json) || is_enum_type(type);
+  };
+  return left.oid == right.oid || (is_sent_as_text(left) && is_sent_as_text(right));
+}
+
+// How a table description relates to the columns of a COPY.
+struct DescriptionMatch {
+  // Its query now selects exactly those columns.
+  bool is_exact = false;
+  // It gave one of them another binary format.
+  bool is_outdated = false;
+};
+
+// Plans the text again, because its names may now resolve to another table or column.
+DescriptionMatch match_description(SessionState& session, const StatementPointer& described,
+                                   const Relation& table, std::span<const ColumnIndex> columns) {
+  const StatementPointer current = try_plan_statement(session, described);
+  if (!current) {
+    return {};
+  }
+  const std::vector<ResultColumn>& old_columns = described->plan->columns;
+  const std::vector<ResultColumn>& new_columns = current->plan->columns;
+  DescriptionMatch match{.is_exact = new_columns.size() == columns.size()};
+  for (std::size_t index = 0; index < new_columns.size(); ++index) {
+    const ResultColumn& column = new_columns[index];
+    if (column.table_oid != table.oid ||
+        std::ranges::count(columns, static_cast<ColumnIndex>(column.column_number - 1)) == 0) {
+      match.is_exact = false;
+      continue;
+    }
+    const auto old_column = old_columns.size() == new_columns.size()
+                                ? old_columns.begin() + static_cast<std::ptrdiff_t>(index)
+                                : std::ranges::find(old_columns, column.name, &ResultColumn::name);
+    match.is_outdated |=
+        old_column != old_columns.end() && !have_same_binary_format(old_column->type, column.type);
+  }
+  // Data from a description with another column count is refused as malformed.
+  match.is_exact &= old_columns.size() == new_columns.size();
+  return match;
 }
 
 }  // namespace
 
 bool has_inferred_write_types(const CompiledStatement& statement) {
-  const auto is_declared = [](Type hint) { return hint.oid != 0 && !hint.is(types::unknown); };
   return statement.is_writing &&
-         (statement.plan->returns_rows || std::ranges::count_if(statement.type_hints, is_declared) <
-                                              std::ssize(statement.plan->parameter_types));
+         (statement.plan->returns_rows || has_inferred_parameters(statement));
 }
 
 void infer_types(SessionState& session, const StatementPointer& statement, bool must_be_current,
@@ -74,23 +179,29 @@ void infer_types(SessionState& session, const StatementPointer& statement, bool 
   run_with_catalog(session,
                    {.is_for_write = statement->is_writing, .is_linearizable = must_be_current},
                    plan_statement);
-  const StatementContext& context = session.environment.get_context();
   if (Transaction* attempt = session.transaction.find_attempt();
-      attempt != nullptr && must_be_current && statement->is_writing &&
-      !session.restart_point.is_attempt_linearizable()) {
-    context.catalog->repeat_reads(statement->plan->body->catalog_reads);
-    attempt->confirm_catalog_reads();
+      attempt != nullptr && must_be_current && statement->is_writing) {
+    confirm_plan(session, *attempt, *statement);
+  }
+}
+
+void refresh_query_parameters(SessionState& session, PreparedStatement& prepared) {
+  const CompiledStatement& statement = *prepared.statement;
+  if (statement.plan && !statement.is_writing && has_inferred_parameters(statement) &&
+      !statement.plan->body->catalog_reads.empty()) {
+    refresh_query_types(session, prepared);
   }
 }
 
 void plan_for_describe(SessionState& session, std::string_view name, PreparedStatement& prepared) {
-  if (!name.empty() && !prepared.is_used && selects_only_table_columns(*prepared.statement) &&
-      !session.environment.get_settings().is_linearizable) {
-    refresh_table_description(session, prepared);
+  if (!name.empty() && !prepared.is_used && selects_only_table_columns(*prepared.statement)) {
+    refresh_query_types(session, prepared);
   }
   if (prepared.has_fixed_types) {
-    run_with_catalog(session, {.is_for_write = prepared.statement->is_writing},
-                     [&] { session.environment.revalidate_statement(prepared.statement); });
+    run_with_catalog(session, {.is_for_write = prepared.statement->is_writing}, [&] {
+      session.environment.revalidate_statement(prepared.statement,
+                                               prepared.may_have_outdated_types);
+    });
   } else {
     fix_current_types(session, name, prepared,
                       has_inferred_write_types(*prepared.statement) ||
@@ -98,7 +209,7 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
   }
   if (!std::exchange(prepared.is_used, true) && selects_only_table_columns(*prepared.statement)) {
     if (name.empty()) {
-      session.unnamed_table_description = prepared.statement->plan;
+      session.unnamed_table_description = prepared.statement;
     } else {
       prepared.is_table_description = true;
     }
@@ -117,7 +228,8 @@ void plan_for_bind(SessionState& session, std::string_view name, PreparedStateme
   }
   run_with_snapshot(session, prepared.statement->is_writing, [&] {
     if (prepared.has_fixed_types) {
-      session.environment.revalidate_statement(prepared.statement);
+      session.environment.revalidate_statement(prepared.statement,
+                                               prepared.may_have_outdated_types);
     } else {
       session.environment.plan_statement(prepared.statement);
       fix_types(session, name, prepared, /*are_confirmed=*/false);
@@ -141,21 +253,33 @@ void revalidate_portal(SessionState& session, Portal& portal) {
   environment.revalidate_statement(portal.statement);
 }
 
-void check_table_descriptions(SessionState& session, const Relation& table) {
+void check_table_descriptions(SessionState& session, const Relation& table,
+                              std::span<const ColumnIndex> columns) {
+  std::vector<std::pair<std::string_view, DescriptionMatch>> matches;
   for (const auto& [name, prepared] : session.prepared_statements.get_statements()) {
-    if (prepared.is_table_description && has_outdated_columns(*prepared.statement->plan, table)) {
-      throw SqlError(SqlState::feature_not_supported,
-                     fmt::format("the column types of \"{}\" have changed since prepared statement "
-                                 "\"{}\" described them",
-                                 table.name, name))
-          .with_hint(
-              "Binary COPY data may have the old types. Close that statement, or reconnect.");
+    if (prepared.is_table_description) {
+      matches.emplace_back(name, match_description(session, prepared.statement, table, columns));
     }
   }
-  if (const auto plan = std::move(session.unnamed_table_description);
-      plan && has_outdated_columns(*plan, table)) {
-    session.forbid_rerun();
-    throw_schema_conflict(session);
+  if (const StatementPointer unnamed = std::move(session.unnamed_table_description)) {
+    matches.emplace_back("", match_description(session, unnamed, table, columns));
+  }
+  // A driver that has described exactly these columns uses no other description.
+  const bool has_exact_match =
+      std::ranges::any_of(matches, [](const auto& entry) { return entry.second.is_exact; });
+  for (const auto& [name, match] : matches) {
+    if (!match.is_outdated || (has_exact_match && !match.is_exact)) {
+      continue;
+    }
+    if (name.empty()) {
+      session.forbid_rerun();
+      throw_schema_conflict(session);
+    }
+    throw SqlError(SqlState::feature_not_supported,
+                   fmt::format("the column types of \"{}\" have changed since prepared statement "
+                               "\"{}\" described them",
+                               table.name, name))
+        .with_hint("Binary COPY data may have the old types. Close that statement, or reconnect.");
   }
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
 // When a prepared statement's parameter and result types become final. They outlive the
-// transaction, so certification cannot repair those that a write took from a lagging catalog.
+// transaction, so certification cannot repair those that were taken from a lagging catalog.
 
+#include <span>
 #include <string_view>
 
 #include "sql/session/session_state.h"
@@ -17,6 +18,10 @@ namespace quorate::sql {
 void infer_types(SessionState& session, const StatementPointer& statement, bool must_be_current,
                  absl::FunctionRef<void()> plan_statement);
 
+// Call when `prepared` gets a name. If it is a query whose parameter types come from the catalog,
+// makes them reflect every acknowledged schema change. May throw ConflictError after a write.
+void refresh_query_parameters(SessionState& session, PreparedStatement& prepared);
+
 // Both give the planned `prepared` a current plan and fix its types. Only the second takes the
 // transaction's snapshot.
 void plan_for_describe(SessionState& session, std::string_view name, PreparedStatement& prepared);
@@ -27,8 +32,9 @@ void plan_for_bind(SessionState& session, std::string_view name, PreparedStateme
 void revalidate_portal(SessionState& session, Portal& portal);
 
 // Drivers encode a binary COPY from the description of a query that they never execute. Throws if
-// such a description has other types than `table`.
-void check_table_descriptions(SessionState& session, const Relation& table);
+// such a description gave one of `columns` another binary format than it has now.
+void check_table_descriptions(SessionState& session, const Relation& table,
+                              std::span<const ColumnIndex> columns);
 
 // Call when a transaction ends. The unnamed statement keeps its unconfirmed types only if a commit
 // has certified them.
