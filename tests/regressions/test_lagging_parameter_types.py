@@ -151,3 +151,18 @@ def test_stale_read_is_prepared_after_loss_of_quorum(start_cluster, first_statem
     client.prepare_threshold = 0
     rows = client.execute("SELECT count(*) FROM parcels WHERE label = %s", ["a"], prepare=True)
     assert rows.fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("query", "parameters"),
+    [("SELECT 'lost'::status::text", None), ("SELECT %s::status::text", ["lost"])],
+    ids=["literal", "parameter"],
+)
+def test_query_accepts_enum_label_added_through_other_node(start_cluster, query, parameters):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE TYPE status AS ENUM ('sorted')")
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE)
+    admin.execute("ALTER TYPE status ADD VALUE 'lost'")
+    assert try_execute(client, query, parameters).rows == [("lost",)]
+    assert try_execute(client, "SELECT %s::status", ["absent"]).sqlstate == "22P02"

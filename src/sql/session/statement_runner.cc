@@ -63,7 +63,7 @@ class SessionUtilityClient final : public UtilityClient {
 bool is_schema_error(const SqlError& error) {
   return (get_error_class(error) == "42" && error.sqlstate != SqlState::syntax_error) ||
          error.sqlstate == SqlState::invalid_schema_name ||
-         error.sqlstate == SqlState::dependent_objects_still_exist;
+         error.sqlstate == SqlState::dependent_objects_still_exist || error.routine == "enum_in";
 }
 
 // A replay of other statements retains all that a utility statement has done.

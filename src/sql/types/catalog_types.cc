@@ -81,9 +81,12 @@ std::int64_t parse_enum(std::string_view label, Type enum_type, const Evaluation
   const std::span<const EnumLabel> labels = get_enum_labels(enum_type, context);
   const auto match = std::ranges::find(labels, label, &EnumLabel::name);
   if (match == labels.end()) {
-    throw_sql_error(SqlState::invalid_text_representation,
-                    "invalid input value for enum {}: \"{}\"",
-                    format_type(enum_type, context.catalog), label);
+    SqlError error(SqlState::invalid_text_representation,
+                   fmt::format("invalid input value for enum {}: \"{}\"",
+                               format_type(enum_type, context.catalog), label));
+    // The session recognizes a missing label by this field, and consults a current catalog.
+    error.routine = "enum_in";
+    throw SqlError(std::move(error));
   }
   return match->sort_key;
 }
