@@ -8,6 +8,8 @@
 
 **Fix.** Below cluster version 3, `backup` verifies each received file as `restore` does, before it writes the manifest.
 
-**Cost.** Such a backup writes each file a second time, and needs room for the largest one.
+The first version of the fix checked only table files, and independent testing got a damaged `MANIFEST` of release 0.1.0 past it. Such a checkpoint is now opened as a whole.
+
+**Cost.** Such a backup writes each file a second time. It needs room for the largest one, or from release 0.1.0 for a second copy of all.
 
 **Test.** `tests/regressions/test_backups_during_upgrade.py`.

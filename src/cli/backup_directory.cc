@@ -1,10 +1,13 @@
 #include "cli/backup_directory.h"
 
+#include <algorithm>
+
 #include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
 #include "server/data_directory.h"
 #include "server/errors.h"
+#include "storage/tables/migration.h"
 #include "storage/tables/table_engine.h"
 
 namespace quorate {
@@ -41,13 +44,21 @@ std::unique_ptr<FileSystem> open_complete_backup(const std::filesystem::path& pa
   return require_value(open_posix_file_system(path, access_mode));
 }
 
-// Extracts one file at a time to `directory`. A node of an earlier release sends them unverified.
+// Extracts the files to `directory`. A node of an earlier release sends them unverified.
 void verify_checkpoint(File& checkpoint, const CheckpointManifest& manifest,
                        const std::filesystem::path& directory) {
   const absl::Cleanup remove_directory = [&] {
     std::error_code ignored;
     std::filesystem::remove_all(directory, ignored);
   };
+  const auto require_intact = [](const absl::Status& status) {
+    if (!status.ok()) {
+      throw OperationError("the node's files fail their verification; back up another node: {}",
+                           get_message(status));
+    }
+  };
+  // RocksDB reads its MANIFEST only together with all other files.
+  const bool is_rocksdb = std::ranges::count(manifest.files, "CURRENT", &CheckpointFile::name) > 0;
   std::uint64_t start_offset = 0;
   for (const CheckpointFile& entry : manifest.files) {
     const std::filesystem::path name = std::filesystem::path(entry.name).filename();
@@ -59,12 +70,14 @@ void verify_checkpoint(File& checkpoint, const CheckpointManifest& manifest,
       require_ok(
           file->write_bytes(offset, require_value(checkpoint.read(start_offset + offset, size))));
     }
-    if (const absl::Status status = verify_checkpoint_file(directory / name); !status.ok()) {
-      throw OperationError("the node's file {} fails its verification; back up another node: {}",
-                           entry.name, get_message(status));
+    require_intact(verify_checkpoint_file(directory / name));
+    if (!is_rocksdb) {
+      std::filesystem::remove(directory / name);
     }
-    std::filesystem::remove(directory / name);
     start_offset += entry.size;
+  }
+  if (is_rocksdb) {
+    require_intact(tables::validate_rocksdb_directory(directory, {}).status());
   }
 }
 

@@ -1,10 +1,11 @@
-"""A successful backup from a node of the previous release can be restored."""
+"""A successful backup from a node of an earlier release can be restored."""
 
 import shutil
 
 import pytest
-from disk_damage import invert_table_file_byte
-from node_operations import run_command
+from disk_damage import flip_bit, invert_table_file_byte
+from node_operations import get_data_directory, run_command
+from release_upgrades import start_old_cluster
 from second_release import start_second_release, start_second_release_nodes
 from sql_workloads import load_keyed_rows
 
@@ -17,6 +18,21 @@ def test_backup_from_second_release_can_be_restored(start_cluster, tmp_path, is_
     if is_damaged:
         invert_table_file_byte(cluster, 0)
     start_second_release_nodes(cluster)
+    check_backup_fails_or_restores(cluster, tmp_path, is_damaged)
+
+
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_manifest", "control"])
+def test_backup_from_first_release_can_be_restored(start_cluster, tmp_path, is_damaged):
+    """The running node does not read its MANIFEST again, and copies it to the checkpoint."""
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    load_keyed_rows(cluster, 5)
+    [path] = (get_data_directory(cluster, 0) / "storage").rglob("MANIFEST-*")
+    if is_damaged:
+        flip_bit(path, path.stat().st_size // 2)
+    check_backup_fails_or_restores(cluster, tmp_path, is_damaged)
+
+
+def check_backup_fails_or_restores(cluster, tmp_path, is_damaged):
     arguments = ["--node", cluster.nodes[0]["name"], "--directory", tmp_path / "backup"]
 
     backup = run_command(cluster, "backup", *arguments, check=not is_damaged)
