@@ -75,9 +75,6 @@ class ReliableSender {
   void handle_acknowledgement(const BlockAcknowledgement& acknowledgement, MonotonicTime loss_time);
   void handle_sample(const PathSample& sample, Duration round_trip_time, MonotonicTime now);
   void mark_in_flight_blocks_lost();
-  void record_route_failure(MonotonicTime now) {
-    window_.record_route_failure(in_flight_byte_count_, now);
-  }
   // Drops everything queued or outstanding; the receiver skips it.
   void discard_messages();
   // A block cannot be divided again, so one that the path no longer carries is dropped, together

@@ -16,18 +16,12 @@ constexpr Duration base_delay_period = 10s;
 // Timers have a resolution of one millisecond.
 constexpr Duration min_burst_duration = 1100us;
 constexpr Duration overflow_memory = 2s;
-constexpr Duration route_failure_memory = 500ms;
 constexpr Duration max_block_duration = 400us;
 constexpr std::size_t min_full_block_shard_count = 12;
 // A queue this long delays reports enough to make the link look dead, and the pause that follows
 // drains it within the round, so the minimum delay would never show it.
 constexpr Duration severe_queue_delay = 50ms;
 constexpr int max_severe_sample_count = 3;
-// Replaces min_byte_count while the flow fills a slow link, which at 5 Mbit/s needs 200 ms for that
-// many bytes.
-constexpr std::size_t min_slow_link_byte_count = 4 * max_shard_byte_count;
-constexpr Duration max_slow_link_queue_delay = 10ms;
-constexpr std::size_t min_block_count_per_window = 4;
 constexpr double congestion_loss_fraction = 0.1;
 constexpr std::int64_t min_congestion_loss_count = 16;
 // Random loss rarely defeats the parity twice in a round; an overflowing buffer does.
@@ -65,9 +59,8 @@ MonotonicTime CongestionWindow::get_release_time() const {
 std::size_t CongestionWindow::get_max_block_byte_count() const {
   const auto byte_count =
       static_cast<std::size_t>(get_pacing_bytes_per_microsecond() * max_block_duration.count());
-  const std::size_t min_shard_count = std::min(
-      min_full_block_shard_count, byte_count_ / min_block_count_per_window / max_shard_byte_count);
-  return std::clamp(byte_count / max_shard_byte_count, min_shard_count, max_data_shard_count) *
+  return std::clamp(byte_count / max_shard_byte_count, min_full_block_shard_count,
+                    max_data_shard_count) *
          max_shard_byte_count;
 }
 
@@ -101,15 +94,6 @@ void CongestionWindow::handle_sample(const PathSample& sample, Duration round_tr
        sample.send_time >= round_.start_time + std::max(round_trip_time_, min_round_duration))) {
     finish_round();
     round_ = {.start_time = now};
-  }
-}
-
-void CongestionWindow::record_route_failure(std::size_t in_flight_byte_count, MonotonicTime now) {
-  // One failure is an outage, after which the flow has a backlog and needs its window.
-  if (in_flight_byte_count >= std::min(byte_count_, min_byte_count) / 2 &&
-      now < std::exchange(route_failure_expiry_time_, now + route_failure_memory)) {
-    byte_count_ = std::max(byte_count_ / 2, min_slow_link_byte_count);
-    uncongested_round_count_ = 0;
   }
 }
 
@@ -169,12 +153,8 @@ bool CongestionWindow::reset_base_delay_if_persistent(bool has_long_queue) {
 }
 
 void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) {
-  const bool is_link_slow = (has_heavy_loss && queue_delay > options_.max_queue_delay) ||
-                            (is_below_minimum() && queue_delay > max_slow_link_queue_delay);
-  const std::size_t floor_byte_count =
-      is_link_slow ? min_slow_link_byte_count : std::min(min_byte_count, byte_count_);
   // A flow that sent almost nothing did not cause the congestion and learned nothing about it.
-  if (round_.peak_in_flight_byte_count < floor_byte_count) {
+  if (round_.peak_in_flight_byte_count < min_byte_count) {
     return;
   }
   // Keep the share of the round trip that remains once the queue is half its limit.
@@ -189,7 +169,7 @@ void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) 
   const std::size_t used_byte_count = std::min(byte_count_, round_.peak_in_flight_byte_count);
   // At most half per round: a flow with headroom rides out a single false alarm.
   byte_count_ = std::max({static_cast<std::size_t>(factor * static_cast<double>(used_byte_count)),
-                          byte_count_ / 2, floor_byte_count});
+                          byte_count_ / 2, min_byte_count});
   overflow_byte_count_ = has_heavy_loss ? used_byte_count : 0;
   overflow_expiry_time_ = round_.start_time + overflow_memory;
   uncongested_round_count_ = 0;

@@ -26,7 +26,6 @@ struct CongestionOptions {
 // to measure it. See journal/lossy-links.md for why no existing algorithm is used.
 class CongestionWindow {
  public:
-  // Unless that many bytes overflow the buffer of a slow link.
   static constexpr std::size_t min_byte_count = std::size_t{128} << 10U;
   static constexpr std::size_t max_byte_count = std::size_t{16} << 20U;
 
@@ -39,8 +38,6 @@ class CongestionWindow {
   void record_lost_block(MonotonicTime send_time);
   void handle_sample(const PathSample& sample, Duration round_trip_time,
                      std::size_t in_flight_byte_count, MonotonicTime now);
-  // The flow's own queue can make a slow link look dead before any round ends.
-  void record_route_failure(std::size_t in_flight_byte_count, MonotonicTime now);
   // Forgets the delays of the previous route.
   void restart(MonotonicTime now);
 
@@ -49,7 +46,6 @@ class CongestionWindow {
   // A block leaves in one burst, so a slow flow uses small ones.
   [[nodiscard]] std::size_t get_max_block_byte_count() const;
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
-  [[nodiscard]] bool is_below_minimum() const { return byte_count_ < min_byte_count; }
 
  private:
   // The observations on packets sent with one window size.
@@ -87,7 +83,6 @@ class CongestionWindow {
   // short and growth up to it is slow.
   std::size_t overflow_byte_count_ = 0;
   MonotonicTime overflow_expiry_time_;
-  MonotonicTime route_failure_expiry_time_;
   // Consecutive reductions that did not lower the delay below unreduced_delay_.
   int ineffective_reduction_count_ = 0;
   Duration unreduced_delay_{};

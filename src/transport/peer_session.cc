@@ -151,11 +151,6 @@ void PeerSession::set_next_hop(NodeId next_hop, MonotonicTime now) {
   if (next_hop == next_hop_) {
     return;
   }
-  if (next_hop_ && next_hop != peer_) {
-    for (ReliableSender& sender : senders_) {
-      sender.record_route_failure(now);
-    }
-  }
   // Blocks on a failed route are resent at once, a round trip before feedback would ask for them.
   if (next_hop && next_hop != peer_) {
     std::ranges::for_each(senders_, &ReliableSender::mark_in_flight_blocks_lost);
@@ -205,12 +200,8 @@ void PeerSession::transmit_block(Channel channel, const OutboundBlock& block, Mo
   const bool is_frequent_control_block =
       channel == Channel::control &&
       now - std::exchange(last_control_time_, now) < frequent_control_interval;
-  // On a slow link, most loss comes from its buffer, and small blocks would be half parity.
-  const bool is_slow_link_block =
-      channel != Channel::control && !block.is_retransmission &&
-      senders_[get_reliable_index(channel)].get_window().is_below_minimum();
   const std::size_t parity_shard_count =
-      is_frequent_control_block || is_slow_link_block
+      is_frequent_control_block
           ? 0
           : choose_parity_shard_count(
                 data_shard_count, std::clamp(path_.get_loss_probability(), min_loss_probability_,

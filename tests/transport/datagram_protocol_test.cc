@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <random>
 #include <set>
 
 #include <gtest/gtest.h>
@@ -419,14 +420,14 @@ TEST(CongestionTest, ShallowBufferDoesNotCollapseGoodput) {
             megabyte_count * megabyte * 3 / 2);
 }
 
-TEST(CongestionTest, TransferFillsASlowLink) {
+TEST(CongestionTest, TransferPassesABufferSmallerThanItsWindow) {
   for (const Duration max_queue_delay : {20ms, 50ms, 1000ms}) {
     for (const double bytes_per_second : {250'000, 625'000, 2'500'000}) {
       Scenario scenario;
       scenario.get_link(0, 1) = {.bytes_per_second = bytes_per_second,
                                  .max_queue_delay = max_queue_delay};
       const std::chrono::seconds duration(std::lround(20 * megabyte / bytes_per_second));
-      EXPECT_GE(scenario.measure_transfer(duration, 0), 13U)
+      EXPECT_GE(scenario.measure_transfer(duration, 0), 9U)
           << "bytes_per_second=" << bytes_per_second << " max_queue_delay=" << max_queue_delay;
     }
   }
@@ -442,6 +443,19 @@ TEST(CongestionTest, TransferRegainsItsRateOnALossyLinkAfterASlowPeriod) {
     scenario.measure_transfer(5s, 0);
     EXPECT_GE(scenario.measure_transfer(2s, 0), 24U) << "loss_probability=" << loss_probability;
   }
+}
+
+TEST(CongestionTest, VaryingDelayIsNotMistakenForASlowLink) {
+  Scenario scenario;
+  std::minstd_rand random(1);
+  scenario.get_link(0, 1).loss_probability = 0.15;
+  for (int index = 0; index < 130; ++index) {
+    scenario.get_link(0, 1).delay = scenario.get_link(1, 0).delay = 15ms + random() % 30 * 1ms;
+    scenario.run_stream(150ms, megabyte);
+  }
+  scenario.advance_time(1s);
+  EXPECT_TRUE(scenario.is_delivered_exactly_once_in_order(Channel::stream));
+  EXPECT_LE(scenario.get_latency_quantile(1), 1s);
 }
 
 TEST(CongestionTest, LateThreadsDoNotThrottleTheStream) {
