@@ -3,7 +3,7 @@
 - **Found by** independent testing of the operator's procedures (a model).
 - **Symptom:** the node stayed `synced`, and every `verify` and every backup from it failed with "No such file or directory" until someone restarted it.
 - **Cause:** statements read through open descriptors. `verify` and checkpoints use the file's name, and only a wrong checksum or a read error counted as damage.
-- **Fix:** a missing file of the current layout is damage too, so the node restarts and rebuilds its storage.
-- **Rejected:** treating every missing table file as damage. A donor deletes a checkpoint's files as it sends them.
-- **Cost:** none.
-- **Test:** `test_running_node_rebuilds_itself_after_table_file_is_deleted`.
+- **Fix:** both first copy a deleted file back from its open descriptor.
+- **Failed attempt:** counting a missing file as damage. With the file deleted on every node, `verify` restarted a majority at once, which closed the last readable copies. Independent testing of that fix (a model) found it.
+- **Cost:** one `open` per file in a checkpoint. A restored file takes its space twice until it is merged or the node restarts.
+- **Test:** `test_table_file_deleted_under_every_node_is_written_back`.

@@ -54,21 +54,27 @@ def test_damaged_node_rebuilds_itself_after_node_remove(start_cluster):
 
 
 @pytest.mark.parametrize("command", ["verify", "backup"])
-def test_running_node_rebuilds_itself_after_table_file_is_deleted(start_cluster, tmp_path, command):
-    cluster = start_cluster()
-    cluster.execute_setup("CREATE TABLE parcels AS SELECT generate_series(1, 5000) AS id")
-    backup = ["backup", "--node", cluster.nodes[2]["name"], "--directory"]
-    # A backup flushes the rows to a table file.
-    run_command(cluster, *backup, tmp_path / "first")
-    max(list_table_files(cluster, 2), key=lambda path: path.stat().st_size).unlink()
+def test_table_file_deleted_under_every_node_is_written_back(start_cluster, tmp_path, command):
+    cluster = start_cluster(memory_budget_mib=256)
+    load_keyed_rows(cluster, 8)
+    expected_rows = cluster.try_execute(0, SCAN_BULK).rows
+    # The shutdown flushes the rows to table files.
+    cluster.run_dev("down")
+    cluster.run_dev("up")
+    for node in range(3):
+        max(list_table_files(cluster, node), key=lambda path: path.stat().st_size).unlink()
 
-    arguments = [*backup, tmp_path / "second"] if command == "backup" else [command]
-    run_command(cluster, *arguments, check=False)
+    if command == "verify":
+        run_command(cluster, "verify")
+    for node in cluster.nodes if command == "backup" else []:
+        directory = tmp_path / node["name"]
+        run_command(cluster, "backup", "--node", node["name"], "--directory", directory)
 
-    assert poll_until(lambda: any(get_data_directory(cluster, 2).glob("quarantine-*")), 30)
-    run_command(cluster, "status", "--wait", 60)
-    run_command(cluster, "verify")
-    assert cluster.try_execute(2, "SELECT count(*) FROM parcels").rows == [(5000,)]
+    cluster.run_dev("down")
+    cluster.run_dev("up")
+    assert expected_rows
+    assert [cluster.try_execute(node, SCAN_BULK).rows for node in range(3)] == [expected_rows] * 3
+    assert not list(cluster.directory.glob("data/*/quarantine-*"))
 
 
 @pytest.mark.parametrize("has_read_error", [True, False], ids=["earlier_read_error", "control"])

@@ -92,10 +92,10 @@ class TableDatabase final : public Database {
       for (const tables::TableFile* file : layout->list_files()) {
         const std::string& name =
             names.emplace_back(tables::format_table_name(file->get_descriptor().number));
+        file->restore_if_deleted();
         std::error_code error;
         fs::create_hard_link(directory_ / name, directory / name, error);
-        tables::throw_if_error(store_->report_listed_file_error(
-            absl::ErrnoToStatus(error.value(), "cannot link " + name)));
+        tables::throw_if_error(absl::ErrnoToStatus(error.value(), "cannot link " + name));
       }
     });
     if (!status.ok()) {

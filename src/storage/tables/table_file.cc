@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
 #include "common/read_error.h"
@@ -239,6 +240,32 @@ void TableFile::verify_sections() const {
       std::ignore = read_planes(location, 0, RibbonFilter::max_plane_count);
     }
   }
+}
+
+void TableFile::restore_if_deleted() const {
+  constexpr std::uint64_t piece_size = std::uint64_t{1} << 20U;
+  FileSystem& file_system = context_.file_system;
+  const std::string name = format_table_name(descriptor_.number);
+  const std::scoped_lock lock(context_.restoration_mutex);
+  if (!absl::IsNotFound(file_system.open_file(name, OpenMode::existing).status())) {
+    return;
+  }
+  const std::string copy_name = name + ".copy";
+  const absl::Status status = catch_error([&] {
+    const auto copy = file_system.open_file(copy_name, OpenMode::create_if_missing).value();
+    for (std::uint64_t offset = 0; offset < descriptor_.file_size; offset += piece_size) {
+      const Section piece{offset, std::min(offset + piece_size, descriptor_.file_size)};
+      throw_if_error(copy->write_bytes(offset, read_chunk(piece).get_bytes(piece)));
+    }
+    throw_if_error(copy->sync());
+    throw_if_error(file_system.rename_file(copy_name, name));
+    throw_if_error(file_system.sync_directory());
+  });
+  if (!status.ok()) {
+    file_system.remove_file(copy_name).IgnoreError();
+    throw TableError(status);
+  }
+  spdlog::warn("restored a deleted table file: path={:?}", get_path());
 }
 
 }  // namespace quorate::tables

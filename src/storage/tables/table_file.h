@@ -31,6 +31,8 @@ struct TableContext {
   FileSystem& file_system;
   // Shared to probe any filter, exclusive to add or remove planes. Never held during I/O.
   std::shared_mutex filter_mutex;
+  // Held while a deleted file is restored.
+  std::mutex restoration_mutex;
   // For new files.
   std::atomic<bool> uses_direct_io = false;
   std::atomic<std::uint64_t> read_count = 0;
@@ -98,6 +100,9 @@ class TableFile {
                                                              std::size_t end_index) const;
   // Reads and checks every section before the footer.
   void verify_sections() const;
+  // If the file's name has been deleted, copies the open file back to it. Precondition: a layout
+  // that the caller holds lists the file.
+  void restore_if_deleted() const;
 
   // Returns the contents of a section that `chunk` contains, if they match their checksum.
   std::string_view verify_section(const Chunk& chunk, Section section) const;

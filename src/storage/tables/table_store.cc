@@ -256,11 +256,14 @@ absl::Status TableStore::verify_files(absl::FunctionRef<bool()> should_continue)
     }
     // The layout keeps the file from being deleted. A merge has checked the ones that it replaced.
     const std::shared_ptr<const Layout> layout = get_layout();
-    if (std::ranges::any_of(layout->get_extents(), [&](const Extent& extent) {
-          return extent.file->get_descriptor().number == number;
-        })) {
-      QUORATE_RETURN_IF_ERROR(report_listed_file_error(
-          verify_table_file(context_.file_system, number, /*uses_direct_io=*/true)));
+    const auto& extents = layout->get_extents();
+    const auto extent = std::ranges::find(
+        extents, number, [](const Extent& each) { return each.file->get_descriptor().number; });
+    if (extent != extents.end()) {
+      QUORATE_RETURN_IF_ERROR(
+          report_error(catch_error([&] { extent->file->restore_if_deleted(); })));
+      QUORATE_RETURN_IF_ERROR(
+          report_error(verify_table_file(context_.file_system, number, /*uses_direct_io=*/true)));
     }
   }
   return absl::OkStatus();
@@ -271,11 +274,6 @@ absl::Status TableStore::report_error(absl::Status status) {
     options_.handle_damage(status);
   }
   return status;
-}
-
-absl::Status TableStore::report_listed_file_error(absl::Status status) {
-  return report_error(absl::IsNotFound(status) ? absl::DataLossError(status.message())
-                                               : std::move(status));
 }
 
 void TableStore::report_garbage(const Layout& layout, Region region) {

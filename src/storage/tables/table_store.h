@@ -80,8 +80,6 @@ class TableStore final : public SnapshotSource {
   // Reads every byte of the present files from the disk, and reports damage as any read does.
   // `should_continue` is called between files, and false gives Cancelled.
   absl::Status verify_files(absl::FunctionRef<bool()> should_continue);
-  // Takes the result of accessing a file of a held layout by name. A missing file is damage.
-  absl::Status report_listed_file_error(absl::Status status);
 
   // Null if there is nothing to merge. Otherwise pass the step to complete_merge_step(). Any number
   // of steps may be in progress.
