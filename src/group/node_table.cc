@@ -67,7 +67,7 @@ std::vector<WallTime> NodeTable::list_clock_times(const View& view, WallTime own
     if (observe_node(node.id)) {
       times.push_back(node.id == identity_.node
                           ? own_time
-                          : peers_.at(node.id).estimate_wall_time(current_time));
+                          : peers_.at(node.id).estimate_wall_time(own_time, current_time));
     }
   }
   if (2 * times.size() <= weighted_count) {

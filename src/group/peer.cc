@@ -89,8 +89,9 @@ Duration Peer::get_round_trip_time() const {
   return boot_ ? std::min(window_minimum_, previous_window_minimum_) : Duration(0);
 }
 
-WallTime Peer::estimate_wall_time(MonotonicTime current_time) const {
-  return WallTime(current_time.time_since_epoch() + wall_time_offset_);
+WallTime Peer::estimate_wall_time(WallTime own_time, MonotonicTime current_time) const {
+  const WallTime earliest_time(current_time.time_since_epoch() + wall_time_offset_);
+  return std::clamp(own_time, earliest_time, earliest_time + get_round_trip_time() / 2);
 }
 
 void Peer::record_round_trip(Duration round_trip_time, MonotonicTime current_time) {

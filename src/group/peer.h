@@ -38,7 +38,8 @@ class Peer {
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
   // The minimum of the last 5 to 10 minutes, so queueing does not count.
   [[nodiscard]] Duration get_round_trip_time() const;
-  [[nodiscard]] WallTime estimate_wall_time(MonotonicTime current_time) const;
+  // Adds a heartbeat's transit, up to half the round trip, as far as `own_time` confirms it.
+  [[nodiscard]] WallTime estimate_wall_time(WallTime own_time, MonotonicTime current_time) const;
   // True if the peer became unreachable or restarted after `time`.
   [[nodiscard]] bool was_lost_after(MonotonicTime time) const {
     return loss_time_ && *loss_time_ > time;

@@ -24,5 +24,22 @@ TEST(PeerTest, RecordOfOneIncarnationSurvivesARestartThatForgetsStability) {
   EXPECT_EQ(peer.get_record().held_sequence_number, SequenceNumber{16});
 }
 
+TEST(PeerTest, WallTimeIncludesTheTransitThatTheOwnClockConfirms) {
+  using namespace std::chrono_literals;
+  const BootId own_boot{1};
+  const WallTime send_time(1000s);
+  const MonotonicTime arrival_time(5s);
+  Peer peer({});
+  Heartbeat heartbeat{.counter = 1, .echo = {.boot = own_boot, .send_time = arrival_time - 30ms}};
+  heartbeat.wall_time = send_time;
+  ASSERT_TRUE(peer.handle_heartbeat(BootId{2}, heartbeat, own_boot, arrival_time));
+
+  EXPECT_EQ(peer.estimate_wall_time(send_time + 15ms, arrival_time), send_time + 15ms);
+  // On an asymmetric link, the estimate does not pass a correct own clock.
+  EXPECT_EQ(peer.estimate_wall_time(send_time + 5ms, arrival_time), send_time + 5ms);
+  EXPECT_EQ(peer.estimate_wall_time(send_time + 1h, arrival_time), send_time + 15ms);
+  EXPECT_EQ(peer.estimate_wall_time(send_time - 1h, arrival_time), send_time);
+}
+
 }  // namespace
 }  // namespace quorate

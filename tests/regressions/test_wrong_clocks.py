@@ -227,3 +227,30 @@ def test_fast_clock_of_the_only_peer_lengthens_no_row(start_cluster, offset_s):
     assert wait_for_state(cluster, 0)
     cluster.execute_setup("INSERT INTO t VALUES (1)")
     assert poll_until(lambda: select_ids(cluster, 0) == [], 12)
+
+
+@pytest.mark.known_bug("a heartbeat's transit counts as half the lowest round trip", strict=False)
+def test_restore_to_time_omits_later_commit_after_links_slow_down(start_cluster):
+    """All clocks agree. The DELETE reaches the sequencer within a one-way delay of the target."""
+    cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
+    backup_directory = cluster.directory / "backup"
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    run_command(cluster, "backup", "--directory", backup_directory)
+    for site in ("east", "central", "west"):
+        cluster.set_network("--site", site, "--round-trip-ms", "200")
+    # Every node receives delayed heartbeats meanwhile.
+    time.sleep(2)
+    sequencer = next(node for node in range(3) if cluster.get_status(node)["is_sequencer"])
+    connection = cluster.open_connection(sequencer)
+    target_time = datetime.now(UTC).isoformat()
+    connection.execute("DELETE FROM t")
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+    for node in range(3):
+        stop_node(cluster, node)
+    shutil.rmtree(cluster.directory / "data")
+    arguments = ["--node", cluster.nodes[0]["name"], "--directory", backup_directory]
+    run_command(cluster, "restore", *arguments, "--time", target_time)
+    for node in range(3):
+        restart_node(cluster, node)
+    assert wait_for_state(cluster, 0)
+    assert select_ids(cluster, 0) == [1]
