@@ -48,9 +48,10 @@ void Connection::schedule_handshake_check(Duration age) {
                                 !connection->has_fiber_ && !connection->is_handshake_queued_;
     const bool is_expired =
         !connection->has_received_input_ || age >= max_contended_handshake_duration;
-    if (context.is_accept_deferred
+    if (context.is_handshake_limit_reached
             ? is_client_idle || is_expired
             : context.open_connection_count > context.max_session_count && is_expired) {
+      connection->is_handshake_stalled_ = true;
       connection->terminate(make_connection_limit_error());
     } else {
       connection->schedule_handshake_check(age + handshake_check_interval);
@@ -138,6 +139,7 @@ bool Connection::process_handshake() {
   session_.emplace(loop_.get_context().engine, channel_, handshake_->get_request(),
                    [&loop = loop_, id = id_] { loop.terminate_connection(id); });
   handshake_.reset();
+  loop_.get_context().record_handshake_end(/*was_stalled=*/false);
   dispatcher_.emplace(*session_, channel_);
   const sql::TransactionStatus status = session_->finish_request();
   channel_.send_cancellation_key(session_->get_cancellation_key());
@@ -202,6 +204,9 @@ void Connection::close_connection() {
   session_.reset();
   if (std::exchange(is_admitted_, false)) {
     loop_.get_context().record_closed_session();
+  }
+  if (handshake_) {
+    loop_.get_context().record_handshake_end(is_handshake_stalled_);
   }
   stream_.abort_waits();
   if (fatal_error_) {

@@ -49,6 +49,7 @@ class Connection final : public DescriptorHandler {
   bool has_received_input_ = false;
   // Since the last handshake check.
   bool has_handshake_progressed_ = false;
+  bool is_handshake_stalled_ = false;
   // It counts against max_connections.
   bool is_admitted_ = false;
   SocketStream stream_;

@@ -1,5 +1,6 @@
 #include "pgwire/connection_loop.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -9,6 +10,14 @@ namespace quorate::pgwire {
 
 sql::SqlError make_shutdown_error() {
   return {sql::SqlState::admin_shutdown, "terminating connection due to administrator command"};
+}
+
+void ServerContext::record_handshake_end(bool was_stalled) {
+  if (is_handshake_limit_reached) {
+    // A concurrent update may be lost, which only delays the score.
+    login_overload_score =
+        std::clamp(login_overload_score + (was_stalled ? -1 : 1), 0, 2 * login_overload_threshold);
+  }
 }
 
 void ServerContext::record_authentication_failure(const sql::StartupRequest& request) {

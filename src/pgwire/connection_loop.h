@@ -25,6 +25,7 @@ struct ServerContext {
   // Throws 53300 if the node has max_session_count sessions. Else call record_closed_session()
   // later.
   void admit_session();
+  void record_handshake_end(bool was_stalled);
   void record_closed_session() { --session_count; }
   void record_closed_connection();
   // Returns false on timeout.
@@ -36,8 +37,12 @@ struct ServerContext {
   std::uint64_t max_session_count = 0;
   std::atomic<std::uint64_t> session_count = 0;
   std::atomic<std::uint64_t> open_connection_count = 0;
-  // New connections wait in the listen backlog until a handshake ends.
-  std::atomic<bool> is_accept_deferred = false;
+  // Handshakes hold the last sockets.
+  std::atomic<bool> is_handshake_limit_reached = false;
+  // Of the handshakes that ended at that limit: those that their clients ended, minus those that
+  // were closed as stalled. Saturates at zero and at twice login_overload_threshold.
+  std::atomic<int> login_overload_score = 0;
+  static constexpr int login_overload_threshold = 256;
   std::atomic<std::uint64_t> accepted_connection_count = 0;
   std::atomic<std::uint64_t> refused_connection_count = 0;
   std::atomic<std::uint64_t> authentication_failure_count = 0;

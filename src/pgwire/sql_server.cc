@@ -109,10 +109,16 @@ struct SqlServer::State final : DescriptorHandler {
   void handle_events(std::uint32_t /*events*/) override {
     // The bound lets drain() stop this thread during a flood.
     for (int accepted_count = 0; accepted_count < 256; ++accepted_count) {
-      context.is_accept_deferred = must_defer_accept();
-      if (context.is_accept_deferred) {
+      context.is_handshake_limit_reached = check_handshake_limit();
+      if (context.is_handshake_limit_reached) {
         schedule_accept(deferred_accept_delay);
-        return;
+        // Behind stalled sockets, new connections wait in the listen backlog, which is FIFO: if
+        // they were closed, each free socket would go to the client that reconnects fastest.
+        // Behind active clients they are closed: the wait would grow to their connect timeout, and
+        // every accepted client would give up during its handshake.
+        if (context.login_overload_score < pgwire::ServerContext::login_overload_threshold) {
+          return;
+        }
       }
       sockaddr_storage address{};
       socklen_t address_size = sizeof(address);
@@ -153,9 +159,8 @@ struct SqlServer::State final : DescriptorHandler {
            descriptor_reserve.is_nearly_exhausted(std::max(new_descriptor - refusing_count, 0));
   }
 
-  // While handshakes hold the last sockets, new connections wait in the listen backlog, which is
-  // FIFO. If they were closed, each free socket would go to the client that reconnects fastest.
-  [[nodiscard]] bool must_defer_accept() const {
+  // Returns true if handshakes hold the last sockets.
+  [[nodiscard]] bool check_handshake_limit() const {
     if (context.open_connection_count < context.session_count + std::max(refusing_count, 1) ||
         context.options.is_node_stalled()) {
       return false;

@@ -10,6 +10,7 @@ import hashlib
 import hmac
 import itertools
 import os
+import random
 import struct
 import time
 
@@ -102,3 +103,47 @@ def test_reconnecting_clients_fill_max_connections(start_cluster, client_count):
         asyncio.run(run_clients())
     summary = f"login_count={len(login_times_s)}, last_s={login_times_s[-1:]}, {dict(error_counts)}"
     assert len(login_times_s) == MAX_CONNECTION_COUNT, summary
+
+
+class DelayedWriter:
+    """Delays every write after the first by `round_trip_s`."""
+
+    def __init__(self, writer, round_trip_s):
+        self.writer = writer
+        self.delays_s = itertools.chain([0], itertools.repeat(round_trip_s))
+
+    def write(self, data):
+        asyncio.get_running_loop().call_later(next(self.delays_s), self.write_if_open, data)
+
+    def write_if_open(self, data):
+        if not self.writer.is_closing():
+            self.writer.write(data)
+
+
+def test_clients_with_connect_timeout_log_in_under_overload(start_cluster):
+    """600 clients a second connect, of which the sockets serve 356. Each disconnects at once."""
+    cluster = start_cluster(node_count=1, max_connections=MAX_CONNECTION_COUNT)
+    node = cluster.nodes[0]
+    warmup_end_time = time.monotonic() + 8
+    login_times = []
+
+    async def connect_once():
+        reader, writer = await asyncio.open_connection(node["host"], node["port"])
+        with contextlib.closing(writer):
+            await log_in(reader, DelayedWriter(writer, 0.5), cluster.password)
+        if time.monotonic() > warmup_end_time:
+            login_times.append(time.monotonic())
+
+    async def connect_repeatedly():
+        await asyncio.sleep(random.uniform(0, 2.5))
+        while len(login_times) < 1000 and time.monotonic() < warmup_end_time + 20:
+            next_attempt_time = time.monotonic() + 2.5
+            with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+                await asyncio.wait_for(connect_once(), 2)
+            await asyncio.sleep(next_attempt_time - time.monotonic())
+
+    async def run_clients():
+        await asyncio.gather(*(connect_repeatedly() for _ in range(1500)))
+
+    asyncio.run(run_clients())
+    assert len(login_times) >= 1000
