@@ -38,16 +38,23 @@ def test_unread_results_are_refused_and_small_statements_still_run(node, open_co
     assert node.execute_sql("SELECT 1") == [(1,)]
 
 
-def test_unread_errors_do_not_keep_the_values_that_they_quote(node, open_connections):
+@pytest.mark.parametrize("is_concurrent", [True, False], ids=["concurrent", "sequential"])
+def test_unread_errors_do_not_keep_the_values_that_they_quote(
+    node, open_connections, is_concurrent
+):
     connections = open_connections(60)
-    for connection in connections:
+    for sent_count, connection in enumerate(connections, 1):
         connection.pgconn.send_query("SELECT repeat('€', 7000000)::int".encode())
-    wait_until(
-        lambda: node.get_metrics()["quorate_statement_errors_total"] >= len(connections),
-        "every statement has failed",
-    )
-    message = connections[0].pgconn.get_result().error_message.decode()
-    assert 'invalid input syntax for type integer: "€€' in message
+        if not is_concurrent or sent_count == len(connections):
+            wait_until(
+                lambda n=sent_count: node.get_metrics()["quorate_statement_errors_total"] >= n,
+                f"{sent_count} statements have failed",
+            )
+    messages = [connection.pgconn.get_result().error_message.decode() for connection in connections]
+    other_messages = [text for text in messages if 'syntax for type integer: "€€' not in text]
+    # Any of the concurrent statements may be refused before its cast.
+    assert len(other_messages) < (len(connections) if is_concurrent else 1), other_messages
+    assert all("memory_budget" in text for text in other_messages), other_messages
 
 
 def test_idle_connections_do_not_keep_large_plans(node, open_connections):

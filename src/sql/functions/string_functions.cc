@@ -172,10 +172,13 @@ Value repeat_string(const FunctionCall& call) {
   const std::size_t size =
       text.size() * static_cast<std::size_t>(std::max<std::int64_t>(call.get_integer(1), 0));
   check_value_size(size);
-  std::string result;
-  result.reserve(size);
-  for (StepCounter steps; result.size() < size; steps.count_step()) {
-    result += text;
+  // The buffer must be resident before the loop yields: NodeMemory admits other statements by the
+  // process's resident size, and does not refuse this one again unless it allocates more.
+  std::string result(size, ' ');
+  StepCounter steps;
+  for (std::size_t offset = 0; offset < size; offset += text.size()) {
+    steps.count_step();
+    text.copy(&result[offset], text.size());
   }
   return Value::from_string(result);
 }

@@ -136,7 +136,7 @@ std::string_view trim_whitespace(std::string_view text) {
 
 void throw_invalid_input(std::string_view type_name, std::string_view text) {
   throw_sql_error(SqlState::invalid_text_representation, "invalid input syntax for type {}: \"{}\"",
-                  type_name, text);
+                  type_name, truncate_text(text, SqlError::max_field_size));
 }
 
 std::string quote_identifier(std::string_view identifier) {
