@@ -1,0 +1,68 @@
+"""A row expires at most 10 seconds after its deadline, also after a change of its ttl."""
+
+import struct
+import time
+
+import pytest
+from node_operations import restart_node, wait_for_state
+from outcomes import fetch_value
+from preload_libraries import compile_library
+
+MICROSECONDS_PER_SECOND = 1_000_000
+TTL_S = 1000
+
+# CLOCK_REALTIME is the number of microseconds in the file TIME_PATH, unless that is 0.
+FIXED_CLOCK_LIBRARY_SOURCE = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+static volatile long zero, *fixed_time_us = &zero;
+
+__attribute__((constructor)) static void map_time(void) {
+  fixed_time_us = mmap(0, sizeof(long), PROT_READ, MAP_SHARED, open(TIME_PATH, O_RDONLY), 0);
+}
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  long time_us = *fixed_time_us;
+  if (clock != CLOCK_REALTIME || !time_us) return syscall(SYS_clock_gettime, clock, time);
+  *time = (struct timespec){time_us / 1000000, time_us % 1000000 * 1000};
+  return 0;
+}
+"""
+
+
+@pytest.mark.known_bug("a converted deadline is rounded up by as much as 10.02 s")
+@pytest.mark.parametrize("initial_ttl_s", [2 * TTL_S, TTL_S], ids=["changed_ttl", "control"])
+def test_row_expires_within_10_seconds_of_its_deadline(start_cluster, tmp_path, initial_ttl_s):
+    cluster = start_cluster(node_count=1)
+    library_path, time_path = tmp_path / "fixed-clock.so", tmp_path / "fixed-time"
+    time_path.write_bytes(struct.pack("l", 0))
+    compile_library(FIXED_CLOCK_LIBRARY_SOURCE, library_path, TIME_PATH=time_path)
+    restart_node(cluster, 0, {"LD_PRELOAD": str(library_path)})
+    assert wait_for_state(cluster, 0)
+    connection = cluster.execute_setup(
+        f"CREATE TABLE leases (id int PRIMARY KEY) WITH (ttl = '{initial_ttl_s} s')",
+        "CREATE TABLE ticks (id int)",
+    )
+
+    def set_clock(time_us):
+        with time_path.open("r+b") as file:
+            file.write(struct.pack("l", time_us))
+        connection.execute("INSERT INTO ticks VALUES (1)")  # Advances the log's timestamp.
+
+    # The rounding is largest just after a multiple of 10 s.
+    start_time_us = (int(time.time()) // 10 + 2) * 10 * MICROSECONDS_PER_SECOND + 1000
+    set_clock(start_time_us)
+    connection.execute("INSERT INTO leases VALUES (1)")
+    if initial_ttl_s != TTL_S:
+        connection.execute(f"ALTER TABLE leases SET (ttl = '{TTL_S} s')")
+    deadline_us = start_time_us + TTL_S * MICROSECONDS_PER_SECOND
+
+    set_clock(deadline_us - 1000)
+    assert fetch_value(connection, "SELECT count(*) FROM leases") == 1
+    set_clock(deadline_us + 10 * MICROSECONDS_PER_SECOND + 1000)
+    assert fetch_value(connection, "SELECT count(*) FROM leases") == 0
