@@ -103,7 +103,12 @@ class DevCluster:
     def get_rss_mib(self, node):
         """Returns the anonymous resident memory of node, or 0 if it is not running."""
         try:
-            status = Path(f"/proc/{self.get_pid(node)}/status").read_text()
+            process_directory = Path(f"/proc/{self.get_pid(node)}")
+            # After the node's exit, a node of another test may reuse its process ID.
+            arguments = (process_directory / "cmdline").read_text().split("\0")
+            if str(self.config_path) not in arguments:
+                return 0
+            status = (process_directory / "status").read_text()
         except (OSError, ValueError):
             return 0
         match = re.search(r"Name:\s+quorate.*RssAnon:\s+(\d+)", status, re.DOTALL)
