@@ -80,16 +80,6 @@ class FaultCluster(Cluster):
                 lambda node=node: node.fetch_http("/ready")[0] == 503, f"{node.name} is not ready"
             )
 
-    def wait_for_peer_records(self, nodes, start_time):
-        """Waits until `nodes` have stored their peers' positions of `start_time`, a time.time()."""
-        # They store them every 2 s, so the write before such a late one is complete.
-        for node in nodes:
-            paths = list(node.data_directory.glob("log/manifest-?"))
-            wait_until(
-                lambda paths=paths: max(path.stat().st_mtime for path in paths) > start_time + 2.5,
-                f"{node.name} stores its peer records",
-            )
-
     @contextlib.contextmanager
     def record_isolation(self, nodes):
         start_time = time.monotonic()

@@ -63,6 +63,7 @@ def test_no_change_revives_a_row_or_separates_replicas_or_indexes(cluster):
             is_done.set()
         for future in futures:
             future.result()
+    assert seen_values
     cluster.start_nodes()
     cluster.verify_data()
 
