@@ -1,9 +1,11 @@
-# NULLIF of a date and a timestamp returned the common type
+# NULLIF of a date and a timestamp returns the common type (open)
 
 - **Found by** independent testing of SQL (a model).
-- **Symptom.** `NULLIF(date, timestamp)` returned `timestamp`, and `NULLIF(timestamp, timestamptz)` returned `timestamptz`.
-- **Cause.** The result was the converted operand. PostgreSQL compares these types without a conversion.
-- **Fix.** Only the comparison converts.
-- **Still open.** In an index, a check, a generated column or a `USING` conversion, the result keeps the common type. Each node binds their text, which does not name its release, so another type would miss the stored index entries and let nodes of two releases write different ones (`test_nullif_in_table_expression_keeps_left_type`, an expected failure).
-- **Cost.** An existing view keeps its column types, but an expression over such a `NULLIF` now sees the left type.
-- **Tests.** `test_script_matches_postgresql[nullif_*]`, `test_index_over_nullif_of_earlier_release_stays_unique`.
+- **Symptom.** `NULLIF(date, timestamp)` returns `timestamp`, and `NULLIF(timestamp, timestamptz)` returns `timestamptz`.
+- **Cause.** The result is the converted operand. PostgreSQL compares these types without a conversion.
+- **Failed attempt.** The result kept the left type, except in indexes, checks and generated columns, whose stored entries depend on the common type. Independent testing of queries (a model) showed worse bugs, so the change was undone:
+  - `ON CONFLICT` got 42P10 for an index over such a `NULLIF`, and no query used that index.
+  - Stored views got 42846 after the upgrade, and a default stored different values through old and new nodes.
+  - `ADD COLUMN` gave existing and new rows different defaults.
+- **Why it stays.** Every node binds the text of a definition, which does not name its release. A safe fix must first rewrite all stored definitions with a cast.
+- **Tests.** Expected failures: `test_script_matches_postgresql[nullif_*]` and `test_nullif_in_table_expression_keeps_left_type`. For the attempt's bugs: `test_script_matches_postgresql[*_with_nullif]` and `test_definitions_of_second_release_keep_their_results`.

@@ -119,6 +119,18 @@ POSTGRESQL_RESULTS = {
            ON CONFLICT (a) WHERE (a, b) IN ((1, 2), (3, 4)) DO NOTHING RETURNING a""",
         [(1,)],
     ),
+    "conflict_target_with_nullif": (
+        """CREATE TABLE t (day date, at timestamp); CREATE UNIQUE INDEX ON t (nullif(day, at));
+           INSERT INTO t SELECT '2020-01-01', '2020-01-02' FROM generate_series(1, 2)
+           ON CONFLICT (nullif(day, at)) DO NOTHING RETURNING 1""",
+        [(1,)],
+    ),
+    "added_default_with_nullif": (
+        """CREATE TABLE t AS SELECT 1 AS id;
+           ALTER TABLE t ADD day text DEFAULT nullif(date '2020-01-01', timestamp 'epoch')::text;
+           INSERT INTO t VALUES (2); SELECT count(DISTINCT day) FROM t""",
+        [(1,)],
+    ),
     "pseudo_type_operand": ("SELECT null::anyarray = '{}'", "42804"),
     "json_interval_field": (
         """SELECT a::text FROM jsonb_to_record('{"a": "5"}') r(a interval minute)""",
@@ -141,6 +153,10 @@ POSTGRESQL_RESULTS = {
 }
 
 
+@pytest.mark.known_bug(
+    "stored definitions depend on the type that NULLIF has had",
+    cases=["nullif_result_type", "nullif_of_timestamp_and_timestamptz"],
+)
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
 def test_script_matches_postgresql(start_cluster, name):
     script, expected = POSTGRESQL_RESULTS[name]

@@ -94,12 +94,15 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
   if (plan->is_writing) {
     throw_unsupported("a view that modifies or locks rows");
   }
-  // Every node binds the text, and earlier releases take no two subqueries for equal.
-  if (plan->body->has_shared_subquery &&
+  // Every node binds the text. Earlier releases take no two subqueries for equal, and take an
+  // identity cast for its operand.
+  if ((plan->body->has_shared_subquery || plan->body->has_keys_differing_by_cast) &&
       ddl.context.transaction->get_cluster_version() < ClusterVersion::v3) {
     throw_sql_error(SqlState::object_not_in_prerequisite_state,
-                    "a view with GROUP BY or DISTINCT cannot repeat a subquery until every node is "
-                    "upgraded");
+                    "a view with {} until every node is upgraded",
+                    plan->body->has_shared_subquery
+                        ? "GROUP BY or DISTINCT cannot repeat a subquery"
+                        : "grouping sets cannot have keys that differ only by a cast");
   }
   const QualifiedName name = get_name(*statement.view);
   const Relation* old_view =

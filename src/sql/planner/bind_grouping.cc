@@ -32,16 +32,17 @@ GroupingSets multiply_sets(const GroupingSets& left, const GroupingSets& right) 
 
 // In `SELECT a x, a y ... GROUP BY x, ROLLUP (y)`, the column that PostgreSQL 15 sets to NULL
 // depends on its plan.
-void reject_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets) {
+bool has_ambiguous_keys(const ExpressionList& keys, const GroupingSets& sets) {
   for (std::size_t position = 0; position < keys.size(); ++position) {
     const std::size_t first = find_expression(keys, *keys[position]).value_or(position);
     if (first != position && std::ranges::any_of(sets, [&](const std::vector<std::size_t>& set) {
           return std::ranges::binary_search(set, first) !=
                  std::ranges::binary_search(set, position);
         })) {
-      throw_unsupported("a grouping set with only one of two equal output columns");
+      return true;
     }
   }
+  return false;
 }
 
 // PostgreSQL drops a cast back to the operand's own type only after it has assigned the keys to
@@ -51,6 +52,19 @@ ExpressionPtr remove_round_trip_casts(const ExpressionPtr& expression) {
     return part->is_identity_cast() && part->cast.source_type == part->cast.target_type
                ? remove_round_trip_casts(part->arguments[0])
                : nullptr;
+  });
+}
+
+// Returns `expression` as a query without grouping sets binds it.
+ExpressionPtr normalize_casts(const ExpressionPtr& expression) {
+  return rewrite_expression(remove_identity_casts(expression), [](const ExpressionPtr& part) {
+    if (part->kind != ExpressionKind::cast || part->index == 0) {
+      return ExpressionPtr();
+    }
+    Expression conversion = *part;
+    conversion.index = 0;
+    conversion.arguments[0] = normalize_casts(part->arguments[0]);
+    return ExpressionPtr(std::make_shared<Expression>(std::move(conversion)));
   });
 }
 
@@ -74,6 +88,25 @@ const Constraint* find_determining_key(Slot slot, const SlotSet& common_key_slot
   return nullptr;
 }
 
+// If one of `keys` is an identity cast of `slot`, makes `slot` a key of the same grouping sets and
+// returns true. The groups stay the same.
+bool try_add_uncast_key(AggregateNode& aggregate, const ExpressionList& keys, Slot slot) {
+  for (std::size_t position = 0; position < keys.size(); ++position) {
+    const ExpressionPtr column = remove_identity_casts(keys[position]);
+    if (!column->is_slot() || column->index != slot) {
+      continue;
+    }
+    for (std::vector<std::size_t>& set : aggregate.grouping_sets) {
+      if (std::ranges::binary_search(set, position)) {
+        set.push_back(aggregate.keys.size());
+      }
+    }
+    aggregate.keys.push_back({slot, column});
+    return true;
+  }
+  return false;
+}
+
 // Replaces the parts of expressions that are grouping keys by references to those keys. With
 // several grouping sets, this decides which parts become NULL. The rule is that of PostgreSQL 15: a
 // part is a key if it has the same casts, and a subquery is a key only in its own target column. A
@@ -84,14 +117,14 @@ class GroupKeyMatcher {
                   bool has_several_sets, absl::FunctionRef<bool(Slot)> is_ungrouped)
       : keys_(keys), key_references_(key_references), is_ungrouped_(is_ungrouped) {
     for (const ExpressionPtr& key : keys) {
-      uncast_keys_.push_back(remove_identity_casts(key));
+      uncast_keys_.push_back(normalize_casts(key));
       is_exact_key_.push_back(!has_several_sets || !contains_subquery(*key));
     }
   }
 
   [[nodiscard]] std::optional<std::size_t> find_key(const ExpressionPtr& expression) const {
     const std::optional<std::size_t> position = find_expression(keys_, *expression);
-    return position ? position : find_expression(uncast_keys_, *remove_identity_casts(expression));
+    return position ? position : find_expression(uncast_keys_, *normalize_casts(expression));
   }
 
   [[nodiscard]] ExpressionPtr replace_keys(const ExpressionPtr& expression) const {
@@ -145,7 +178,12 @@ Binder::Grouping Binder::bind_group_clause(const PgQuery__SelectStmt& select, Ta
   for (const Node* item : QUORATE_NODES(select, group_clause)) {
     sets = multiply_sets(sets, expand_grouping_item(*item, targets, grouping));
   }
-  reject_ambiguous_keys(grouping.keys, sets);
+  if (has_ambiguous_keys(grouping.keys, sets)) {
+    throw_unsupported("a grouping set with only one of two equal output columns");
+  }
+  ExpressionList uncast_keys;
+  std::ranges::transform(grouping.keys, std::back_inserter(uncast_keys), normalize_casts);
+  body_.has_keys_differing_by_cast |= open_views_.empty() && has_ambiguous_keys(uncast_keys, sets);
   if (grouping.has_folded_key && sets.size() > 1) {
     throw_unsupported("a constant expression as a key of grouping sets");
   }
@@ -251,6 +289,7 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
   ExpressionList key_references;
   SlotSet available_slots;
   SlotSet common_key_slots;
+  SlotSet uncast_common_key_slots;
   for (std::size_t position = 0; position < grouping.keys.size(); ++position) {
     const ExpressionPtr& key = grouping.keys[position];
     const bool needs_copy =
@@ -262,13 +301,16 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
           return std::ranges::binary_search(set, position);
         })) {
       common_key_slots.insert(key_references.back()->index);
+      if (const ExpressionPtr column = remove_identity_casts(key); column->is_slot()) {
+        uncast_common_key_slots.insert(column->index);
+      }
     }
   }
   if (grouping.sets.size() > 1) {
     aggregate.grouping_sets = grouping.sets;
   }
-  const auto is_ungrouped = [&](Slot slot) {
-    return input->produced_slots.contains(slot) && !available_slots.contains(slot) &&
+  const auto is_ungrouped = [&, key_slots = available_slots](Slot slot) {
+    return input->produced_slots.contains(slot) && !key_slots.contains(slot) &&
            find_determining_key(slot, common_key_slots, scope) == nullptr;
   };
   const GroupKeyMatcher matcher(grouping.keys, key_references, grouping.sets.size() > 1,
@@ -293,7 +335,12 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
       if (!input->produced_slots.contains(slot) || available_slots.contains(slot)) {
         continue;
       }
-      const Constraint* key = find_determining_key(slot, common_key_slots, scope);
+      // The matcher does not rewrite a subquery, which may read the operand of a cast key.
+      if (is_ungrouped(slot) && try_add_uncast_key(aggregate, grouping.keys, slot)) {
+        available_slots.insert(slot);
+        continue;
+      }
+      const Constraint* key = find_determining_key(slot, uncast_common_key_slots, scope);
       if (key != nullptr && bindings_ != nullptr) {
         bindings_->grouping_index_oids.insert(key->index_oid);
       }

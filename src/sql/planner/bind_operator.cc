@@ -308,19 +308,16 @@ ExpressionPtr Binder::bind_null_if(const PgQuery__AExpr& operation) {
   ExpressionList operands = {bind_expression(*operation.lexpr), bind_expression(*operation.rexpr)};
   const ResolvedFunction function =
       resolve_predicate_operator("=", operands[0]->type, operands[1]->type);
-  const ExpressionPtr left = operands[0];
+  const Type left_type = operands[0]->type;
   coerce_arguments(operands, function);
-  const Type compared_type = operands[0]->type;
-  // PostgreSQL has equality operators between these types, so it keeps the left type. The entries
-  // of an index, and the rows under a check or a generated column, depend on the common type.
-  const bool is_table_expression =
-      (is_standalone_ || is_in_stored_expression_) && !scope_->entries.empty();
-  const bool keeps_left_type = (is_integer_type(left->type) && is_integer_type(compared_type)) ||
-                               (!is_table_expression && is_local_datetime_type(left->type));
-  return make_let(keeps_left_type ? left : operands[0], [&](const ExpressionPtr& value) {
-    return finish_expression(ExpressionKind::case_when, value->type,
-                             {make_call(function, {coerce(value, compared_type), operands[1]}),
-                              make_constant({}, value->type), value});
+  // PostgreSQL has equality operators between different integer types, so it keeps the left type.
+  const Type type = is_integer_type(left_type) && is_integer_type(operands[0]->type)
+                        ? left_type
+                        : operands[0]->type;
+  return make_let(operands[0], [&](const ExpressionPtr& value) {
+    return finish_expression(ExpressionKind::case_when, type,
+                             {make_call(function, {value, operands[1]}), make_constant({}, type),
+                              relabel_expression(value, type)});
   });
 }
 

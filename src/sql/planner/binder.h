@@ -376,8 +376,6 @@ class Binder {
 [[nodiscard]] std::string_view get_unqualified_name(NodeList name, const Catalog& catalog);
 // Removes the outer queries that only give a view's columns their names.
 [[nodiscard]] const Node* unwrap_view_query(const Node* query);
-// PostgreSQL compares these with each other, and with timestamptz, without a cast.
-[[nodiscard]] bool is_local_datetime_type(Type type);
 // Renames the leading columns.
 void apply_column_aliases(std::vector<ScopeColumn>& columns, NodeList aliases,
                           std::string_view object_description);

@@ -55,6 +55,8 @@ struct PlanBody {
   bool has_setval_call = false;
   // GROUP BY or DISTINCT may match two subqueries by their syntax.
   bool has_shared_subquery = false;
+  // A grouping set has only one of two keys that differ just by identity casts.
+  bool has_keys_differing_by_cast = false;
   std::vector<RequiredPrivilege> required_privileges;
   // The current role needs USAGE on these too.
   std::set<Oid> used_schema_oids;
