@@ -26,11 +26,19 @@ def cluster(start_cluster):
     return cluster
 
 
-@pytest.mark.parametrize("operator", [">=", "="], ids=["scan", "control_point_read"])
-def test_cursors_on_different_wide_rows_stay_within_memory_budget(cluster, operator):
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM documents WHERE id >= {}",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM documents WHERE id >= {})",
+        "SELECT id FROM documents WHERE id = {}",
+    ],
+    ids=["scan", "empty_result", "control_point_read"],
+)
+def test_cursors_on_different_wide_rows_stay_within_memory_budget(cluster, query):
     sqlstates = []
     for key in range(ROW_COUNT):
-        cursor = f"DECLARE ids CURSOR FOR SELECT id FROM documents WHERE id {operator} {key}"
+        cursor = f"DECLARE ids CURSOR FOR {query.format(key)}"
         outcome = try_execute(cluster.open_connection(), f"BEGIN; {cursor}; FETCH 1 FROM ids")
         assert outcome.sqlstate in {SUCCESS, *RESOURCE_REFUSALS}, outcome
         sqlstates.append(outcome.sqlstate)

@@ -60,21 +60,22 @@ Execution::~Execution() {
 
 bool Execution::next() {
   const EvaluationScope scope(*instance_->frame.evaluation);
-  if (!instance_->next()) {
+  const bool has_row = instance_->next();
+  if (!has_row && plan_->is_writing) {
     return false;
   }
   std::size_t row_size = 0;
-  for (const Value& value : get_row()) {
+  for (const Value& value : has_row ? get_row() : std::span<const Value>()) {
     row_size += value.get_heap_size();
   }
   if (row_size >= EvaluationScope::large_value_size) [[unlikely]] {
     // The row's text, which stays buffered for as long as the client does not read it.
     EvaluationScope::check_limits(2 * row_size);
   } else if (const auto& check_memory = instance_->frame.evaluation->check_memory) {
-    // A cursor or portal may stay at this row, and keep the blocks that its scans have read.
+    // A cursor or portal may stay at this row or at the end, and keep the blocks of its scans.
     check_memory(0);
   }
-  return true;
+  return has_row;
 }
 
 std::span<const Value> Execution::get_row() const {
