@@ -32,3 +32,37 @@ def test_parameter_of_same_enum_stays_valid(start_cluster, change):
         change,
     )
     assert try_execute(connection, "EXECUTE format_size('small')").rows == [("small",)]
+
+
+@pytest.mark.parametrize("next_statement", ["COMMIT", "SELECT"], ids=["committed", "in_block"])
+def test_unrelated_rollback_keeps_parameter_of_renamed_enum_valid(start_cluster, next_statement):
+    connection = start_cluster(node_count=1).execute_setup(
+        "BEGIN; CREATE TYPE unrelated AS ENUM ('a'); ROLLBACK",
+        f"BEGIN; CREATE TYPE sizes AS ENUM ('small'); {next_statement}",
+        "PREPARE format_size (sizes) AS SELECT $1::text",
+        "COMMIT; ALTER TYPE sizes RENAME TO formats",
+    )
+    assert try_execute(connection, "EXECUTE format_size('small')").rows == [("small",)]
+
+
+def test_parameter_of_enum_in_rolled_back_schema_is_refused(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        "BEGIN; CREATE SCHEMA depot; CREATE TYPE depot.kinds AS ENUM ('small')",
+        "PREPARE format_kind (depot.kinds) AS SELECT $1::text",
+        "ROLLBACK",
+        "CREATE SCHEMA paint; CREATE TYPE paint.kinds AS ENUM ('red')",
+    )
+    assert try_execute(connection, "EXECUTE format_kind('red')").sqlstate == "0A000"
+
+
+def test_unnamed_statement_without_plan_is_refused_after_rollback(start_cluster):
+    """A session does not keep the plan of a large unnamed statement."""
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup("BEGIN; CREATE TYPE sizes AS ENUM ('small')").pgconn
+    terms = ", ".join(f"random() + {index}" for index in range(5000))
+    connection.prepare(b"", f"SELECT $1::sizes::text, ARRAY[{terms}]".encode())
+    assert connection.exec_prepared(b"", [b"small"]).get_value(0, 0) == b"small"
+    for command in (b"ROLLBACK", b"CREATE TYPE colors AS ENUM ()"):
+        connection.prepare(command, command)
+        assert not connection.exec_prepared(command, []).error_message
+    assert b"must not change parameter type" in connection.exec_prepared(b"", [None]).error_message

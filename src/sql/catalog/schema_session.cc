@@ -82,7 +82,7 @@ void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredChe
 void SchemaSession::finish_commit() {
   const TaskList tasks = std::move(post_commit_tasks_);
   first_uncommitted_oid_.reset();
-  uncommitted_enum_oids.clear();
+  uncommitted_enum_ids.clear();
   finish_rollback();
   // The tasks change the catalog in transactions of their own.
   const absl::Cleanup forget_task_changes = [&] { first_uncommitted_oid_.reset(); };
@@ -127,9 +127,9 @@ void SchemaSession::finish_rollback_to(WritePosition savepoint) {
 }
 
 void SchemaSession::forget_freed_oids(Oid first_oid) {
-  for (; !uncommitted_enum_oids.empty() && uncommitted_enum_oids.back() >= first_oid;
-       uncommitted_enum_oids.pop_back()) {
-    rolled_back_enum_oids.insert(uncommitted_enum_oids.back());
+  for (auto entry = uncommitted_enum_ids.lower_bound(first_oid);
+       entry != uncommitted_enum_ids.end(); entry = uncommitted_enum_ids.erase(entry)) {
+    rolled_back_enum_ids.insert(entry->second);
   }
   SequenceValues& sequences = context_.evaluation->variables.sequences;
   std::erase_if(sequences.entries, [&](const SequenceValues::Entry& entry) {

@@ -101,9 +101,10 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // By counter_id, for each sequence that the transaction has used: the count of setval calls that
   // its values must reflect.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> sequence_reset_counts;
-  // The enums that the transaction has created, and the OIDs of all that a rollback has removed.
-  std::vector<Oid> uncommitted_enum_oids;
-  std::set<Oid> rolled_back_enum_oids;
+  // By OID, a random ID for each enum that the transaction has created. A rollback frees the OID,
+  // and moves the ID to rolled_back_enum_ids.
+  std::map<Oid, std::uint64_t> uncommitted_enum_ids;
+  std::set<std::uint64_t> rolled_back_enum_ids;
   // The session restores it at a rollback to a savepoint.
   ConstraintTiming constraint_timing;
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/random.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/statements.h"
 #include "sql/parser/tokens.h"
@@ -110,7 +111,8 @@ void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement) {
     }
     insert_label(enumeration.labels, enumeration.labels.end(), label);
   }
-  SchemaSession::from_context(ddl.context).uncommitted_enum_oids.push_back(enumeration.oid);
+  SchemaSession::from_context(ddl.context).uncommitted_enum_ids[enumeration.oid] =
+      generate_random_id();
   ddl.editor.put_descriptor(std::move(enumeration));
 }
 

@@ -49,6 +49,14 @@ class SharedCharge {
   std::size_t byte_count_ = 0;
 };
 
+// An enum that the planning transaction had created.
+struct UncommittedEnum {
+  Oid oid = 0;
+  // From SchemaSession::uncommitted_enum_ids.
+  std::uint64_t id = 0;
+  std::string qualified_name;
+};
+
 // One statement and, once planned, its plan. Immutable and thread-safe.
 struct CompiledStatement {
   std::string text;
@@ -65,6 +73,7 @@ struct CompiledStatement {
   // What `plan` is valid for.
   std::uint64_t catalog_version = 0;
   std::string search_path_key;
+  std::vector<UncommittedEnum> uncommitted_parameter_enums;
   // Set for a prepared statement with literals such as 'now': the time and zone of its preparation.
   // Such a statement is neither cached nor replayed.
   std::shared_ptr<const EvaluationContext> literal_context;

@@ -5,7 +5,6 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
-#include "sql/planner/plan_body.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/types/evaluation_scope.h"
 
@@ -19,9 +18,13 @@ bool have_same_result_types(const Plan& left, const Plan& right) {
                             });
 }
 
-bool have_same_name(const EnumDescriptor* left, const EnumDescriptor* right) {
-  return left != nullptr && right != nullptr && left->schema_oid == right->schema_oid &&
-         left->name == right->name;
+// Returns the empty string if `catalog` has no enum with `oid`.
+std::string format_enum_name(const Catalog& catalog, Oid oid) {
+  const EnumDescriptor* enumeration = catalog.find_enum(oid);
+  return enumeration == nullptr
+             ? std::string()
+             : fmt::format("{:?}.{:?}", catalog.get_schema(enumeration->schema_oid).name,
+                           enumeration->name);
 }
 
 [[noreturn]] void throw_outdated_plan(std::string message) {
@@ -166,12 +169,10 @@ void StatementEnvironment::plan_named_statement(StatementPointer& statement) {
 
 void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement,
                                                    bool infers_parameter_types) {
-  for (const Type type : statement->plan->parameter_types) {
+  for (const UncommittedEnum& enumeration : statement->uncommitted_parameter_enums) {
     // A rollback frees the OID. The enum that gets it again is the same only if its name is.
-    if (const Oid oid = get_scalar_type(type).oid;
-        schema_.rolled_back_enum_oids.contains(oid) &&
-        !have_same_name(statement->plan->body->catalog->find_enum(oid),
-                        context_.catalog->find_enum(oid))) {
+    if (schema_.rolled_back_enum_ids.contains(enumeration.id) &&
+        enumeration.qualified_name != format_enum_name(*context_.catalog, enumeration.oid)) {
       throw_outdated_plan("cached plan must not change parameter type");
     }
   }
@@ -219,6 +220,13 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   statement->is_writing = statement->plan->is_writing || source.is_parameterized_utility;
   statement->catalog_version = catalog_version_;
   statement->search_path_key = search_path_key_;
+  for (const Type type : statement->plan->parameter_types) {
+    if (const auto entry = schema_.uncommitted_enum_ids.find(get_scalar_type(type).oid);
+        entry != schema_.uncommitted_enum_ids.end()) {
+      statement->uncommitted_parameter_enums.push_back(
+          {entry->first, entry->second, format_enum_name(*context_.catalog, entry->first)});
+    }
+  }
   if (source.kind != StatementKind::query) {
     statement->parsed = parsed;
   }
