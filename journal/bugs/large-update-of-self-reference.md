@@ -7,7 +7,8 @@
   every `UPDATE` or upsert of the parent table for a possible removal of a parent, and so queued one
   check per row in memory.
 - **Fix:** Only a statement that deletes, assigns a referenced column, or updates a table with a
-  referenced generated column counts. Such a statement still queues one check per changed reference.
+  referenced generated column counts. Such a statement still queues one check per changed reference
+  (`test_large_update_that_assigns_unchanged_key`, an expected failure).
 - **Cost:** None.
 - **Tests:** `tests/regressions/test_large_reference_update.py`;
   `test_statement_fails_if_it_changes_parent_key_of_its_row` covers the statements that still count.

@@ -20,3 +20,18 @@ def test_large_update_of_reference(start_cluster, parent):
         connection.execute(f"INSERT INTO parcels SELECT generate_series({first_id}, {last_id})")
     outcome = try_execute(connection, "UPDATE parcels SET parent_id = id % 10")
     assert outcome.sqlstate == SUCCESS, outcome.message
+
+
+@pytest.mark.known_bug("assigning a referenced key queues one check per changed reference")
+@pytest.mark.parametrize("key_assignment", ["id = id,", ""], ids=["assigned_key", "control"])
+def test_large_update_that_assigns_unchanged_key(start_cluster, key_assignment):
+    """Each queued check holds the row's key, so wide keys reach the budget with few rows."""
+    connection = start_cluster(node_count=1, memory_budget_mib=256).execute_setup(
+        "CREATE TABLE parcels (id text PRIMARY KEY, parent_id text REFERENCES parcels)",
+        "INSERT INTO parcels VALUES ('root')",
+    )
+    for first_id in range(0, 120_000, 10_000):
+        series = f"generate_series({first_id}, {first_id + 9_999})"
+        connection.execute(f"INSERT INTO parcels SELECT lpad({series}::text, 2000, '0')")
+    outcome = try_execute(connection, f"UPDATE parcels SET {key_assignment} parent_id = 'root'")
+    assert outcome.sqlstate == SUCCESS, outcome.message
