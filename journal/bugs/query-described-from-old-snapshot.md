@@ -15,8 +15,10 @@
 - **Rejected:** A barrier for every described query: an outdated result type gives 0A000, never a
   wrong value. A barrier for unnamed queries: each read of some drivers would cross sites.
 - **Left:** A block that has only read describes a table from its snapshot. After a change, binary
-  `COPY` then gets 0A000 until the driver closes that statement. An unnamed query has the parameter
-  types of its node's catalog.
+  `COPY` then gets 0A000 until the driver closes that statement. No error can make asyncpg 0.27 do
+  so, because it prepares again only after an execution has failed
+  (`test_binary_copy_succeeds_when_retried_after_refusal`, an expected failure). An unnamed query has
+  the parameter types of its node's catalog.
 - **Cost:** One round trip for each such named statement, also inside a transaction. It waits for a
   new sequencer, or until the node has noticed the loss of its quorum.
 - **Tests:** `tests/regressions/test_outdated_descriptions.py` and

@@ -22,6 +22,8 @@ SWAPS = {
 }
 WEIGHT_SCHEMA = "CREATE TABLE parcels (id int PRIMARY KEY, weight bigint); CREATE TABLE imports ()"
 COUNT_QUERY = "SELECT count(*) FROM parcels WHERE weight > $1"
+# The text that copy_weight() makes asyncpg prepare.
+DESCRIPTION_QUERY = 'SELECT "id", "weight" FROM "parcels" LIMIT 1'
 WIDEN_WEIGHT = "ALTER TABLE parcels ALTER weight TYPE float8; INSERT INTO parcels VALUES (1, 1.2)"
 
 only_quorate = pytest.mark.parametrize("run_clients", ["quorate"], indirect=True)
@@ -94,6 +96,61 @@ def test_binary_copy_from_description_of_read_only_block_is_refused(run_clients,
         return await migrator.fetchval("SELECT count(*) FROM parcels")
 
     assert run_clients(run_case) == 0
+
+
+@pytest.mark.known_bug("asyncpg keeps the description from the old snapshot", cases=["quorate"])
+@on_both_servers
+def test_binary_copy_succeeds_when_retried_after_refusal(run_clients):
+    async def run_case(migrator, loader):
+        await migrator.execute(WEIGHT_SCHEMA)
+        with contextlib.suppress(asyncpg.SerializationError):
+            async with loader.transaction(isolation="read_committed"):
+                await loader.execute("TABLE imports")
+                await migrator.execute(SWAPS["table_swap"])
+                await copy_weight(loader)
+        await migrator.execute("DELETE FROM parcels")
+        for _ in range(3):
+            with contextlib.suppress(asyncpg.FeatureNotSupportedError):
+                await copy_weight(loader)
+                break
+        return await migrator.fetchval("SELECT weight FROM parcels")
+
+    assert run_clients(run_case) == 1500
+
+
+@on_both_servers
+@pytest.mark.parametrize("swap", SWAPS)
+def test_binary_copy_from_executed_description_stores_no_wrong_value(run_clients, swap):
+    async def run_case(migrator, loader):
+        await migrator.execute(WEIGHT_SCHEMA)
+        async with loader.transaction(isolation="read_committed"):
+            await loader.execute("TABLE imports")
+            await migrator.execute(SWAPS[swap])
+            await loader.fetch(DESCRIPTION_QUERY)
+        with contextlib.suppress(asyncpg.FeatureNotSupportedError):
+            await copy_weight(loader)
+        # An execution makes asyncpg replace an outdated statement.
+        await loader.execute("DELETE FROM parcels WHERE weight = 1500")
+        await loader.fetch(DESCRIPTION_QUERY)
+        await loader.copy_records_to_table("parcels", records=[(2, 1500)], columns=["id", "weight"])
+        return [row["weight"] for row in await migrator.fetch("TABLE parcels")]
+
+    assert run_clients(run_case) == [1500]
+
+
+@on_both_servers
+def test_query_executed_before_change_does_not_prevent_binary_copy(run_clients):
+    async def run_case(migrator, loader):
+        await migrator.execute(WEIGHT_SCHEMA)
+        async with loader.transaction(isolation="read_committed"):
+            await loader.execute("TABLE imports")
+            await migrator.execute("CREATE TABLE unrelated ()")
+            await loader.fetch("TABLE parcels")
+        await migrator.execute(SWAPS["table_swap"])
+        await copy_weight(loader)
+        return await migrator.fetchval("SELECT weight FROM parcels")
+
+    assert run_clients(run_case) == 1500
 
 
 @only_quorate

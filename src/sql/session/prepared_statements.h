@@ -25,7 +25,8 @@ struct PreparedStatement {
   bool may_have_outdated_types = false;
   // It has been described or bound.
   bool is_used = false;
-  // It selects only columns of tables, and has been described but never bound.
+  // It selects only columns of tables, and has been described, and either has never been bound or
+  // has may_have_outdated_types.
   bool is_table_description = false;
   bool is_from_sql = false;
   WallTime preparation_time;

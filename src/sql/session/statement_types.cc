@@ -65,8 +65,17 @@ StatementPointer try_plan_statement(SessionState& session, StatementPointer stat
   return statement;
 }
 
+bool have_same_binary_format(Type left, Type right) {
+  const auto is_sent_as_text = [](Type type) {
+    return type.is(types::text) || type.is(types::varchar) || type.is(types::bpchar) ||
+           type.is(types::name) || type.is(types::json) || is_enum_type(type);
+  };
+  return left.oid == right.oid || (is_sent_as_text(left) && is_sent_as_text(right));
+}
+
 // A transaction that has only read must not abort, so `statement` keeps the result types of its
-// snapshot. Returns whether it could take the parameter types of the current catalog.
+// snapshot. Returns whether it could take the parameter types of the current catalog, and, for a
+// table description, whether its columns have their current binary formats.
 bool adopt_current_parameters(SessionState& session, Transaction& attempt,
                               StatementPointer& statement) {
   StatementEnvironment& environment = session.environment;
@@ -85,6 +94,10 @@ bool adopt_current_parameters(SessionState& session, Transaction& attempt,
   environment.attach_transaction(attempt);
   if (!current) {
     return false;
+  }
+  if (selects_only_table_columns(*statement)) {
+    return std::ranges::equal(statement->plan->columns, current->plan->columns,
+                              have_same_binary_format, &ResultColumn::type, &ResultColumn::type);
   }
   if (current->plan->parameter_types != statement->plan->parameter_types) {
     auto retyped = std::make_shared<CompiledStatement>(*statement);
@@ -114,21 +127,13 @@ void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
     } else if (attempt->has_writes()) {
       run_with_catalog(session, {}, plan_query);
       confirm_plan(session, *attempt, *prepared.statement);
-    } else if (has_inferred_parameters(*prepared.statement)) {
+    } else {
       prepared.may_have_outdated_types =
           !adopt_current_parameters(session, *attempt, prepared.statement);
     }
   } catch (const NotSyncedError&) {
     prepared.may_have_outdated_types = true;
   }
-}
-
-bool have_same_binary_format(Type left, Type right) {
-  const auto is_sent_as_text = [](Type type) {
-    return type.is(types::text) || type.is(types::varchar) || type.is(types::bpchar) ||
-           type.is(types::name) || type.is(types::json) || is_enum_type(type);
-  };
-  return left.oid == right.oid || (is_sent_as_text(left) && is_sent_as_text(right));
 }
 
 // How a table description relates to the columns of a COPY.
@@ -219,7 +224,8 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
 // The unnamed statement usually runs once, so the certification of its transaction suffices.
 void plan_for_bind(SessionState& session, std::string_view name, PreparedStatement& prepared) {
   prepared.is_used = true;
-  prepared.is_table_description = false;
+  // An execution on an old snapshot does not tell the client that the description is outdated.
+  prepared.is_table_description &= prepared.may_have_outdated_types;
   if (name.empty()) {
     session.unnamed_table_description = nullptr;
   }
