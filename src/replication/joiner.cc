@@ -222,11 +222,23 @@ void Joiner::extend_fetches() {
 }
 
 void Joiner::expire_fetches() {
+  const GroupMember& group = parts_.group;
+  const SequenceNumber next_sequence_number =
+      group.get_log().get_last_position().sequence_number + 1;
+  // The replies to abandoned fetches also extend the log. Requesting the outstanding ranges again
+  // each time would abandon further ones.
+  while (!fetches_.empty() && fetches_.front().last_sequence_number &&
+         fetches_.front().last_sequence_number < next_sequence_number) {
+    fetches_.pop_front();
+    reset_fetch_deadline();
+  }
   if (fetches_.empty()) {
     return;
   }
-  const GroupMember& group = parts_.group;
   const OutstandingFetch& fetch = fetches_.front();
+  const bool continues_log = fetch.last_sequence_number
+                                 ? fetch.request.first_sequence_number <= next_sequence_number
+                                 : fetch.request.first_sequence_number == next_sequence_number;
   const MonotonicTime current_time = parts_.thread.current_time;
   const ReplicaOptions& options = parts_.options;
   // A congested link also loses heartbeats. Only a synced node cannot afford to wait for the reply.
@@ -247,10 +259,7 @@ void Joiner::expire_fetches() {
     ++histories_[fetch.donor].timeout_count;
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
     fetches_.clear();
-  } else if (fetch.request.epoch != group.get_promised_epoch() ||
-             fetch.request.first_sequence_number !=
-                 group.get_log().get_last_position().sequence_number + 1 ||
-             is_donor_lost) {
+  } else if (fetch.request.epoch != group.get_promised_epoch() || !continues_log || is_donor_lost) {
     fetches_.clear();
   }
 }
@@ -306,7 +315,11 @@ void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
   }
   GroupMember& group = parts_.group;
   const auto fetch = std::ranges::find(fetches_, reply.request, &OutstandingFetch::request);
-  if (fetch != fetches_.end() && fetch->donor == donor) {
+  const std::vector<Batch> batches = parse_batches(reply.batches);
+  // A shorter reply than the notice announced answers an abandoned fetch of the same entry.
+  if (fetch != fetches_.end() && fetch->donor == donor &&
+      (batches.empty() ||
+       batches.back().get_last_position().sequence_number >= fetch->last_sequence_number)) {
     if (fetch == fetches_.begin()) {
       fetches_.pop_front();
       timeout_factor_ = 1;
@@ -325,7 +338,7 @@ void Joiner::handle_reply(NodeId donor, const FetchReply& reply) {
     return;
   }
   std::uint64_t entry_count = 0;
-  for (const Batch& batch : parse_batches(reply.batches)) {
+  for (const Batch& batch : batches) {
     group.handle_fetched_batch(reply.request.epoch, batch);
     entry_count += batch.get_header().entry_count;
   }

@@ -65,6 +65,11 @@ class TestCluster {
   void pause_node(std::size_t index, Duration duration) {
     nodes_[index].pause_end_time = now_ + duration;
   }
+  // The node gets no further batch from the cluster.
+  void withhold_batches(std::size_t index) { withheld_node_ = get_id(index); }
+  [[nodiscard]] const Batch& get_batch(NodeId node, SequenceNumber sequence_number) const {
+    return logs_.at(node).at(sequence_number);
+  }
   // The node's links report a sequencer that has sent nothing for `timeout` as silent.
   void set_silence_timeout(std::size_t index, Duration timeout) {
     nodes_[index].silence_timeout = timeout;
@@ -149,7 +154,7 @@ class TestCluster {
       member.order_view_change();
       member.order_batch(1, WallTime{}, "entry");
     }
-    if (member.is_fetch_needed()) {
+    if (member.is_fetch_needed() && member.get_identity().node != withheld_node_) {
       fetch_next_batch(member);
     }
     const GroupEffects effects = member.take_effects();
@@ -165,6 +170,9 @@ class TestCluster {
     for (const OutboundGroupMessage& outbound : effects.messages) {
       for (const NodeId destination : outbound.destinations) {
         GroupMessage message = outbound.message;
+        if (destination == withheld_node_ && std::holds_alternative<LiveBatch>(message)) {
+          continue;
+        }
         if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
           heartbeat->has_extension =
               !is_earlier_release_[member.get_identity().node] && !is_earlier_release_[destination];
@@ -182,6 +190,7 @@ class TestCluster {
   std::map<NodeId, std::multimap<MonotonicTime, Arrival>> arrivals_;
   std::map<NodeId, std::map<SequenceNumber, Batch>> logs_;
   std::map<NodeId, bool> is_earlier_release_;
+  NodeId withheld_node_;
   Duration sequencer_queue_delay_{};
   Duration entry_interval_ = std::chrono::milliseconds(50);
 };

@@ -1,52 +1,20 @@
 // A donor and a snapshot receiver, connected directly and driven by a manual clock.
 
-#include <deque>
-
 #include <gtest/gtest.h>
 
 #include "log/log.h"
+#include "manual_runtime.h"
 #include "replication/commit_tracer.h"
 #include "replication/donor.h"
 #include "replication/origin.h"
 #include "replication/snapshot_receiver.h"
 #include "simulated_file_system.h"
 #include "support/memory_storage.h"
-#include "transport/compression.h"
-#include "transport/network.h"
 
 namespace quorate::simulation {
 namespace {
 
 constexpr LogPosition checkpoint_position{{1}, {10}};
-
-struct ManualExecutor final : Executor {
-  void post(Task task) override { tasks.push_back(std::move(task)); }
-  void post_after(Duration, Task task) override { post(std::move(task)); }
-  void run_tasks() {
-    for (; !tasks.empty(); tasks.pop_front()) {
-      tasks.front()();
-    }
-  }
-
-  std::deque<Task> tasks;
-};
-
-struct RecordingNetwork final : Network {
-  void send(std::span<const NodeId>, Channel, SharedBytes message) override {
-    sent_byte_count += message.size();
-    messages.push_back(decode<Envelope>(decompress_message(message)).message);
-  }
-  void set_peers(std::vector<PeerAddress>) override {}
-  void set_receiver(Receiver) override {}
-  [[nodiscard]] bool is_peer_silent(NodeId) const override { return false; }
-  [[nodiscard]] std::uint32_t get_message_version(NodeId) const override {
-    return peer_message_version;
-  }
-
-  std::uint32_t peer_message_version = base_message_version;
-  std::size_t sent_byte_count = 0;
-  std::vector<PeerMessage> messages;
-};
 
 // Its log has entries 1 to 20. Nothing runs apply_executor, so an installation never ends.
 struct TestNode {
