@@ -166,3 +166,43 @@ def test_query_accepts_enum_label_added_through_other_node(start_cluster, query,
     admin.execute("ALTER TYPE status ADD VALUE 'lost'")
     assert try_execute(client, query, parameters).rows == [("lost",)]
     assert try_execute(client, "SELECT %s::status", ["absent"]).sqlstate == "22P02"
+
+
+ENUM_MIGRATIONS = {
+    "enum_replaced": """ALTER TYPE status RENAME TO status_old;
+        CREATE TYPE status AS ENUM ('sorted', 'lost');
+        ALTER TABLE parcels ALTER status TYPE status USING status::text::status;
+        DROP TYPE status_old""",
+    "enum_to_text": "ALTER TABLE parcels ALTER status TYPE text",
+}
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["INSERT INTO parcels VALUES (%s)", "SELECT FROM parcels WHERE status = %s"],
+    ids=["write", "query"],
+)
+@pytest.mark.parametrize("migration", ENUM_MIGRATIONS)
+def test_parameter_accepts_label_after_enum_migration(start_cluster, migration, statement):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup(
+        "CREATE TYPE status AS ENUM ('sorted', 'damaged')", "CREATE TABLE parcels (status status)"
+    )
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE)
+    admin.execute(ENUM_MIGRATIONS[migration])
+    outcome = try_execute(client, statement, ["lost"])
+    assert outcome.sqlstate == SUCCESS, outcome.message
+
+
+@pytest.mark.parametrize("first_statement", ["SELECT 1", "BEGIN READ ONLY; SELECT 1"])
+def test_stale_read_is_prepared_without_waiting_for_quorum(start_cluster, first_statement):
+    cluster = start_cluster(emulate_network=True)
+    client = cluster.open_connection(LAGGING_NODE)
+    client.execute("CREATE TABLE parcels (label text); INSERT INTO parcels VALUES ('a')")
+    client.execute("SET quorate.allow_stale_reads = on; SET statement_timeout = '1s'")
+    client.execute(first_statement)
+    cluster.set_network("--site", cluster.nodes[LAGGING_NODE]["site"], "--cut")
+    client.prepare_threshold = 0
+    outcome = try_execute(client, "SELECT count(*) FROM parcels WHERE label = %s", ["a"])
+    assert outcome.rows == [(1,)], outcome

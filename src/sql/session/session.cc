@@ -233,6 +233,7 @@ void Session::bind_portal(const BindRequest& request) {
                     request.parameter_formats.size(), request.parameters.size());
   }
   check_block_state(session, *prepared.statement);
+  const bool infers_types = request.statement_name.empty() && !prepared.has_fixed_types;
   if (prepared.statement->plan) {
     plan_for_bind(session, request.statement_name, prepared);
   }
@@ -253,8 +254,14 @@ void Session::bind_portal(const BindRequest& request) {
     portal.has_failed = true;
     const EvaluationScope scope(session.environment.get_evaluation());
     if (std::ranges::any_of(portal.statement->plan->parameter_types, depends_on_catalog)) {
-      run_with_snapshot(session, portal.statement->is_writing,
-                        [&] { decode_parameters(session, request, portal); });
+      run_with_snapshot(session, portal.statement->is_writing, [&] {
+        // After a missing enum label, this runs again on a snapshot that may imply other types.
+        if (infers_types) {
+          session.environment.plan_statement(prepared.statement);
+          portal.statement = prepared.statement;
+        }
+        decode_parameters(session, request, portal);
+      });
     } else {
       decode_parameters(session, request, portal);
     }

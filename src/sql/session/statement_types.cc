@@ -118,6 +118,13 @@ void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
   StatementEnvironment& environment = session.environment;
   const auto plan_query = [&] { environment.plan_named_statement(prepared.statement); };
   Transaction* attempt = session.transaction.find_attempt();
+  // Such a session must not wait for a barrier while its node loses the quorum.
+  if (const Settings& settings = environment.get_settings();
+      settings.allows_stale_reads && !settings.is_linearizable &&
+      (attempt == nullptr || !attempt->has_writes())) {
+    prepared.may_have_outdated_types = true;
+    return;
+  }
   try {
     if (attempt == nullptr) {
       // With this setting, the first plan is current.
