@@ -233,6 +233,12 @@ void Session::bind_portal(const BindRequest& request) {
                     request.parameter_formats.size(), request.parameters.size());
   }
   check_block_state(session, *prepared.statement);
+  if (request.statement_name.empty()) {
+    restore_described_types(
+        session, prepared,
+        std::ranges::count(request.parameter_formats, ValueFormat::binary) > 0 ||
+            std::ranges::count(request.result_formats, ValueFormat::binary) > 0);
+  }
   const bool infers_types = request.statement_name.empty() && !prepared.has_fixed_types;
   if (prepared.statement->plan) {
     plan_for_bind(session, request.statement_name, prepared);
@@ -355,6 +361,7 @@ TransactionStatus Session::finish_request() {
   SessionState& session = *state_;
   session.has_multiple_statements = false;
   session.restart_point.finish_request();
+  release_unnamed_descriptions(session);
   session.monitor.resume_interruption();
   session.transaction.confirm_releases();
   if (session.reported_settings != session.environment.share_settings()) {

@@ -56,6 +56,13 @@ struct Session::State {
   ReplayLog replay_log{environment, channel};
   // The unnamed statement, if that was a table description. It outlasts a Query message.
   StatementPointer unnamed_table_description;
+  // The latest unnamed statements that the client has described. One that is bound stays until the
+  // request ends, because a restart binds it again.
+  struct UnnamedDescription {
+    StatementPointer statement;
+    bool is_bound = false;
+  };
+  std::vector<UnnamedDescription> unnamed_descriptions;
   // The transaction's only statement so far, if it has left a scan or rewrite for after the commit.
   StatementPointer online_change;
   // Counts the calls of forbid_rerun().

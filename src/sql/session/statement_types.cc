@@ -10,6 +10,29 @@
 namespace quorate::sql {
 namespace {
 
+// A driver's type lookups come between the description and the Bind of a statement.
+constexpr std::size_t max_unnamed_description_count = 4;
+// Descriptions are not charged to the node's memory.
+constexpr std::size_t max_idle_description_size = std::size_t{256} << 10U;
+
+auto find_unnamed_description(SessionState& session, const CompiledStatement& statement) {
+  return std::ranges::find_if(session.unnamed_descriptions, [&](const auto& description) {
+    return description.statement->text == statement.text &&
+           description.statement->type_hints == statement.type_hints;
+  });
+}
+
+void record_unnamed_description(SessionState& session, const StatementPointer& statement) {
+  auto& descriptions = session.unnamed_descriptions;
+  if (const auto previous = find_unnamed_description(session, *statement);
+      previous != descriptions.end()) {
+    descriptions.erase(previous);
+  } else if (descriptions.size() == max_unnamed_description_count) {
+    descriptions.erase(descriptions.begin());
+  }
+  descriptions.push_back({statement});
+}
+
 [[noreturn]] void throw_schema_conflict(SessionState& session) {
   throw ConflictError(
       std::string(1, catalog_key_prefix), {},
@@ -218,6 +241,9 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
     fix_current_types(session, name, prepared,
                       has_inferred_write_types(*prepared.statement) ||
                           session.environment.get_settings().is_linearizable);
+    if (name.empty()) {
+      record_unnamed_description(session, prepared.statement);
+    }
   }
   if (!std::exchange(prepared.is_used, true) && selects_only_table_columns(*prepared.statement)) {
     if (name.empty()) {
@@ -233,7 +259,8 @@ void plan_for_bind(SessionState& session, std::string_view name, PreparedStateme
   prepared.is_used = true;
   // An execution on an old snapshot does not tell the client that the description is outdated.
   prepared.is_table_description &= prepared.may_have_outdated_types;
-  if (name.empty()) {
+  if (name.empty() && session.unnamed_table_description &&
+      session.unnamed_table_description->text == prepared.statement->text) {
     session.unnamed_table_description = nullptr;
   }
   if (!prepared.has_fixed_types && !name.empty() && has_inferred_write_types(*prepared.statement)) {
@@ -247,6 +274,25 @@ void plan_for_bind(SessionState& session, std::string_view name, PreparedStateme
       session.environment.plan_statement(prepared.statement);
       fix_types(session, name, prepared, /*are_confirmed=*/false);
     }
+  });
+}
+
+void restore_described_types(SessionState& session, PreparedStatement& prepared,
+                             bool has_binary_values) {
+  const auto description = find_unnamed_description(session, *prepared.statement);
+  if (description == session.unnamed_descriptions.end()) {
+    return;
+  }
+  description->is_bound = true;
+  if (has_binary_values && !prepared.has_fixed_types) {
+    fix_types(session, "", prepared, /*are_confirmed=*/true);
+    prepared.statement = description->statement;
+  }
+}
+
+void release_unnamed_descriptions(SessionState& session) {
+  std::erase_if(session.unnamed_descriptions, [](const auto& description) {
+    return description.is_bound || description.statement->memory_size > max_idle_description_size;
   });
 }
 

@@ -27,6 +27,13 @@ void refresh_query_parameters(SessionState& session, PreparedStatement& prepared
 void plan_for_describe(SessionState& session, std::string_view name, PreparedStatement& prepared);
 void plan_for_bind(SessionState& session, std::string_view name, PreparedStatement& prepared);
 
+// Call before plan_for_bind() of the unnamed statement. asyncpg parses it again after its Describe,
+// and encodes binary values from that description, so `prepared` gets the described types.
+void restore_described_types(SessionState& session, PreparedStatement& prepared,
+                             bool has_binary_values);
+// Call when a request ends. Drops the unnamed descriptions that were bound or are large.
+void release_unnamed_descriptions(SessionState& session);
+
 // Gives the portal a current plan. Throws ConflictError if its parameters were decoded as types
 // that a newer snapshot does not infer. Needs an attached transaction.
 void revalidate_portal(SessionState& session, Portal& portal);
