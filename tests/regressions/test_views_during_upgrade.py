@@ -67,3 +67,23 @@ def test_view_with_keys_that_differ_by_cast_is_refused_during_upgrade(start_clus
     view = "CREATE VIEW totals AS SELECT count(*) FROM scans GROUP BY id, ROLLUP ({}::bigint)"
     assert try_execute(connection, view.format("id")).sqlstate == "55000"
     assert try_execute(connection, view.format("n")).sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("grouping sets no longer take a cast for its operand in these clauses")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "DISTINCT code FROM labels GROUP BY ROLLUP (code) ORDER BY code::varchar",
+        "count(*) FROM labels GROUP BY ROLLUP (note::varchar::text, note)",
+    ],
+    ids=["distinct_order", "round_trip_key"],
+)
+def test_view_of_second_release_with_redundant_cast_stays_readable(start_cluster, query):
+    cluster = start_second_release(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE labels (code varchar(9), note text)",
+        f"CREATE VIEW codes AS SELECT {query}",
+    )
+    restart_until_synced(cluster, 0)
+    outcome = cluster.try_execute(0, "TABLE codes")
+    assert outcome.sqlstate == SUCCESS, outcome
