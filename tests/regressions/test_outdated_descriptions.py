@@ -154,6 +154,19 @@ def test_query_executed_before_change_does_not_prevent_binary_copy(run_clients):
 
 
 @only_quorate
+def test_session_with_stale_reads_copies_after_type_change(run_clients):
+    async def run_case(migrator, loader):
+        await migrator.execute(WEIGHT_SCHEMA)
+        await loader.execute("SET quorate.allow_stale_reads = on")
+        await loader.fetch("TABLE parcels")
+        await migrator.execute(SWAPS["table_swap"])
+        await copy_weight(loader)
+        return await migrator.fetchval("SELECT weight FROM parcels")
+
+    assert run_clients(run_case) == 1500
+
+
+@only_quorate
 @pytest.mark.parametrize(
     "migration",
     [*SWAPS.values(), "ALTER TABLE parcels DROP weight, ADD price float8"],

@@ -141,9 +141,11 @@ void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
   StatementEnvironment& environment = session.environment;
   const auto plan_query = [&] { environment.plan_named_statement(prepared.statement); };
   Transaction* attempt = session.transaction.find_attempt();
-  // Such a session must not wait for a barrier while its node loses the quorum.
+  // Such a session must not wait for a barrier while its node loses the quorum. A table description
+  // still does, because outdated types would refuse a binary COPY until the client closes it.
   if (const Settings& settings = environment.get_settings();
       settings.allows_stale_reads && !settings.is_linearizable &&
+      has_inferred_parameters(*prepared.statement) &&
       (attempt == nullptr || !attempt->has_writes())) {
     prepared.may_have_outdated_types = true;
     return;
