@@ -5,5 +5,6 @@
 - **Cause:** statements read through open descriptors. `verify` and checkpoints use the file's name, and only a wrong checksum or a read error counted as damage.
 - **Fix:** both first copy a deleted file back from its open descriptor.
 - **Failed attempt:** counting a missing file as damage. With the file deleted on every node, `verify` restarted a majority at once, which closed the last readable copies. Independent testing of that fix (a model) found it.
-- **Cost:** one `open` per file in a checkpoint. A restored file takes its space twice until it is merged or the node restarts.
+- **Second failed attempt:** keeping the deleted file open beside its copy. With more deleted data than free space, `verify` filled the disks. The descriptor now moves to the copy, and no copy starts inside the disk's reserve.
+- **Cost:** one `open` per file in a checkpoint.
 - **Test:** `test_table_file_deleted_under_every_node_is_written_back`.

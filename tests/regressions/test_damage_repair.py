@@ -53,6 +53,12 @@ def test_damaged_node_rebuilds_itself_after_node_remove(start_cluster):
     )
 
 
+def list_deleted_tables(cluster, node):
+    """Returns the node's open table files that take space without having a name."""
+    command = ["find", f"/proc/{cluster.get_pid(node)}/fd", "-lname", "*.table (deleted)"]
+    return subprocess.run(command, capture_output=True, check=False).stdout.split()
+
+
 @pytest.mark.parametrize("command", ["verify", "backup"])
 def test_table_file_deleted_under_every_node_is_written_back(start_cluster, tmp_path, command):
     cluster = start_cluster(memory_budget_mib=256)
@@ -70,6 +76,8 @@ def test_table_file_deleted_under_every_node_is_written_back(start_cluster, tmp_
         directory = tmp_path / node["name"]
         run_command(cluster, "backup", "--node", node["name"], "--directory", directory)
 
+    assert [cluster.try_execute(node, SCAN_BULK).rows for node in range(3)] == [expected_rows] * 3
+    assert poll_until(lambda: not any(list_deleted_tables(cluster, node) for node in range(3)), 30)
     cluster.run_dev("down")
     cluster.run_dev("up")
     assert expected_rows

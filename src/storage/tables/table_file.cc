@@ -6,7 +6,9 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
+#include "common/disk_reserve.h"
 #include "common/read_error.h"
 #include "storage/nonblocking_scope.h"
 #include "storage/tables/block.h"
@@ -250,6 +252,10 @@ void TableFile::restore_if_deleted() const {
   if (!absl::IsNotFound(file_system.open_file(name, OpenMode::existing).status())) {
     return;
   }
+  if (!has_room_for_temporary_data(file_->get_descriptor(), descriptor_.file_size)) {
+    throw TableError(absl::ResourceExhaustedError(
+        fmt::format("no disk space to restore the deleted file \"{}\"", get_path())));
+  }
   const std::string copy_name = name + ".copy";
   const absl::Status status = catch_error([&] {
     const auto copy = file_system.open_file(copy_name, OpenMode::create_if_missing).value();
@@ -260,6 +266,9 @@ void TableFile::restore_if_deleted() const {
     throw_if_error(copy->sync());
     throw_if_error(file_system.rename_file(copy_name, name));
     throw_if_error(file_system.sync_directory());
+    // Frees the deleted file's space. After a failure, readers continue with that file.
+    tables::set_direct_io(*copy, uses_direct_io_);
+    dup3(copy->get_descriptor(), file_->get_descriptor(), O_CLOEXEC);
   });
   if (!status.ok()) {
     file_system.remove_file(copy_name).IgnoreError();
