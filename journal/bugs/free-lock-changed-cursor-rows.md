@@ -1,19 +1,36 @@
-# A lock changed the rows of a cursor
+# A free lock changed the remaining rows of a cursor
 
 - **Found by:** A review of the fix in `snapshot-did-not-advance-after-lock.md` (a model).
-- **Symptom:** After a lock, a cursor skipped a row that another session had deleted since its
-  `DECLARE`, and returned one inserted since. So did a bound portal, and a cursor in a retry that took
-  an implicit lock. PostgreSQL's cursors are insensitive.
-- **Cause:** A lock advances the transaction's snapshot, and cursors followed it.
-- **Fix:** A read-only query pins its snapshot (`SnapshotPins`), and its reads after an advance are
-  recorded apart. The commit needs one snapshot that agrees with all reads and written keys: the
-  latest or, unless the cursor's reads are certified, the cursor's. So no committed block has lost an
-  update or seen part of another transaction. An implicit lock does not advance beside a suspended
-  query until the block writes, because a block that only reads must not abort.
-- **First attempt:** A free lock advanced only if the cursor's tables were unchanged and within 1 MiB.
-  That missed cursors with no scan in progress and every lock wait, and is removed.
-- **Cost:** A block that reads both a changed row through its cursor and the new state gets 40001 at
-  `COMMIT`, which PostgreSQL allows at `READ COMMITTED`. The commit compares the cursor's later reads once.
-  In one run of 45 s, with both tables changing all the time, 37% of such blocks committed, against 65% before.
-- **Tests:** `tests/regressions/test_cursor_snapshots.py` and `CursorTest.*`.
-  `SnapshotAdvancesAfterALockBesideAnOpenCursor` asserted the changed rows, and now asserts PostgreSQL's.
+- **Symptom:** After `FETCH` and a lock that needed no wait, the cursor skipped a row that another
+  session had deleted since, and returned one inserted since. PostgreSQL and release 0.2.0 do neither.
+- **Cause:** The advance after a lock validated only the fetched rows, and cursors follow the snapshot.
+  An implicit lock advanced in the same way.
+- **Fix:** Beside a cursor with rows left, such an advance requires every table of the suspended
+  queries to be unchanged. Otherwise later reads are certified, and it is tried again after `CLOSE`.
+- **Rejected:** Leaving the cursor on its own snapshot. The transaction would read two snapshots, and
+  could see part of another one. So after a wait or a restart, the cursor still follows.
+- **Left:** As in release 0.2.0, a cursor with no scan in progress, as before its first `FETCH`, follows
+  any advance. Refusing that advance would give 40001 to blocks that commit in that release.
+- **Cost:** Beside a cursor whose tables have changed or exceed 1 MiB, a read under a free lock can
+  be stale, and the commit then gets 40001, as in release 0.2.0.
+- **Tests:** `CursorTest.FreeLockDoesNotChangeTheRemainingRows`, `SnapshotAdvancesAfterTheCursorIsClosed`
+  and `tests/regressions/test_cursor_snapshots.py`.
+
+## Failed attempt: pinned snapshots
+
+To fix what is left, each read-only query kept its own snapshot through an advance, and the commit
+required one snapshot that agreed with all reads. Independent testing (a model) found five regressions:
+
+| Symptom | Cause | Test |
+|---|---|---|
+| Write skew at `SERIALIZABLE` | An advance recorded a closed cursor's reads as the running statement's, whose restart forgot them | `test_cursor_certification.py` |
+| A lost update in a replayed retry, at cluster version 1 | The same move traced a `SELECT`'s reads as a later `UPDATE`'s | `test_replayed_retries.py` |
+| A cursor under a lock missed the previous holder's commit | It kept a snapshot from before a postponed advance, uncertified | `test_cursor_certification.py` |
+| A retry through a pool never committed | Its implicit lock came after the cursor's snapshot | `test_cursor_retries.py` |
+| A retry that fetched after a lock never committed | Its implicit lock omitted the cursor's reads | `test_cursor_retries.py` |
+
+A repair passed four of these tests, but had to recognize a retry by the text of its cursor's query, so
+a retry with other parameters could still starve. The regressions were worse than a cursor that shows
+later commits within one valid snapshot, so the mechanism was removed, with the tests of its behaviour.
+It also aborted more: in one run of 45 s, 37% of the blocks that read changing tables through a cursor
+and after a lock committed, against 65% without it.

@@ -30,16 +30,9 @@ void Cursor::State::record_passed_range() const {
   read_set->add(read);
 }
 
-void Cursor::State::adopt_resumed_pin() {
-  if (!pin && transaction->is_pinned_read(begin, intent)) [[unlikely]] {
-    pin = transaction->pins.get_resumed_pin();
-    read_set = transaction->select_pinned_read_set();
-  }
-}
-
 void Cursor::State::open_rows(KeyRange range) {
-  snapshot = get_expected_snapshot();
-  rows = snapshot->scan(range, direction);
+  rows = transaction->snapshot->scan(range, direction);
+  snapshot = transaction->snapshot;
   if (auto written_rows = transaction->writes.scan(range, direction, write_position)) {
     transaction->has_command_read_writes = true;
     rows = make_overlay_iterator(std::move(written_rows), std::move(rows), direction,
@@ -58,9 +51,8 @@ bool Cursor::next() {
   if (state.is_started && state.current_row == nullptr) {
     return false;
   }
-  state.adopt_resumed_pin();
   // The advance has validated the passed range, so the cursor might as well have started there.
-  if (state.snapshot != state.get_expected_snapshot() && state.read_set != nullptr) [[unlikely]] {
+  if (state.snapshot != state.transaction->snapshot && state.read_set != nullptr) [[unlikely]] {
     KeyInterval remaining{state.begin, state.end};
     if (const StoredRow* row = std::exchange(state.current_row, nullptr)) {
       if (state.direction == ScanDirection::forward) {

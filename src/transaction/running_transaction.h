@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "transaction/options.h"
-#include "transaction/snapshot_pins.h"
 #include "transaction/transaction_services.h"
 #include "transaction/workspace/workspace.h"
 
@@ -26,9 +25,9 @@ struct RunningTransaction : Workspace {
   [[nodiscard]] SequenceNumber wait_for_barrier() const;
   // Moves to this node's latest snapshot, on which the transaction might as well have started.
   // Throws ConflictError if anything that it has read or written differs there, at every isolation
-  // level. Returns false, without an effect, if the catalog prevents it. Suspended queries stay on
-  // their snapshots.
-  [[nodiscard]] bool try_advance_snapshot(AdvancePoint point);
+  // level. Returns false, without an effect, if the catalog prevents it, or if `preserves_cursors`
+  // and the remaining rows of an open cursor might differ there.
+  [[nodiscard]] bool try_advance_snapshot(AdvancePoint point, bool preserves_cursors = false);
   // Throws ConflictError if a read of anything but a row differs in this node's latest snapshot.
   void validate_catalog_reads() const;
   // Whether the row differs between `snapshot` and this node's latest one.
@@ -43,7 +42,6 @@ struct RunningTransaction : Workspace {
 
   TransactionServices& services;
   TransactionClient* client;
-  SnapshotPins pins;
   // Scans see the writes before this position.
   WritePosition statement_start;
   // A restart undoes the writes from this position on. For a cursor, it follows statement_start.

@@ -48,12 +48,6 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     return row.version.is_live_at(state.get_write_expiry_time(mode.visibility)) ? row.version
                                                                                 : RowVersion{};
   }
-  if (state.is_pinned_read(key, mode.intent)) [[unlikely]] {
-    const RowVersion version = read_row(*state.pins.get_resumed_pin()->snapshot, key, value);
-    ReadSet* read_set = state.select_pinned_read_set();
-    read_set->add({.key = key});
-    return state.observe_deadline(key, version, read_set);
-  }
   state.locks.get_implicit_locks().observe_read({key, {}}, mode.intent);
   const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
     return KeyRange{range.begin, range.end}.contains(key);
@@ -133,18 +127,6 @@ void validate_after_barrier(Transaction::State& state,
   }
 }
 
-void validate_pinned_reads(Transaction::State& state) {
-  state.record_cursor_ranges();
-  try {
-    state.pins.validate_pins(state, !state.writes.is_empty() || state.requires_certification,
-                             state.writes.has_catalog_writes());
-  } catch (const ConflictError& conflict) {
-    ++state.services.counters.conflict_count;
-    state.locks.get_implicit_locks().record_conflict(conflict);
-    throw;
-  }
-}
-
 void record_undone_write(Transaction::State& state) {
   state.reads.record_undone_write();
   state.query_reads.record_undone_write();
@@ -192,15 +174,6 @@ Transaction::State::~State() {
   }
 }
 
-ReadSet* Transaction::State::select_pinned_read_set() {
-  SnapshotPin& pin = *pins.get_resumed_pin();
-  pin.is_certified |= isolation_level == IsolationLevel::serializable || is_command_writing;
-  if (!pin.reads) {
-    pin.reads = std::make_unique<DetachedReadSet>();
-  }
-  return &pin.reads->reads;
-}
-
 void Transaction::State::record_cursor_ranges() {
   for (const Cursor::State* cursor : cursors) {
     cursor->record_passed_range();
@@ -240,9 +213,7 @@ SequenceNumber Transaction::read_committed_version(std::string_view key) {
 }
 
 Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
-  if (!state_->is_pinned_read(range.begin, mode.intent)) {
-    state_->locks.get_implicit_locks().observe_read(range, mode.intent);
-  }
+  state_->locks.get_implicit_locks().observe_read(range, mode.intent);
   auto cursor = std::make_unique<Cursor::State>();
   cursor->direction = direction;
   cursor->read_set = state_->select_read_set(mode.intent);
@@ -251,11 +222,9 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
     cursor->end = range.end;
   }
   cursor->write_position = state_->get_visible_position(mode.visibility);
-  cursor->intent = mode.intent;
   cursor->visibility = mode.visibility;
   state_->cursors.push_back(cursor.get());
   cursor->transaction = state_.get();
-  cursor->adopt_resumed_pin();
   cursor->open_rows(range);
   return Cursor(std::move(cursor));
 }
@@ -367,22 +336,6 @@ void Transaction::resume_statement(WritePosition statement_start) {
   state_->statement_start = statement_start;
 }
 
-std::shared_ptr<SnapshotPin> Transaction::pin_snapshot() {
-  return state_->pins.get_current_pin(state_->snapshot);
-}
-
-void Transaction::resume_query(const std::shared_ptr<SnapshotPin>& pin) {
-  // The query may have started in an attempt that was replaced before its first read.
-  state_->pins.resume_query(pin->snapshot ? pin : pin_snapshot());
-}
-
-void Transaction::suspend_query(std::shared_ptr<SnapshotPin>& pin) {
-  if (!state_->pins.get_resumed_pin() && pin->snapshot != state_->snapshot) [[unlikely]] {
-    pin = pin_snapshot();
-  }
-  state_->pins.suspend_query();
-}
-
 bool Transaction::is_written_by_current_statement(std::string_view key,
                                                   std::optional<WritePosition> end) const {
   const auto* write = state_->writes.find(key, end.value_or(state_->writes.get_position()));
@@ -423,7 +376,6 @@ void Transaction::begin_command(bool is_for_write) {
     state_->command_reads->reads.clear();
     state_->has_command_read_writes = false;
   }
-  state_->pins.begin_command();
   state_->locks.begin_command(is_for_write);
 }
 
@@ -466,13 +418,8 @@ void Transaction::require_certification() {
   if (std::exchange(state_->has_command_queried, false)) [[unlikely]] {
     state_->reads.add_all(state_->query_reads);
     for (Cursor::State* cursor : state_->cursors) {
-      if (cursor->read_set != nullptr && !cursor->pin) {
-        cursor->read_set = &state_->reads;
-      }
+      cursor->read_set = cursor->read_set != nullptr ? &state_->reads : nullptr;
     }
-  }
-  if (const std::shared_ptr<SnapshotPin>& pin = state_->pins.get_resumed_pin()) [[unlikely]] {
-    pin->is_certified = true;
   }
 }
 
@@ -517,7 +464,6 @@ void Transaction::confirm_command_reads() {
 
 void Transaction::confirm_all_reads() {
   validate_after_barrier(*state_, [this](Revalidator& revalidator) {
-    state_->pins.validate_pins(*state_, /*certifies_reads=*/true, /*certifies_all=*/true);
     revalidator.advance_snapshot();
     std::string reads;
     state_->query_reads.visit_recorded_reads(
@@ -540,9 +486,6 @@ CommitResult Transaction::commit(const CommitOptions& options) {
                  "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
   state.is_finished = true;
   state.locks.throw_if_lock_lost();
-  if (state.pins.has_retired_pins()) [[unlikely]] {
-    validate_pinned_reads(state);
-  }
   if (state.writes.is_empty() && !state.requires_certification) {
     if (!state.locks.has_explicit_locks()) {
       return {};

@@ -19,7 +19,6 @@
 
 namespace quorate {
 
-struct SnapshotPin;
 struct TransactionServices;
 struct TtlChange;
 class TransactionLocks;
@@ -133,12 +132,6 @@ class Transaction {
   WritePosition begin_statement();
   // Returns to the visibility of an earlier statement, to continue a suspended portal.
   void resume_statement(WritePosition statement_start);
-  // Keeps a read-only query on the current snapshot. The result may outlive the transaction.
-  [[nodiscard]] std::shared_ptr<SnapshotPin> pin_snapshot();
-  // These enclose each step of that query, whose plain reads of rows then use the pinned snapshot.
-  // An advance during a step moves `pin` too.
-  void resume_query(const std::shared_ptr<SnapshotPin>& pin);
-  void suspend_query(std::shared_ptr<SnapshotPin>& pin);
   // With `end`, only the writes before that position count.
   [[nodiscard]] bool is_written_by_current_statement(
       std::string_view key, std::optional<WritePosition> end = std::nullopt) const;

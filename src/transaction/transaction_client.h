@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "common/time.h"
 
@@ -24,6 +26,8 @@ class TransactionClient {
   [[nodiscard]] virtual std::int32_t get_process_id() const { return 0; }
   // Another session may now be granted the lock. Called on any thread; must not block.
   virtual void handle_advisory_lock_loss() {}
+  // The key prefixes of the tables that suspended queries may still read.
+  [[nodiscard]] virtual std::vector<std::string> list_cursor_table_prefixes() const { return {}; }
 };
 
 // `client` may be null. Precondition: no submission that could commit the transaction is undecided.

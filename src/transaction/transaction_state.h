@@ -35,13 +35,6 @@ struct Transaction::State final : RunningTransaction {
     }
     return &reads;
   }
-  // Whether a read of `key` with `intent` belongs to the query that is running on a pinned
-  // snapshot.
-  [[nodiscard]] bool is_pinned_read(std::string_view key, ReadIntent intent) const {
-    return pins.get_resumed_pin() && intent == ReadIntent::plain && is_row_key(key);
-  }
-  // Returns the set that records such a read.
-  [[nodiscard]] ReadSet* select_pinned_read_set();
   [[nodiscard]] WritePosition get_visible_position(Visibility visibility) const {
     return visibility == Visibility::latest ? writes.get_position() : statement_start;
   }
@@ -89,24 +82,16 @@ struct Transaction::State final : RunningTransaction {
 struct Cursor::State {
   ~State();
   void record_passed_range() const;
-  // The snapshot that the next row must come from.
-  [[nodiscard]] const std::shared_ptr<const Snapshot>& get_expected_snapshot() const {
-    return pin ? pin->snapshot : transaction->snapshot;
-  }
-  // Call before a read: joins the running query's pinned snapshot, if there is one.
-  void adopt_resumed_pin();
+  // Reads `range` in the transaction's current snapshot.
   void open_rows(KeyRange range);
 
   // Null once the transaction is destroyed.
   Transaction::State* transaction = nullptr;
-  // Set once its query has been resumed on an earlier snapshot. It then owns `read_set`.
-  std::shared_ptr<SnapshotPin> pin;
-  // That of `rows`. A cursor with a read_set moves to the expected snapshot at its next row.
+  // That of `rows`. A cursor with a read_set follows the transaction's snapshot at its next row.
   std::shared_ptr<const Snapshot> snapshot;
   std::unique_ptr<RowIterator> rows;
   // The transaction's own writes that it sees.
   WritePosition write_position;
-  ReadIntent intent = ReadIntent::plain;
   Visibility visibility = Visibility::statement_start;
   ScanDirection direction = ScanDirection::forward;
   // The transaction's set that records the passed range, or null.

@@ -114,30 +114,9 @@ TEST_F(CursorTest, SnapshotAdvancesAfterALockBesideAnOpenCursor) {
       "DECLARE unstarted CURSOR FOR TABLE notes; INSERT INTO jobs VALUES (3, 0)");
   other.run_query("UPDATE jobs SET state = 7 WHERE id = 2; INSERT INTO notes VALUES (9)");
   wait_for_advisory_lock();
-  EXPECT_EQ(client.run_query("TABLE notes; FETCH ALL up; FETCH ALL down; FETCH unstarted"),
-            "T D(9) C(SELECT 1) T D(2,0) D(4,0) D(5,0) C(FETCH 3) T D(4,0) D(2,0) D(1,0) "
-            "C(FETCH 3) T C(FETCH 0) Z(T)");
-  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
-}
-
-TEST_F(CursorTest, BlockCommitsAfterALockWaitIfItsCursorIsUnaffected) {
-  client.run_query(
-      "BEGIN; DECLARE c CURSOR FOR TABLE jobs; FETCH c; INSERT INTO jobs VALUES (3, 0)");
-  other.run_query("INSERT INTO notes VALUES (9)");
-  wait_for_advisory_lock();
-  EXPECT_EQ(client.run_query("TABLE notes; FETCH ALL c; COMMIT"),
-            "T D(9) C(SELECT 1) T D(2,0) C(FETCH 1) C(COMMIT) Z(I)");
-}
-
-TEST_F(CursorTest, BoundQueryKeepsItsSnapshotAfterALock) {
-  client.run_query("BEGIN");
-  client.exchange(make_parse("", "SELECT id FROM jobs") +
-                  make_message('B', std::string("p\0\0", 3) + encode_integer(0, 6)) + sync_message);
-  other.run_query("INSERT INTO jobs VALUES (3, 0)");
-  wait_for_advisory_lock();
-  EXPECT_EQ(client.exchange(make_message('E', std::string("p\0", 2) + encode_integer(0, 4)) +
-                            sync_message),
-            "D(1) D(2) C(SELECT 2) Z(T)");
+  EXPECT_EQ(client.run_query("TABLE notes; FETCH ALL up; FETCH ALL down; FETCH unstarted; COMMIT"),
+            "T D(9) C(SELECT 1) T D(2,7) D(4,0) D(5,0) C(FETCH 3) T D(4,0) D(2,7) D(1,0) "
+            "C(FETCH 3) T D(9) C(FETCH 1) C(COMMIT) Z(I)");
 }
 
 TEST_F(CursorTest, ChangeOfAFetchedRowPreventsTheAdvance) {

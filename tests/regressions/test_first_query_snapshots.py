@@ -1,7 +1,7 @@
 """A block's snapshot is that of its first query, also after statements that read no rows."""
 
 import pytest
-from outcomes import fetch_value, try_execute
+from outcomes import SUCCESS, fetch_value, try_execute
 
 
 @pytest.mark.parametrize("consistency", ["linearizable", "prefix"])
@@ -22,7 +22,6 @@ def test_first_query_sees_acknowledged_commit(start_cluster, consistency):
         reader.execute("ROLLBACK")
 
 
-@pytest.mark.known_bug("a change of the locked table's definition keeps the snapshot of the LOCK")
 @pytest.mark.parametrize("altered_table", ["depots", pytest.param("docks", id="control")])
 def test_first_query_sees_commit_after_locked_table_is_altered(start_cluster, altered_table):
     """In PostgreSQL, this ALTER TABLE does not wait for the lock, and the query sees the row."""
@@ -39,3 +38,36 @@ def test_first_query_sees_commit_after_locked_table_is_altered(start_cluster, al
     outcome = try_execute(reader, "SELECT count(*) FROM scans")
 
     assert outcome.rows == [(1,)] or outcome.sqlstate == "40001", outcome
+
+
+@pytest.mark.parametrize("consistency", ["linearizable", "prefix"])
+def test_first_query_follows_schema_change(start_cluster, consistency):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE docks (id int PRIMARY KEY)",
+        "CREATE TABLE loads (dock_id int CONSTRAINT dock REFERENCES docks DEFERRABLE)",
+        f"SET quorate.read_consistency = '{consistency}'",
+    )
+    writer = cluster.open_connection()
+    for row_count, (statement, change) in enumerate(
+        [
+            ("SET CONSTRAINTS dock DEFERRED", "CREATE TABLE unrelated ()"),
+            ("LOCK loads IN ACCESS SHARE MODE", "GRANT SELECT ON loads TO PUBLIC"),
+        ],
+        start=1,
+    ):
+        connection.execute(f"BEGIN READ ONLY; {statement}")
+        writer.execute(f"{change}; INSERT INTO docks VALUES ({row_count})")
+        assert fetch_value(connection, "SELECT count(*) FROM docks") == row_count
+        connection.execute("COMMIT")
+
+    # The constraint stays deferred, and the later look-ups of its table are certified.
+    for index, (change, expected_sqlstate) in enumerate(
+        [("SELECT 1", SUCCESS), ("ALTER TABLE loads ADD CHECK (dock_id < 11)", "40001")]
+    ):
+        connection.execute("BEGIN; SET CONSTRAINTS dock DEFERRED; LOCK loads IN ACCESS SHARE MODE")
+        writer.execute(f"CREATE TABLE unrelated_{index} ()")
+        connection.execute(f"INSERT INTO loads VALUES ({10 + index})")
+        connection.execute(f"INSERT INTO docks VALUES ({10 + index})")
+        writer.execute(change)
+        assert try_execute(connection, "COMMIT").sqlstate == expected_sqlstate

@@ -39,3 +39,17 @@ def test_block_fails_if_an_expired_row_remains(start_cluster, statements):
         f"BEGIN; {statements}; SELECT pg_sleep(3.5)",
     )
     assert try_execute(connection, "COMMIT").sqlstate == "40001"
+
+
+@pytest.mark.known_bug("the deadline of a row in a discarded range is still certified")
+@pytest.mark.parametrize(
+    "removal",
+    ["TRUNCATE leases", "DROP TABLE leases", "DELETE FROM leases"],
+    ids=["truncate", "drop", "control"],
+)
+def test_block_commits_after_discarding_its_expiring_row(start_cluster, removal):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE leases (id int PRIMARY KEY) WITH (ttl = '2 s')",
+        f"BEGIN; INSERT INTO leases VALUES (1); {removal}; SELECT pg_sleep(3.5)",
+    )
+    assert try_execute(connection, "COMMIT").sqlstate == SUCCESS

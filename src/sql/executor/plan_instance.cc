@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "sql/catalog/schema_session.h"
 #include "sql/executor/constant_folding.h"
 #include "sql/executor/explain.h"
@@ -111,27 +109,11 @@ void PlanInstance::start(std::span<const Value> parameters, StatementContext& co
   memory.open(context);
   std::ranges::copy(parameters, parameters_.begin());
   statement_start_ = context.transaction->begin_statement();
-  snapshot_pin_ = is_writing_ ? nullptr : context.transaction->pin_snapshot();
   state_ = State::not_started;
   modified_row_count = returned_row_count_ = 0;
 }
 
 bool PlanInstance::next() {
-  if (!snapshot_pin_) {
-    return read_next_row();
-  }
-  Transaction& transaction = *context_->transaction;
-  transaction.resume_query(snapshot_pin_);
-  const absl::Cleanup suspend = [&] {
-    transaction.suspend_query(snapshot_pin_);
-    if (state_ == State::finished) {
-      snapshot_pin_.reset();
-    }
-  };
-  return read_next_row();
-}
-
-bool PlanInstance::read_next_row() {
   const bool may_set_sequence = body_.has_setval_call && !body_.explain && !context_->is_read_only;
   if (state_ == State::not_started && (is_writing_ || may_set_sequence)) {
     // A cursor runs in a later command than start(), and must not undo the statements in between.
@@ -260,7 +242,6 @@ const ValueSet& PlanInstance::get_element_set(std::uint32_t cache_index,
 
 void PlanInstance::reset() {
   reset_operators();
-  snapshot_pin_.reset();
   for (std::vector<Value>* values : {&slots_, &parameters_, &output_values_}) {
     for (Value& value : *values) {
       value = Value();

@@ -99,7 +99,6 @@ class PlanInstance {
  private:
   enum class State : std::uint8_t { not_started, streaming, buffered, finished };
 
-  [[nodiscard]] bool read_next_row();
   // Runs the plan to its end, and buffers the result unless it is being explained.
   void run_to_completion();
   void run_once();
@@ -111,8 +110,6 @@ class PlanInstance {
   bool is_writing_;
   StatementContext* context_ = nullptr;
   WritePosition statement_start_;
-  // Null for a writing plan, and after the last row.
-  std::shared_ptr<SnapshotPin> snapshot_pin_;
   State state_ = State::not_started;
   std::vector<Value> slots_;
   std::vector<Value> parameters_;

@@ -142,7 +142,6 @@ void run_declare_command(SessionState& session, Portal& portal) {
   cursor.is_scrollable = is_scrollable;
   open_execution(session, cursor);
   if (is_holdable || is_scrollable) {
-    start_bound_queries(session);
     StatementContext& context = session.environment.get_context();
     cursor.has_failed = true;
     if (is_holdable) {
@@ -154,6 +153,7 @@ void run_declare_command(SessionState& session, Portal& portal) {
     cursor.execution.reset();
     cursor.has_failed = false;
   }
+  cursor.was_suspended = true;
   session.send_command_complete("DECLARE CURSOR");
 }
 
@@ -168,9 +168,6 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
     session.transaction.open_attempt({});
   } else if (!cursor.is_started) {
     open_execution(session, cursor);
-  }
-  if (cursor.execution) {
-    start_bound_queries(session);
   }
   StatementContext& context = session.environment.get_context();
   const std::shared_ptr<const Plan> plan = find_cursor_plan(cursor);
@@ -188,6 +185,7 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
       session.channel.send_row(row, format, *context.evaluation);
     }
   });
+  cursor.was_suspended = true;
   if (!is_move) {
     portal.rows_plan = plan;
   }

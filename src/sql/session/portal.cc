@@ -1,10 +1,13 @@
 #include "sql/session/portal.h"
 
+#include <set>
 #include <utility>
 
 #include <absl/hash/hash.h>
 
 #include "sql/functions/volatile_results.h"
+#include "sql/planner/plan_body.h"
+#include "sql/table/row_codec.h"
 
 namespace quorate::sql {
 
@@ -65,7 +68,7 @@ void Portal::reset() {
   rows.clear();
   rows_plan = nullptr;
   position = 0;
-  has_unconfirmed_types = is_started = is_past_end = has_failed = false;
+  has_unconfirmed_types = is_started = was_suspended = is_past_end = has_failed = false;
 }
 
 Portal& PortalSet::create_portal(std::string_view name, StatementPointer statement) {
@@ -118,6 +121,23 @@ void PortalSet::visit_portals(absl::FunctionRef<void(Portal&)> visit) {
     visit(portal);
     return false;
   });
+}
+
+std::vector<std::string> PortalSet::list_cursor_table_prefixes() {
+  std::set<std::string> prefixes;
+  visit_portals([&prefixes](const Portal& portal) {
+    // A writing plan reads all its rows at once.
+    if (!portal.execution || !portal.was_suspended || portal.is_past_end ||
+        portal.statement->plan->is_writing) {
+      return;
+    }
+    for (const RequiredPrivilege& required : portal.statement->plan->body->required_privileges) {
+      if (!required.relation->indexes.empty()) {
+        prefixes.insert(make_storage_prefix(required.relation->get_clustered_index().storage_id));
+      }
+    }
+  });
+  return {prefixes.begin(), prefixes.end()};
 }
 
 void PortalSet::finish_transaction(bool is_committed) {

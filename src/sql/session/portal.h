@@ -68,6 +68,8 @@ struct Portal {
   // See PreparedStatement.
   bool has_unconfirmed_types = false;
   bool is_started = false;
+  // Its `execution` has outlasted the command that started it.
+  bool was_suspended = false;
   bool is_past_end = false;
   // Its statement threw, so it cannot continue.
   bool has_failed = false;
@@ -95,6 +97,8 @@ class PortalSet {
   // Closes all but the holdable cursors that have committed.
   void finish_transaction(bool is_committed);
 
+  // See TransactionClient.
+  [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes();
   [[nodiscard]] std::uint64_t get_created_count() const { return created_count_; }
   [[nodiscard]] const auto& get_named_portals() const { return named_portals_; }
 

@@ -69,7 +69,7 @@ void send_result_description(SessionState& session, const CompiledStatement& sta
 Session::State::State(Engine::State& engine, ClientChannel& client_channel)
     : channel(client_channel),
       environment(engine),
-      monitor(environment),
+      monitor(environment, portals),
       transaction(environment, monitor),
       prepared_statements(engine.memory) {
   environment.get_evaluation().set_service(this);

@@ -133,22 +133,28 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
     }
     discard_attempt();
   }
-  if (!attempt_) {
+  bool needs_attempt = !attempt_;
+  if (attempt_ && !has_run_query) {
+    attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
+    needs_attempt =
+        has_used_snapshot && !attempt_->get_locks().advance_to_first_query(request.is_linearizable);
+  }
+  if (needs_attempt) {
     const bool may_client_retry =
         !is_read_only() &&
         (is_in_block() ||
          (request.is_for_write && !environment_.get_settings().retries_implicit_transactions));
-    attempt_.emplace(take_snapshot(request, may_client_retry ? AttemptKind::client_retriable
-                                            : rerun_barrier_ ? AttemptKind::server_rerun
-                                                             : AttemptKind::first));
+    Transaction attempt = take_snapshot(request, may_client_retry ? AttemptKind::client_retriable
+                                                 : rerun_barrier_ ? AttemptKind::server_rerun
+                                                                  : AttemptKind::first);
+    // Not discard_attempt(), which would undo SET CONSTRAINTS.
+    if (attempt_) {
+      environment_.detach_transaction();
+    }
+    attempt_.emplace(std::move(attempt));
     is_snapshot_linearizable_ = request.is_linearizable;
     forget_searches();
     has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
-  } else if (!has_run_query) {
-    attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
-    if (has_used_snapshot) {
-      attempt_->get_locks().advance_to_first_query(request.is_linearizable);
-    }
   }
   record_statement(request.is_for_write);
   attempt_->begin_command(request.is_for_write);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "sql/session/portal.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/transaction_client.h"
@@ -16,7 +17,7 @@ namespace quorate::sql {
 class StatementMonitor final : public TransactionClient {
  public:
   // Installs the interrupt check of `environment`.
-  explicit StatementMonitor(StatementEnvironment& environment);
+  StatementMonitor(StatementEnvironment& environment, PortalSet& portals);
   ~StatementMonitor() override;
   StatementMonitor(const StatementMonitor&) = delete;
   StatementMonitor& operator=(const StatementMonitor&) = delete;
@@ -58,6 +59,9 @@ class StatementMonitor final : public TransactionClient {
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
   void handle_advisory_lock_loss() override;
+  [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes() const override {
+    return portals_.list_cursor_table_prefixes();
+  }
   void abandon_work(Duration grace_period);
   // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;
@@ -68,6 +72,7 @@ class StatementMonitor final : public TransactionClient {
   void log_slow_request(std::string_view statement_text);
 
   StatementEnvironment& environment_;
+  PortalSet& portals_;
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
   RequestMemory memory_;
   StatementPointer running_statement_;

@@ -115,6 +115,7 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
       result.row_digest = extend_digest(result.row_digest, portal.get_row());
     }
     if (++result.row_count == max_row_count) {
+      portal.was_suspended = true;
       session.channel.send_portal_suspended();
       return result;
     }
@@ -151,16 +152,41 @@ bool reads_rows(const CompiledStatement& statement) {
           statement.parsed.node->node_case != PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT);
 }
 
+// A query sees the transaction's writes as of its Bind, so it starts before the next write.
+void start_bound_queries(SessionState& session) {
+  session.portals.visit_portals([&session](Portal& portal) {
+    if (portal.is_started || portal.has_failed || portal.execution ||
+        portal.statement->kind != StatementKind::query ||
+        portal.statement->plan->command != CommandKind::select ||
+        has_data_modifying_with(*portal.statement->plan)) {
+      return;
+    }
+    try {
+      revalidate_portal(session, portal);
+      portal.execution.emplace(portal.statement->plan, portal.parameters,
+                               session.environment.get_context());
+      session.transaction.mark_snapshot_used();
+    } catch (const SqlError& error) {
+      // Any other error recurs at the portal's own Execute.
+      if (error.sqlstate == SqlState::query_canceled) {
+        throw;
+      }
+    }
+  });
+}
+
 void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   StatementEnvironment& environment = session.environment;
   const bool is_first = !session.transaction.has_used_snapshot;
   session.transaction.mark_snapshot_used(reads_rows(*portal.statement));
-  start_bound_queries(session);
   if (portal.execution && !is_first) {
     // A replay would run it after the writes that it must not see.
     session.replay_log.disable_replay();
     send_rows(session, portal, max_row_count);
     return;
+  }
+  if (portal.statement->is_writing || portal.statement->kind == StatementKind::utility) {
+    start_bound_queries(session);
   }
   if (portal.statement->kind == StatementKind::utility) {
     if (portal.statement->plan) {
@@ -205,7 +231,6 @@ void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_ro
   session.forbid_rerun();
   if (portal.execution) {
     session.transaction.open_attempt({});
-    start_bound_queries(session);
   }
   send_rows(session, portal, max_row_count);
 }
@@ -235,27 +260,6 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
 }
 
 }  // namespace
-
-void start_bound_queries(SessionState& session) {
-  session.portals.visit_portals([&session](Portal& portal) {
-    if (portal.is_started || portal.has_failed || portal.execution ||
-        portal.statement->kind != StatementKind::query ||
-        portal.statement->plan->command != CommandKind::select ||
-        has_data_modifying_with(*portal.statement->plan)) {
-      return;
-    }
-    try {
-      revalidate_portal(session, portal);
-      portal.execution.emplace(portal.statement->plan, portal.parameters,
-                               session.environment.get_context());
-    } catch (const SqlError& error) {
-      // Any other error recurs at the portal's own Execute.
-      if (error.sqlstate == SqlState::query_canceled) {
-        throw;
-      }
-    }
-  });
-}
 
 void run_with_catalog(SessionState& session, SnapshotRequest request,
                       absl::FunctionRef<void()> action) {

@@ -36,8 +36,4 @@ void complete_online_change(SessionState& session);
 // Runs or continues `portal`, which the statement may close. Zero means no row limit.
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count);
 
-// A query sees the snapshot and the writes as of its Bind. So call this, in an open attempt, before
-// another statement can write or lock.
-void start_bound_queries(SessionState& session);
-
 }  // namespace quorate::sql

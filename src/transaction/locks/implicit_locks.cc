@@ -122,11 +122,8 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
     // It may be a stale read. A write is refused later.
     return;
   }
-  if (!transaction_.pins.allows_advance(/*may_abort=*/transaction_.requires_certification)) {
-    return;
-  }
   try {
-    std::ignore = transaction_.try_advance_snapshot(point);
+    std::ignore = transaction_.try_advance_snapshot(point, /*preserves_cursors=*/true);
   } catch (const ConflictError&) {
     // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
     retry_lock_.reset();

@@ -278,9 +278,12 @@ void TransactionLocks::advance_past_grants(AdvancePoint point) {
   }
   const bool is_required = pending_advance_ >= PendingAdvance::required && !is_beside_cursor;
   try {
-    if (transaction_.try_advance_snapshot(point)) {
+    if (transaction_.try_advance_snapshot(point, /*preserves_cursors=*/is_beside_cursor)) {
       transaction_.certifies_queries = false;
       pending_advance_ = PendingAdvance::none;
+    } else if (is_beside_cursor && point == AdvancePoint::between_commands) {
+      transaction_.requires_certification = true;
+      pending_advance_ = PendingAdvance::optional;
     }
   } catch (const ConflictError& conflict) {
     pending_advance_ = PendingAdvance::none;
@@ -325,22 +328,22 @@ bool TransactionLocks::try_refresh_snapshot() {
   }
 }
 
-void TransactionLocks::advance_to_first_query(bool is_linearizable) {
-  // A bound query is an earlier one.
-  if (!transaction_.pins.allows_advance(/*may_abort=*/false)) {
-    return;
-  }
+bool TransactionLocks::advance_to_first_query(bool is_linearizable) {
   if (is_linearizable) {
     std::ignore = transaction_.wait_for_barrier();
   }
   try {
     std::ignore = transaction_.try_advance_snapshot(AdvancePoint::between_commands);
   } catch (const ConflictError&) {
-    // A schema object that they named has changed. The old snapshot is still a consistent prefix.
+    if (locks_.empty()) {
+      return false;
+    }
+    // The old snapshot is still a consistent prefix.
     if (is_linearizable) {
       throw;
     }
   }
+  return true;
 }
 
 void TransactionLocks::lock_merged_references() {

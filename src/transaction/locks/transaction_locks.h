@@ -70,8 +70,9 @@ class TransactionLocks {
   // on a read and the isolation level allows ReadIntent::search. Returns whether it has.
   [[nodiscard]] bool try_refresh_snapshot();
   // Call before the first query, if statements that read no rows have opened the transaction.
-  // Advances the snapshot to the one that this query would have taken.
-  void advance_to_first_query(bool is_linearizable);
+  // Advances the snapshot to the one that this query would have taken. Returns false if a schema
+  // object that they named has changed, and the transaction holds no lock, so can be replaced.
+  [[nodiscard]] bool advance_to_first_query(bool is_linearizable);
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {

@@ -33,13 +33,6 @@ struct Workspace {
       absl::FunctionRef<bool(CommandId)> is_included) const;
   // The same for the last command, the accesses outside any command, and all that those relate to.
   [[nodiscard]] std::string encode_last_command_dependencies() const;
-  // Returns `reads` and `query_reads` together.
-  [[nodiscard]] ReadSet collect_reads() const {
-    ReadSet all_reads(writes);
-    all_reads.add_all(reads);
-    all_reads.add_all(query_reads);
-    return all_reads;
-  }
   // Whether `key` is certified only as `substitute_read`.
   [[nodiscard]] bool is_substitute_key(std::string_view key) const {
     return substitute_read && substitute_read->has_conflict && key == substitute_read->key &&
