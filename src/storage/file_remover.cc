@@ -7,6 +7,7 @@
 #include <absl/status/statusor.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -35,6 +36,11 @@ class FileRemover::OpenFile {
   [[nodiscard]] absl::StatusOr<std::uint64_t> get_size() const {
     return read_attribute(&stat::st_size);
   }
+  // A reader of a table file holds a shared lock on it.
+  [[nodiscard]] bool has_reader() const {
+    return flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0 ||
+           flock(descriptor_.get(), LOCK_UN) != 0;
+  }
   [[nodiscard]] absl::Status resize(std::uint64_t size) const {
     return ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0
                ? absl::OkStatus()
@@ -55,7 +61,7 @@ class FileRemover::OpenFile {
 
 void FileRemover::remove_file(const fs::path& path) {
   auto file = std::make_shared<OpenFile>(path);
-  if (unlink(path.c_str()) != 0 || file->get_size().value_or(0) == 0) {
+  if (unlink(path.c_str()) != 0 || file->get_size().value_or(0) == 0 || file->has_reader()) {
     return;
   }
   const std::scoped_lock lock(mutex_);

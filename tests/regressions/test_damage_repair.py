@@ -85,6 +85,31 @@ def test_table_file_deleted_under_every_node_is_written_back(start_cluster, tmp_
     assert not list(cluster.directory.glob("data/*/quarantine-*"))
 
 
+def test_backup_does_not_truncate_deleted_table_files(start_cluster, tmp_path):
+    """The links of the backup's checkpoint become the files' last ones."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=256, transfer_rate_limit="2MiB")
+    load_keyed_rows(cluster, 8)
+    expected_rows = cluster.try_execute(0, SCAN_BULK).rows
+    cluster.run_dev("down")
+    cluster.run_dev("up")
+
+    def list_checkpoint_files():
+        return list(get_data_directory(cluster, 0).glob("storage/*checkpoint-*/*.table"))
+
+    with ThreadPoolExecutor(1) as executor:
+        backup = executor.submit(run_command, cluster, "backup", "--directory", tmp_path / "backup")
+        assert poll_until(list_checkpoint_files, 30)
+        max(list_table_files(cluster, 0), key=lambda path: path.stat().st_size).unlink()
+        backup.result()
+    assert poll_until(lambda: not list_checkpoint_files(), 30)
+    # A truncation would follow in the background.
+    time.sleep(1)
+
+    run_command(cluster, "verify")
+    assert expected_rows
+    assert cluster.try_execute(0, SCAN_BULK).rows == expected_rows
+
+
 @pytest.mark.parametrize("has_read_error", [True, False], ids=["earlier_read_error", "control"])
 def test_node_starts_after_crash_once_damaged_table_is_dropped(start_cluster, has_read_error):
     """The table with the damaged block is dropped. The node is later killed during a flush."""

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -18,6 +19,14 @@ namespace {
 
 // Each shard of the block cache keeps its newest block, whatever the capacity.
 constexpr std::size_t always_cached_size = std::size_t{64} << 10U;
+
+// Cursors read ahead by themselves, and the lock keeps FileRemover from truncating the file.
+void prepare_for_reading(const File& file) {
+  if (file.get_descriptor() >= 0) {
+    posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
+    flock(file.get_descriptor(), LOCK_SH | LOCK_NB);
+  }
+}
 
 bool read_from_page_cache(int descriptor, const Chunk& chunk) {
   const std::span<char> bytes = chunk.buffer.get_bytes();
@@ -82,10 +91,7 @@ TableFile::TableFile(TableContext& context, TableDescriptor descriptor, std::sha
       context_(context),
       descriptor_(std::move(descriptor)),
       file_(std::move(file)) {
-  // Cursors read ahead by themselves.
-  if (file_->get_descriptor() >= 0) {
-    posix_fadvise(file_->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
-  }
+  prepare_for_reading(*file_);
 }
 
 TableFile::~TableFile() {
@@ -267,6 +273,7 @@ void TableFile::restore_if_deleted() const {
     throw_if_error(file_system.rename_file(copy_name, name));
     throw_if_error(file_system.sync_directory());
     // Frees the deleted file's space. After a failure, readers continue with that file.
+    prepare_for_reading(*copy);
     tables::set_direct_io(*copy, uses_direct_io_);
     dup3(copy->get_descriptor(), file_->get_descriptor(), O_CLOEXEC);
   });
