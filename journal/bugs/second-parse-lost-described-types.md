@@ -5,10 +5,11 @@
   to `float8` stored 7.41e-321 for 1500, in 28 of 30 migrations. Queries returned such values too.
 - **Cause:** The driver describes the unnamed statement, and parses it again before Bind. Bind, or its
   rerun, inferred new types for the old bytes. PostgreSQL holds the table's lock in between.
-- **Fix:** The session keeps its latest four unnamed descriptions until the request that binds them
-  ends. A Bind with binary values takes the described types, as if there had been one Parse.
-- **Left:** A description with a plan of over 256 KiB does not outlast a Sync, nor do PostgreSQL's locks
-  outside a block.
+- **Fix:** The session keeps its latest four unnamed descriptions. A Bind whose binary formats have
+  changed takes the described types, as if there had been one Parse, or is refused if the description
+  [has expired](unnamed-description-outlived-transaction.md).
+- **Left:** A description with a plan of over 256 KiB does not outlast a Sync. Outside a block, none
+  outlasts its first execution or a Query message, nor do PostgreSQL's locks.
 - **Cost:** Such a query gets 0A000 if its result types have changed, which asyncpg retries outside a
   block. A session holds up to 1 MiB of plans that are not charged.
 - **Tests:** `tests/regressions/test_unnamed_descriptions.py`.

@@ -206,3 +206,19 @@ def test_stale_read_is_prepared_without_waiting_for_quorum(start_cluster, first_
     client.prepare_threshold = 0
     outcome = try_execute(client, "SELECT count(*) FROM parcels WHERE label = %s", ["a"])
     assert outcome.rows == [(1,)], outcome
+
+
+@pytest.mark.parametrize("migration", ENUM_MIGRATIONS)
+def test_described_query_accepts_label_after_enum_migration(start_cluster, migration):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup(
+        "CREATE TYPE status AS ENUM ('sorted', 'damaged')", "CREATE TABLE parcels (status status)"
+    )
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE).pgconn
+    admin.execute(ENUM_MIGRATIONS[migration])
+    query = b"SELECT count(*) FROM parcels WHERE status = $1"
+    client.prepare(b"", query)
+    client.describe_prepared(b"")
+    result = client.exec_params(query, [b"lost"], param_formats=[psycopg.pq.Format.BINARY])
+    assert result.ntuples == 1, result.error_message

@@ -15,6 +15,7 @@ INSERT = b"INSERT INTO parcels VALUES ($1)"
 SELECT = b"SELECT * FROM parcels LIMIT 1"
 MIGRATION = "ALTER TABLE parcels ALTER weight TYPE float8"
 BIGINT_WEIGHT = struct.pack(">q", 1500)
+FLOAT_WEIGHT = struct.pack(">d", 1500)
 
 
 @pytest.fixture
@@ -47,29 +48,93 @@ def finish_pipeline(client):
     client.exit_pipeline_mode()
 
 
-@pytest.mark.parametrize("looks_up_type", [False, True])
-def test_second_parse_keeps_parameter_type(cluster, looks_up_type):
-    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
-    describe_statement(client, INSERT)
-    if looks_up_type:
-        look_up_type(client)
-    migrator.execute(MIGRATION)
-    client.exec_params(INSERT, [BIGINT_WEIGHT], param_formats=[pq.Format.BINARY])
-    # The description applies to one request only.
-    client.exec_params(INSERT, [struct.pack(">d", 1.5)], param_formats=[pq.Format.BINARY])
-    assert migrator.execute("TABLE parcels ORDER BY 1").fetchall() == [(1.5,), (1500,)]
-
-
-def test_rerun_keeps_parameter_type(cluster):
-    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
-    # The insert waits after its Bind, so that its commit conflicts with the migration.
-    statement = b"INSERT INTO parcels SELECT $1 FROM pg_sleep(1)"
+def describe_without_sync(client, statement):
     client.enter_pipeline_mode()
     client.send_prepare(b"", statement)
     client.send_describe_prepared(b"")
     send_flush(client)
     results = [client.get_result() for _ in range(4)]
     assert results[2].param_type(0) == psycopg.postgres.types["int8"].oid
+
+
+def insert_weight(client, weight):
+    """Returns the SQLSTATE, or None."""
+    result = client.exec_params(INSERT, [weight], param_formats=[pq.Format.BINARY])
+    return result.error_field(pq.DiagnosticField.SQLSTATE)
+
+
+def test_second_parse_keeps_parameter_type(cluster):
+    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
+    describe_without_sync(client, INSERT)
+    migrator.execute(MIGRATION)
+    client.send_query_params(INSERT, [BIGINT_WEIGHT], param_formats=[pq.Format.BINARY])
+    finish_pipeline(client)
+    # The description applies to one transaction only.
+    insert_weight(client, struct.pack(">d", 1.5))
+    assert migrator.execute("TABLE parcels ORDER BY 1").fetchall() == [(1.5,), (1500,)]
+
+
+@pytest.mark.parametrize("looks_up_type", [False, True])
+def test_block_keeps_described_types(cluster, looks_up_type):
+    migrator, writer = cluster.open_connection(), cluster.open_connection()
+    writer.execute("BEGIN")
+    describe_statement(writer.pgconn, INSERT)
+    migrator.execute(MIGRATION)
+    if looks_up_type:
+        look_up_type(writer.pgconn)
+    for _ in range(3):
+        insert_weight(writer.pgconn, BIGINT_WEIGHT)
+    writer.execute("COMMIT")
+    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)] * 3
+
+
+@pytest.mark.parametrize("looks_up_type", [False, True])
+@pytest.mark.parametrize("weight", [BIGINT_WEIGHT, FLOAT_WEIGHT], ids=["old_type", "new_type"])
+def test_expired_description_refuses_changed_format(cluster, looks_up_type, weight):
+    """A pooled client that described the statement in another session sends the new type."""
+    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
+    describe_statement(client, INSERT)
+    if looks_up_type:
+        look_up_type(client)
+    migrator.execute(MIGRATION)
+    assert insert_weight(client, weight) == b"0A000"
+    assert insert_weight(client, FLOAT_WEIGHT) is None
+    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)]
+
+
+@pytest.mark.parametrize("query", ["SELECT 1", "DISCARD ALL"])
+def test_query_message_discards_description(cluster, query):
+    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
+    describe_statement(client, INSERT)
+    migrator.execute(MIGRATION)
+    client.exec_(query.encode())
+    insert_weight(client, FLOAT_WEIGHT)
+    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)]
+
+
+@pytest.mark.parametrize("change", [MIGRATION, "SELECT set_config('search_path', 'archive', true)"])
+def test_description_does_not_apply_after_own_change(cluster, change):
+    writer = cluster.open_connection()
+    writer.execute("CREATE SCHEMA archive; CREATE TABLE archive.parcels (weight float8)")
+    writer.execute("BEGIN")
+    describe_statement(writer.pgconn, INSERT)
+    writer.execute(change)
+    assert insert_weight(writer.pgconn, FLOAT_WEIGHT) == b"0A000"
+
+
+def test_description_does_not_type_text_parameter(cluster):
+    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
+    describe_statement(client, INSERT)
+    migrator.execute(MIGRATION)
+    client.exec_params(INSERT, [b"1.5"], result_format=pq.Format.BINARY)
+    assert migrator.execute("TABLE parcels").fetchall() == [(1.5,)]
+
+
+def test_rerun_keeps_parameter_type(cluster):
+    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
+    # The insert waits after its Bind, so that its commit conflicts with the migration.
+    statement = b"INSERT INTO parcels SELECT $1 FROM pg_sleep(1)"
+    describe_without_sync(client, statement)
     client.send_query_params(statement, [BIGINT_WEIGHT], param_formats=[pq.Format.BINARY])
     client.flush()
     migrator.execute(MIGRATION)

@@ -172,6 +172,10 @@ void Session::finish_restart() {
 }
 
 void Session::execute_simple_query(std::string_view text) {
+  // No driver's type lookup is a Query message, so the client has abandoned these descriptions.
+  if (!state_->transaction.is_active()) {
+    state_->unnamed_descriptions.clear();
+  }
   run_simple_query(*state_, text);
 }
 
@@ -233,15 +237,9 @@ void Session::bind_portal(const BindRequest& request) {
                     request.parameter_formats.size(), request.parameters.size());
   }
   check_block_state(session, *prepared.statement);
-  if (request.statement_name.empty()) {
-    restore_described_types(
-        session, prepared,
-        std::ranges::count(request.parameter_formats, ValueFormat::binary) > 0 ||
-            std::ranges::count(request.result_formats, ValueFormat::binary) > 0);
-  }
   const bool infers_types = request.statement_name.empty() && !prepared.has_fixed_types;
   if (prepared.statement->plan) {
-    plan_for_bind(session, request.statement_name, prepared);
+    plan_for_bind(session, request, prepared);
   }
   if (const std::size_t required_count = prepared.statement->get_parameter_types().size();
       request.parameters.size() != required_count) {
@@ -263,7 +261,10 @@ void Session::bind_portal(const BindRequest& request) {
       run_with_snapshot(session, portal.statement->is_writing, [&] {
         // After a missing enum label, this runs again on a snapshot that may imply other types.
         if (infers_types) {
-          session.environment.plan_statement(prepared.statement);
+          if (infer_bind_types(session, request, prepared.statement)) {
+            prepared.has_unconfirmed_types = false;
+            portal.has_unconfirmed_types = false;
+          }
           portal.statement = prepared.statement;
         }
         decode_parameters(session, request, portal);

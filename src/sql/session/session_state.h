@@ -56,11 +56,14 @@ struct Session::State {
   ReplayLog replay_log{environment, channel};
   // The unnamed statement, if that was a table description. It outlasts a Query message.
   StatementPointer unnamed_table_description;
-  // The latest unnamed statements that the client has described. One that is bound stays until the
-  // request ends, because a restart binds it again.
+  // The latest unnamed statements that the client has described.
   struct UnnamedDescription {
     StatementPointer statement;
+    std::shared_ptr<const Settings> settings;
     bool is_bound = false;
+    // A later Bind may have either these types or the current ones: a connection pooler may have
+    // sent its Describe to another session.
+    bool is_expired = false;
   };
   std::vector<UnnamedDescription> unnamed_descriptions;
   // The transaction's only statement so far, if it has left a scan or rewrite for after the commit.

@@ -27,13 +27,6 @@ std::string format_enum_name(const Catalog& catalog, Oid oid) {
                            enumeration->name);
 }
 
-[[noreturn]] void throw_outdated_plan(std::string message) {
-  SqlError error(SqlState::feature_not_supported, std::move(message));
-  // asyncpg and pgJDBC recognize the error by this field, and prepare the statement again.
-  error.routine = "RevalidateCachedQuery";
-  throw SqlError(std::move(error));
-}
-
 const Node& get_query_node(const Node& statement) {
   if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
     return *statement.create_table_as_stmt->query;
@@ -44,6 +37,13 @@ const Node& get_query_node(const Node& statement) {
 }
 
 }  // namespace
+
+void throw_outdated_plan(std::string message) {
+  SqlError error(SqlState::feature_not_supported, std::move(message));
+  // asyncpg and pgJDBC recognize the error by this field, and prepare the statement again.
+  error.routine = "RevalidateCachedQuery";
+  throw SqlError(std::move(error));
+}
 
 StatementEnvironment::StatementEnvironment(Engine::State& engine)
     : engine_(engine),

@@ -90,4 +90,7 @@ class StatementEnvironment {
   std::vector<std::string> search_path_;
 };
 
+// Throws the 0A000 after which drivers prepare the statement again.
+[[noreturn]] void throw_outdated_plan(std::string message);
+
 }  // namespace quorate::sql

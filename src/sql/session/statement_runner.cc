@@ -423,6 +423,9 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
   }
   ++session.statement_count;
   restrict_repetition(session, *portal.statement);
+  if (portal.statement->kind != StatementKind::query) {
+    expire_unnamed_descriptions(session);
+  }
   switch (portal.statement->kind) {
     case StatementKind::execute:
       bind_execute_command(session, portal);

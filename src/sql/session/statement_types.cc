@@ -1,6 +1,7 @@
 #include "sql/session/statement_types.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "sql/planner/plan_body.h"
@@ -30,7 +31,7 @@ void record_unnamed_description(SessionState& session, const StatementPointer& s
   } else if (descriptions.size() == max_unnamed_description_count) {
     descriptions.erase(descriptions.begin());
   }
-  descriptions.push_back({statement});
+  descriptions.push_back({statement, session.environment.share_settings()});
 }
 
 [[noreturn]] void throw_schema_conflict(SessionState& session) {
@@ -94,6 +95,25 @@ bool have_same_binary_format(Type left, Type right) {
            type.is(types::name) || type.is(types::json) || is_enum_type(type);
   };
   return left.oid == right.oid || (is_sent_as_text(left) && is_sent_as_text(right));
+}
+
+// Whether `formats` has a binary value that `described` and `current` encode differently.
+template <typename Element, typename Projection = std::identity>
+bool has_binary_mismatch(std::span<const ValueFormat> formats,
+                         const std::vector<Element>& described, const std::vector<Element>& current,
+                         Projection get_type = {}) {
+  if (described.size() != current.size() ||
+      (formats.size() > 1 && formats.size() != current.size())) {
+    return std::ranges::count(formats, ValueFormat::binary) > 0;
+  }
+  for (std::size_t index = 0; index < current.size(); ++index) {
+    if (get_format(formats, index) == ValueFormat::binary &&
+        !have_same_binary_format(std::invoke(get_type, described[index]),
+                                 std::invoke(get_type, current[index]))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // A transaction that has only read must not abort, so `statement` keeps the result types of its
@@ -257,7 +277,12 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
 }
 
 // The unnamed statement usually runs once, so the certification of its transaction suffices.
-void plan_for_bind(SessionState& session, std::string_view name, PreparedStatement& prepared) {
+void plan_for_bind(SessionState& session, const BindRequest& request, PreparedStatement& prepared) {
+  const std::string_view name = request.statement_name;
+  if (const auto description = find_unnamed_description(session, *prepared.statement);
+      name.empty() && description != session.unnamed_descriptions.end()) {
+    description->is_bound = true;
+  }
   prepared.is_used = true;
   // An execution on an old snapshot does not tell the client that the description is outdated.
   prepared.is_table_description &= prepared.may_have_outdated_types;
@@ -273,29 +298,52 @@ void plan_for_bind(SessionState& session, std::string_view name, PreparedStateme
       session.environment.revalidate_statement(prepared.statement,
                                                prepared.may_have_outdated_types);
     } else {
-      session.environment.plan_statement(prepared.statement);
-      fix_types(session, name, prepared, /*are_confirmed=*/false);
+      const bool has_described_types = infer_bind_types(session, request, prepared.statement);
+      fix_types(session, name, prepared, /*are_confirmed=*/has_described_types);
     }
   });
 }
 
-void restore_described_types(SessionState& session, PreparedStatement& prepared,
-                             bool has_binary_values) {
-  const auto description = find_unnamed_description(session, *prepared.statement);
-  if (description == session.unnamed_descriptions.end()) {
-    return;
+bool infer_bind_types(SessionState& session, const BindRequest& request,
+                      StatementPointer& statement) {
+  StatementEnvironment& environment = session.environment;
+  environment.plan_statement(statement);
+  const auto description = find_unnamed_description(session, *statement);
+  if (!request.statement_name.empty() || description == session.unnamed_descriptions.end()) {
+    return false;
   }
-  description->is_bound = true;
-  if (has_binary_values && !prepared.has_fixed_types) {
-    fix_types(session, "", prepared, /*are_confirmed=*/true);
-    prepared.statement = description->statement;
+  const Plan& described = *description->statement->plan;
+  if (!has_binary_mismatch(request.parameter_formats, described.parameter_types,
+                           statement->plan->parameter_types) &&
+      !has_binary_mismatch(request.result_formats, described.columns, statement->plan->columns,
+                           &ResultColumn::type)) {
+    return false;
+  }
+  if (description->is_expired ||
+      description->settings->search_path != environment.get_settings().search_path) {
+    throw_outdated_plan("the types of the unnamed statement have changed since its description");
+  }
+  StatementPointer restored = description->statement;
+  environment.revalidate_statement(restored);
+  statement = std::move(restored);
+  return true;
+}
+
+void expire_unnamed_descriptions(SessionState& session) {
+  for (auto& description : session.unnamed_descriptions) {
+    description.is_expired = true;
   }
 }
 
 void release_unnamed_descriptions(SessionState& session) {
-  std::erase_if(session.unnamed_descriptions, [](const auto& description) {
-    return description.is_bound || description.statement->memory_size > max_idle_description_size;
+  const bool has_transaction_ended = !session.transaction.is_in_block();
+  std::erase_if(session.unnamed_descriptions, [&](const auto& description) {
+    return (has_transaction_ended && description.is_bound) ||
+           description.statement->memory_size > max_idle_description_size;
   });
+  if (has_transaction_ended) {
+    expire_unnamed_descriptions(session);
+  }
 }
 
 void revalidate_portal(SessionState& session, Portal& portal) {

@@ -25,13 +25,17 @@ void refresh_query_parameters(SessionState& session, PreparedStatement& prepared
 // Both give the planned `prepared` a current plan and fix its types. Only the second takes the
 // transaction's snapshot.
 void plan_for_describe(SessionState& session, std::string_view name, PreparedStatement& prepared);
-void plan_for_bind(SessionState& session, std::string_view name, PreparedStatement& prepared);
+void plan_for_bind(SessionState& session, const BindRequest& request, PreparedStatement& prepared);
 
-// Call before plan_for_bind() of the unnamed statement. asyncpg parses it again after its Describe,
-// and encodes binary values from that description, so `prepared` gets the described types.
-void restore_described_types(SessionState& session, PreparedStatement& prepared,
-                             bool has_binary_values);
-// Call when a request ends. Drops the unnamed descriptions that were bound or are large.
+// Plans `statement` on the attached transaction. asyncpg parses the unnamed statement again after
+// its Describe, and encodes binary values from that description. If their formats have changed,
+// this restores the described types and returns true, or throws 0A000 for an expired description.
+bool infer_bind_types(SessionState& session, const BindRequest& request,
+                      StatementPointer& statement);
+// Call before a statement that may end the transaction or change what names resolve to.
+void expire_unnamed_descriptions(SessionState& session);
+// Call when a request ends. Drops the large descriptions. Outside a block, drops the bound ones too
+// and expires the others.
 void release_unnamed_descriptions(SessionState& session);
 
 // Gives the portal a current plan. Throws ConflictError if its parameters were decoded as types
