@@ -8,8 +8,9 @@
 - **Fix:** The session keeps its latest four unnamed descriptions. A Bind whose binary formats have
   changed takes the described types, as if there had been one Parse, or is refused if the description
   [has expired](unnamed-description-outlived-transaction.md).
-- **Left:** A description with a plan of over 256 KiB does not outlast a Sync. Outside a block, none
-  outlasts its first execution or a Query message, nor do PostgreSQL's locks.
+- **Left:** A description whose text and types take over 256 KiB (8 KiB outside a block) does not outlast a
+  Sync. Outside a block, none outlasts its first execution, a second Describe or a Query message, nor do
+  PostgreSQL's locks.
 - **Cost:** Such a query gets 0A000 if its result types have changed, which asyncpg retries outside a
-  block. A session holds up to 1 MiB of plans that are not charged.
+  block. The descriptions are [not charged](idle-descriptions-exceeded-memory-budget.md).
 - **Tests:** `tests/regressions/test_unnamed_descriptions.py`.

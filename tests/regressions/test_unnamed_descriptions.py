@@ -122,6 +122,33 @@ def test_description_does_not_apply_after_own_change(cluster, change):
     assert insert_weight(writer.pgconn, FLOAT_WEIGHT) == b"0A000"
 
 
+def test_second_describe_in_block_keeps_types(cluster):
+    """asyncpg 0.27 encodes from the first description, and binds the second."""
+    migrator, writer = cluster.open_connection(), cluster.open_connection()
+    client = writer.pgconn
+    writer.execute("BEGIN")
+    first_oid = describe_statement(client, INSERT).param_type(0)
+    migrator.execute(MIGRATION)
+    look_up_type(client)
+    assert describe_statement(client, INSERT).param_type(0) == first_oid
+    client.exec_prepared(b"", [BIGINT_WEIGHT], param_formats=[pq.Format.BINARY])
+    writer.execute("COMMIT")
+    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)]
+    assert describe_statement(client, INSERT).param_type(0) == psycopg.postgres.types["float8"].oid
+
+
+def test_idle_descriptions_stay_within_memory_budget(start_cluster):
+    cluster = start_cluster(node_count=1, memory_budget_mib=384)
+    cluster.execute_setup("CREATE TABLE parcels (weight int)")
+    condition = " OR ".join(f"weight + {offset} = $1" for offset in range(70))
+    for connection_index in range(1200):
+        client = cluster.open_connection().pgconn
+        for key in range(4 * connection_index, 4 * connection_index + 4):
+            describe_statement(client, f"SELECT {key} FROM parcels WHERE {condition}".encode())
+        client.exec_params(b"SELECT 1", [])
+    cluster.assert_memory_within_budget()
+
+
 def test_description_does_not_type_text_parameter(cluster):
     migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
     describe_statement(client, INSERT)

@@ -13,7 +13,8 @@ constexpr std::size_t uncharged_memory_size = std::size_t{32} << 10U;
 // Clients rarely use the unnamed statement again, and cannot be expected to close it.
 constexpr std::size_t max_unnamed_plan_size = std::size_t{256} << 10U;
 
-// Keeps the types that the client has been told. No catalog has version zero.
+}  // namespace
+
 StatementPointer copy_without_plan_body(const CompiledStatement& statement) {
   auto plan = std::make_shared<Plan>(*statement.plan);
   plan->body = nullptr;
@@ -26,8 +27,6 @@ StatementPointer copy_without_plan_body(const CompiledStatement& statement) {
   copy->catalog_version = 0;
   return copy;
 }
-
-}  // namespace
 
 PreparedStatement& PreparedStatementSet::resolve_statement(std::string_view name) {
   if (const auto position = statements_.find(name); position != statements_.end()) {

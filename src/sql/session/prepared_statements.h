@@ -74,4 +74,7 @@ class PreparedStatementSet {
   absl::flat_hash_map<std::string, PreparedStatement, NameHash, std::equal_to<>> statements_;
 };
 
+// Keeps the types that the client has been told. No catalog has version zero.
+StatementPointer copy_without_plan_body(const CompiledStatement& statement);
+
 }  // namespace quorate::sql

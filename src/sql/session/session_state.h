@@ -58,8 +58,10 @@ struct Session::State {
   StatementPointer unnamed_table_description;
   // The latest unnamed statements that the client has described.
   struct UnnamedDescription {
+    // Has no plan body.
     StatementPointer statement;
-    std::shared_ptr<const Settings> settings;
+    // Otherwise a restart may have retracted the description.
+    bool is_from_earlier_request = false;
     bool is_bound = false;
     // A later Bind may have either these types or the current ones: a connection pooler may have
     // sent its Describe to another session.

@@ -1,6 +1,7 @@
 #include "sql/session/statement_types.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <utility>
 
@@ -13,8 +14,9 @@ namespace {
 
 // A driver's type lookups come between the description and the Bind of a statement.
 constexpr std::size_t max_unnamed_description_count = 4;
-// Descriptions are not charged to the node's memory.
-constexpr std::size_t max_idle_description_size = std::size_t{256} << 10U;
+// Descriptions are not charged to the node's memory, so only small ones outlast a request.
+constexpr std::size_t max_block_description_size = std::size_t{256} << 10U;
+constexpr std::size_t max_expired_description_size = std::size_t{8} << 10U;
 
 auto find_unnamed_description(SessionState& session, const CompiledStatement& statement) {
   return std::ranges::find_if(session.unnamed_descriptions, [&](const auto& description) {
@@ -31,7 +33,7 @@ void record_unnamed_description(SessionState& session, const StatementPointer& s
   } else if (descriptions.size() == max_unnamed_description_count) {
     descriptions.erase(descriptions.begin());
   }
-  descriptions.push_back({statement, session.environment.share_settings()});
+  descriptions.push_back({copy_without_plan_body(*statement)});
 }
 
 [[noreturn]] void throw_schema_conflict(SessionState& session) {
@@ -114,6 +116,40 @@ bool has_binary_mismatch(std::span<const ValueFormat> formats,
     }
   }
   return false;
+}
+
+bool has_binary_mismatch(const BindRequest& request, const Plan& described, const Plan& current) {
+  return has_binary_mismatch(request.parameter_formats, described.parameter_types,
+                             current.parameter_types) ||
+         has_binary_mismatch(request.result_formats, described.columns, current.columns,
+                             &ResultColumn::type);
+}
+
+bool can_restore_types(const SessionState::UnnamedDescription& description,
+                       const CompiledStatement& current) {
+  return !description.is_expired &&
+         description.statement->search_path_key == current.search_path_key;
+}
+
+// Needs an attached transaction. Throws 0A000 if the result types have changed.
+StatementPointer plan_with_described_types(SessionState& session, StatementPointer described) {
+  session.environment.revalidate_statement(described);
+  return described;
+}
+
+// After a type lookup, asyncpg 0.27 describes `statement` again, but uses the first description.
+void record_or_restore_description(SessionState& session, StatementPointer& statement) {
+  static constexpr std::array binary_format{ValueFormat::binary};
+  const auto previous = find_unnamed_description(session, *statement);
+  if (previous == session.unnamed_descriptions.end() || !previous->is_from_earlier_request ||
+      previous->is_bound || !can_restore_types(*previous, *statement) ||
+      !has_binary_mismatch({.parameter_formats = binary_format, .result_formats = binary_format},
+                           *previous->statement->plan, *statement->plan)) {
+    record_unnamed_description(session, statement);
+    return;
+  }
+  run_with_catalog(session, {.is_for_write = statement->is_writing},
+                   [&] { statement = plan_with_described_types(session, previous->statement); });
 }
 
 // A transaction that has only read must not abort, so `statement` keeps the result types of its
@@ -264,7 +300,7 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
                       has_inferred_write_types(*prepared.statement) ||
                           session.environment.get_settings().is_linearizable);
     if (name.empty()) {
-      record_unnamed_description(session, prepared.statement);
+      record_or_restore_description(session, prepared.statement);
     }
   }
   if (!std::exchange(prepared.is_used, true) && selects_only_table_columns(*prepared.statement)) {
@@ -312,20 +348,13 @@ bool infer_bind_types(SessionState& session, const BindRequest& request,
   if (!request.statement_name.empty() || description == session.unnamed_descriptions.end()) {
     return false;
   }
-  const Plan& described = *description->statement->plan;
-  if (!has_binary_mismatch(request.parameter_formats, described.parameter_types,
-                           statement->plan->parameter_types) &&
-      !has_binary_mismatch(request.result_formats, described.columns, statement->plan->columns,
-                           &ResultColumn::type)) {
+  if (!has_binary_mismatch(request, *description->statement->plan, *statement->plan)) {
     return false;
   }
-  if (description->is_expired ||
-      description->settings->search_path != environment.get_settings().search_path) {
+  if (!can_restore_types(*description, *statement)) {
     throw_outdated_plan("the types of the unnamed statement have changed since its description");
   }
-  StatementPointer restored = description->statement;
-  environment.revalidate_statement(restored);
-  statement = std::move(restored);
+  statement = plan_with_described_types(session, description->statement);
   return true;
 }
 
@@ -337,12 +366,15 @@ void expire_unnamed_descriptions(SessionState& session) {
 
 void release_unnamed_descriptions(SessionState& session) {
   const bool has_transaction_ended = !session.transaction.is_in_block();
+  const std::size_t max_size =
+      has_transaction_ended ? max_expired_description_size : max_block_description_size;
   std::erase_if(session.unnamed_descriptions, [&](const auto& description) {
     return (has_transaction_ended && description.is_bound) ||
-           description.statement->memory_size > max_idle_description_size;
+           description.statement->memory_size > max_size;
   });
-  if (has_transaction_ended) {
-    expire_unnamed_descriptions(session);
+  for (auto& description : session.unnamed_descriptions) {
+    description.is_from_earlier_request = true;
+    description.is_expired |= has_transaction_ended;
   }
 }
 
