@@ -57,9 +57,6 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
   if (read_set != nullptr) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
     read_set->add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
-    if (is_reference) {
-      state.locks.record_reference(key);
-    }
   }
   return state.observe_deadline(key, version, read_set);
 }
@@ -494,7 +491,6 @@ CommitResult Transaction::commit(const CommitOptions& options) {
     state.reads.clear();
     return drive_commit(state, state.locks, {});
   }
-  state.locks.lock_merged_references();
   state.reads.fix_write_expiry();
   // The destructor reads these after the wait.
   add_fiber_working_set(&state.trace, sizeof(state.trace));

@@ -77,3 +77,35 @@ def test_retry_locks_rows_that_cursor_reads_after_a_lock(start_cluster, uses_one
 
     with cluster.run_loops(update_depot, range(3)):
         assert any(try_block() for _ in range(MAX_ATTEMPT_COUNT))
+
+
+@pytest.mark.parametrize("case", ["large_table", "busy_table", "control_small_table"])
+def test_retry_commits_beside_large_or_changing_cursor(start_cluster, case):
+    cluster = start_cluster()
+    row_count = 60_000 if case == "large_table" else 5
+    cluster.execute_setup(
+        "CREATE TABLE depots (id int PRIMARY KEY, total int); INSERT INTO depots VALUES (1, 0)",
+        "CREATE TABLE jobs (id int PRIMARY KEY, body text)",
+        "INSERT INTO jobs SELECT g, md5(g::text) || md5((-g)::text)"
+        f" FROM generate_series(1, {row_count}) g",
+    )
+    # In busy_table, the writers also change a row that the cursor has not reached.
+    write = INCREMENT + (
+        "; UPDATE jobs SET body = 'a' WHERE id = 5" if case == "busy_table" else ""
+    )
+
+    def try_block():
+        with cluster.open_connection() as connection:
+            for statement in [
+                "BEGIN ISOLATION LEVEL READ COMMITTED",
+                "DECLARE c CURSOR FOR TABLE jobs",
+                "FETCH c",
+                INCREMENT,
+                "COMMIT",
+            ]:
+                outcome = try_execute(connection, statement)
+                time.sleep(0.02)
+            return outcome.message == "COMMIT"
+
+    with cluster.run_loops(lambda writer: try_execute(writer, write), range(3), interval_s=0.002):
+        assert any(try_block() for _ in range(MAX_ATTEMPT_COUNT))

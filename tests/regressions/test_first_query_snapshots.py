@@ -1,7 +1,9 @@
 """A block's snapshot is that of its first query, also after statements that read no rows."""
 
+import signal
+
 import pytest
-from outcomes import SUCCESS, fetch_value, try_execute
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 
 
 @pytest.mark.parametrize("consistency", ["linearizable", "prefix"])
@@ -71,3 +73,51 @@ def test_first_query_follows_schema_change(start_cluster, consistency):
         connection.execute(f"INSERT INTO docks VALUES ({10 + index})")
         writer.execute(change)
         assert try_execute(connection, "COMMIT").sqlstate == expected_sqlstate
+
+
+def test_first_query_on_node_without_quorum_is_refused(start_cluster):
+    cluster = start_cluster()
+    cluster.execute_setup("CREATE TABLE scans (id int)")
+    readers = [
+        cluster.execute_setup(f"BEGIN; {statement}")
+        for statement in [
+            "SET CONSTRAINTS ALL DEFERRED",
+            "LOCK scans IN ACCESS SHARE MODE",
+            "SET LOCAL quorate.allow_stale_reads = on; SET CONSTRAINTS ALL DEFERRED",
+        ]
+    ]
+    for peer in (1, 2):
+        cluster.send_signal(peer, signal.SIGSTOP)
+    assert poll_until(lambda: cluster.get_status(0)["state"] == "non_primary", 30)
+    sqlstates = [try_execute(reader, "TABLE scans").sqlstate for reader in readers]
+    for peer in (1, 2):
+        cluster.send_signal(peer, signal.SIGCONT)
+    assert sqlstates == ["57P03", "57P03", SUCCESS]
+
+
+@pytest.mark.known_bug("Parse plans on the snapshot of the statement before the first query")
+@pytest.mark.parametrize("protocol", ["extended", "control_simple"])
+@pytest.mark.parametrize(
+    ("first_statement", "change"),
+    [
+        ("LOCK depots", "GRANT SELECT ON scans TO PUBLIC"),
+        ("SET CONSTRAINTS ALL DEFERRED", "ALTER TABLE scans RENAME other TO id"),
+    ],
+    ids=["missed_row", "missing_column"],
+)
+def test_parsed_first_query_follows_schema_change(start_cluster, first_statement, change, protocol):
+    cluster = start_cluster(node_count=1)
+    column = "other" if "RENAME" in change else "id"
+    writer = cluster.execute_setup(
+        f"CREATE TABLE depots (id int); CREATE TABLE scans ({column} int)"
+    )
+    reader = cluster.execute_setup(f"BEGIN; {first_statement}")
+    writer.execute(change)
+    writer.execute("INSERT INTO scans VALUES (1)")
+
+    if protocol == "extended":
+        outcome = try_execute(reader, "SELECT id FROM scans WHERE id = %s", [1])
+    else:
+        outcome = try_execute(reader, "SELECT id FROM scans WHERE id = 1")
+
+    assert outcome.rows == [(1,)], outcome

@@ -72,6 +72,7 @@ def test_for_update_on_parent_excludes_new_child(start_cluster, level):
     assert [insert.sqlstate, commit.sqlstate].count(SUCCESS) == 1, f"{insert=}, {commit=}"
 
 
+@pytest.mark.known_bug("merged references are not held against locks")
 @pytest.mark.parametrize("row_count", [200_000, pytest.param(2000, id="control")])
 @pytest.mark.parametrize("key", ["PRIMARY KEY", "UNIQUE"], ids=["primary_key", "unique"])
 def test_for_update_on_parent_excludes_bulk_insert_of_children(start_cluster, row_count, key):

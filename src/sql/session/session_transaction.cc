@@ -1,5 +1,6 @@
 #include "sql/session/session_transaction.h"
 
+#include <tuple>
 #include <utility>
 
 #include "sql/session/error_mapping.h"
@@ -136,6 +137,10 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   bool needs_attempt = !attempt_;
   if (attempt_ && !has_run_query) {
     attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
+    if (has_used_snapshot && !request.is_linearizable) {
+      // Throws if the node's state refuses a new snapshot, which the advance does not check.
+      std::ignore = take_snapshot(request);
+    }
     needs_attempt =
         has_used_snapshot && !attempt_->get_locks().advance_to_first_query(request.is_linearizable);
   }

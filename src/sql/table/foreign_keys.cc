@@ -54,9 +54,8 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   if (key.size() > max_key_size || !transaction.get(key, clustered_key, mode)) {
     return false;
   }
-  std::string row_key = make_storage_prefix(row_storage_id) + clustered_key;
-  transaction.get_locks().record_reference(row_key);
-  transaction.get_locks().get_implicit_locks().add_referenced_row(std::move(row_key));
+  transaction.get_locks().get_implicit_locks().add_referenced_row(
+      make_storage_prefix(row_storage_id) + clustered_key);
   return true;
 }
 

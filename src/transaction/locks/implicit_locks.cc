@@ -4,7 +4,6 @@
 #include <optional>
 #include <utility>
 
-#include "transaction/locks/reference_cover.h"
 #include "transaction/locks/write_conflicts.h"
 #include "transaction/snapshot_reads.h"
 
@@ -21,6 +20,8 @@ constexpr std::size_t min_large_key_count = 1024;
 constexpr std::size_t max_compared_key_count = 16;
 // Every node's applier indexes the intervals of a request in one step.
 constexpr std::size_t max_cover_size = std::size_t{64} << 10U;
+// About as many keys as a read-set keeps exact.
+constexpr std::size_t max_referenced_rows_size = std::size_t{256} << 10U;
 // A client that pauses between statements delays other writers by at most this much.
 constexpr Duration max_client_lifetime = 10s;
 constexpr Duration max_rerun_lifetime = 60s;
@@ -123,7 +124,9 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
     return;
   }
   try {
-    std::ignore = transaction_.try_advance_snapshot(point, /*preserves_cursors=*/true);
+    // A retry on another connection locks after its snapshot, and cannot win without the advance.
+    const bool preserves_cursors = history_->abort_count < min_covering_abort_count;
+    std::ignore = transaction_.try_advance_snapshot(point, preserves_cursors);
   } catch (const ConflictError&) {
     // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
     retry_lock_.reset();

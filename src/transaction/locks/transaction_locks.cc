@@ -346,14 +346,6 @@ bool TransactionLocks::advance_to_first_query(bool is_linearizable) {
   return true;
 }
 
-void TransactionLocks::lock_merged_references() {
-  std::vector<KeyInterval> intervals = references_.list_merged_intervals();
-  if (!intervals.empty() && requester_.can_lock()) {
-    constexpr LockMode mode = LockMode::row_share;
-    add_lock({acquire_lock({{.mode = mode, .intervals = cover_rows(std::move(intervals))}}), mode});
-  }
-}
-
 void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   std::optional<StagedKeys> staged_keys =
       is_staged ? implicit_locks_.make_staged_keys() : std::nullopt;

@@ -12,7 +12,6 @@
 #include <absl/container/btree_map.h>
 
 #include "transaction/locks/implicit_locks.h"
-#include "transaction/locks/reference_cover.h"
 
 namespace quorate {
 
@@ -98,11 +97,6 @@ class TransactionLocks {
   }
   // Whether a commit depends on a lock of the transaction or its session.
   [[nodiscard]] bool has_explicit_locks() const;
-  // Call for each stored key that a foreign key's check has found.
-  void record_reference(std::string_view key) { references_.add_key(key); }
-  // Call before the commit. If the references are too many for the sequencer to check one by one,
-  // locks their ranges as FOR KEY SHARE does.
-  void lock_merged_references();
   // Names the locks in the read-set of a write-set that may commit the transaction.
   void attach_claim(std::string& read_set, bool is_staged = false);
   // Throws unless every lock that was asked for is granted and still held.
@@ -138,7 +132,6 @@ class TransactionLocks {
   RunningTransaction& transaction_;
   LockRequester requester_;
   ImplicitLocks implicit_locks_{transaction_, requester_};
-  ReferenceCover references_;
   // By request number.
   std::map<std::uint64_t, HeldLock> locks_;
   // The ranges of those that lock a table.
