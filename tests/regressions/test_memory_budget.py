@@ -1,6 +1,7 @@
 """A node stays within memory_budget."""
 
 import contextlib
+import selectors
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -132,4 +133,17 @@ def test_drop_of_dependent_views_stays_within_memory_budget(start_cluster, is_ch
     for offset in range(0, len(statements), 500):
         connection.execute(";".join(statements[offset : offset + 500]))
     try_execute(connection, f"DROP VIEW v{view_count} CASCADE")
+    cluster.assert_memory_within_budget()
+
+
+@pytest.mark.parametrize("function", ["lpad", "rpad"])
+def test_concurrent_padding_stays_within_memory_budget(start_cluster, function):
+    cluster = start_cluster(node_count=1)
+    clients = [cluster.open_connection().pgconn for _ in range(60)]
+    for client in clients:
+        client.send_query(f"SELECT {function}('x', 20000000)".encode())
+    for client in clients:
+        with selectors.DefaultSelector() as selector:
+            selector.register(client.socket, selectors.EVENT_READ)
+            assert selector.select(60)
     cluster.assert_memory_within_budget()

@@ -134,6 +134,24 @@ Value trim_string(const FunctionCall& call) {
   return Value::from_string(text);
 }
 
+// Returns `prefix`, the first `repeated_size` bytes of the repetitions of `unit`, and `suffix`.
+Value concatenate_repetitions(std::string_view prefix, std::string_view unit,
+                              std::size_t repeated_size, std::string_view suffix) {
+  const std::size_t suffix_offset = prefix.size() + repeated_size;
+  check_value_size(suffix_offset + suffix.size());
+  // The buffer must be resident before the loop yields: NodeMemory admits other statements by the
+  // process's resident size, and does not refuse this one again unless it allocates more.
+  std::string result(suffix_offset + suffix.size(), ' ');
+  prefix.copy(result.data(), prefix.size());
+  suffix.copy(&result[suffix_offset], suffix.size());
+  StepCounter steps;
+  for (std::size_t offset = prefix.size(); offset < suffix_offset; offset += unit.size()) {
+    steps.count_step();
+    unit.copy(&result[offset], suffix_offset - offset);
+  }
+  return Value::from_string(result);
+}
+
 template <bool pads_start>
 Value pad_string(const FunctionCall& call) {
   const std::int64_t length = call.get_integer(1);
@@ -145,15 +163,11 @@ Value pad_string(const FunctionCall& call) {
     return Value::from_string(text);
   }
   const std::int64_t fill_length = count_units(call, fill);
-  check_value_size(static_cast<std::size_t>(missing_count / fill_length) * fill.size());
-  std::string padding;
-  StepCounter steps;
-  for (std::int64_t count = missing_count / fill_length; count > 0; --count) {
-    steps.count_step();
-    padding += fill;
-  }
-  padding += fill.substr(0, find_unit_offset(call, fill, missing_count % fill_length));
-  return pads_start ? concatenate_strings(padding, text) : concatenate_strings(text, padding);
+  const std::size_t padding_size =
+      static_cast<std::size_t>(missing_count / fill_length) * fill.size() +
+      find_unit_offset(call, fill, missing_count % fill_length);
+  return pads_start ? concatenate_repetitions({}, fill, padding_size, text)
+                    : concatenate_repetitions(text, fill, padding_size, {});
 }
 
 template <bool takes_start>
@@ -171,16 +185,7 @@ Value repeat_string(const FunctionCall& call) {
   const std::string_view text = call.get_string(0);
   const std::size_t size =
       text.size() * static_cast<std::size_t>(std::max<std::int64_t>(call.get_integer(1), 0));
-  check_value_size(size);
-  // The buffer must be resident before the loop yields: NodeMemory admits other statements by the
-  // process's resident size, and does not refuse this one again unless it allocates more.
-  std::string result(size, ' ');
-  StepCounter steps;
-  for (std::size_t offset = 0; offset < size; offset += text.size()) {
-    steps.count_step();
-    text.copy(&result[offset], text.size());
-  }
-  return Value::from_string(result);
+  return concatenate_repetitions({}, text, size, {});
 }
 
 Value reverse_string(const FunctionCall& call) {
