@@ -8,8 +8,8 @@
 - **Fix:** The session keeps its latest four unnamed descriptions. A Bind whose binary formats have
   changed takes the described types, as if there had been one Parse, or is refused if the description
   [has expired](unnamed-description-outlived-transaction.md).
-- **Left:** A description whose text and types take over 256 KiB (8 KiB outside a block) does not outlast a
-  Sync. Outside a block, none outlasts its first execution, a second Describe or a Query message, nor do
+- **Left:** A description whose text and types take over 256 KiB (8 KiB outside a block) outlasts a Sync
+  [only within a pool](large-description-was-dropped.md). Outside a block, none outlasts its first execution, a second Describe or a Query message, nor do
   PostgreSQL's locks.
 - **Cost:** Such a query gets 0A000 if its result types have changed, which asyncpg retries outside a
   block. The descriptions are [not charged](idle-descriptions-exceeded-memory-budget.md).

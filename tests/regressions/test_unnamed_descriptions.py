@@ -137,6 +137,21 @@ def test_second_describe_in_block_keeps_types(cluster):
     assert describe_statement(client, INSERT).param_type(0) == psycopg.postgres.types["float8"].oid
 
 
+@pytest.mark.parametrize("is_in_block", [True, False])
+def test_large_description_outlasts_type_lookup(cluster, is_in_block):
+    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
+    statement = INSERT + b" -- " + b"x" * 300_000
+    if is_in_block:
+        client.exec_(b"BEGIN")
+    describe_statement(client, statement)
+    migrator.execute(MIGRATION)
+    look_up_type(client)
+    result = client.exec_params(statement, [BIGINT_WEIGHT], param_formats=[pq.Format.BINARY])
+    assert result.error_field(pq.DiagnosticField.SQLSTATE) == (None if is_in_block else b"0A000")
+    client.exec_(b"COMMIT")
+    assert migrator.execute("TABLE parcels").fetchall() == ([(1500,)] if is_in_block else [])
+
+
 def test_idle_descriptions_stay_within_memory_budget(start_cluster):
     cluster = start_cluster(node_count=1, memory_budget_mib=384)
     cluster.execute_setup("CREATE TABLE parcels (weight int)")

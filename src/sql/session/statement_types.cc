@@ -14,7 +14,7 @@ namespace {
 
 // A driver's type lookups come between the description and the Bind of a statement.
 constexpr std::size_t max_unnamed_description_count = 4;
-// Descriptions are not charged to the node's memory, so only small ones outlast a request.
+// A larger description outlasts a request only if the node's pool for plans has room for it.
 constexpr std::size_t max_block_description_size = std::size_t{256} << 10U;
 constexpr std::size_t max_expired_description_size = std::size_t{8} << 10U;
 
@@ -369,8 +369,11 @@ void release_unnamed_descriptions(SessionState& session) {
   const std::size_t max_size =
       has_transaction_ended ? max_expired_description_size : max_block_description_size;
   std::erase_if(session.unnamed_descriptions, [&](const auto& description) {
+    const CompiledStatement& statement = *description.statement;
     return (has_transaction_ended && description.is_bound) ||
-           description.statement->memory_size > max_size;
+           (statement.memory_size > max_size &&
+            !statement.charge.try_charge(session.environment.get_engine().memory.plans,
+                                         statement.memory_size));
   });
   for (auto& description : session.unnamed_descriptions) {
     description.is_from_earlier_request = true;
