@@ -125,7 +125,9 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
   }
   try {
     // A retry on another connection locks after its snapshot, and cannot win without the advance.
-    const bool preserves_cursors = history_->abort_count < min_covering_abort_count;
+    // An attempt that began before the abort is not its retry.
+    const bool preserves_cursors =
+        history_->abort_count < min_covering_abort_count || start_time_ < history_->abort_time;
     std::ignore = transaction_.try_advance_snapshot(point, preserves_cursors);
   } catch (const ConflictError&) {
     // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
