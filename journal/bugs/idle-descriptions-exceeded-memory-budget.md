@@ -5,5 +5,6 @@
   budget of 512 MiB.
 - **Cause:** [The descriptions](second-parse-lost-described-types.md) kept whole plans without a charge.
 - **Fix:** They keep only the text and the types, and at most 32 KiB without a charge outside a block.
-- **Left:** An open block can hold up to 1 MiB uncharged, if its four statements have texts of 256 KiB.
+- **Left:** An open block can hold up to 1 MiB uncharged, if its four statements have texts of 256 KiB and
+  were described but never bound.
 - **Test:** `test_idle_descriptions_stay_within_memory_budget`.

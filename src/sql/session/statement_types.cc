@@ -16,7 +16,7 @@ namespace {
 constexpr std::size_t max_unnamed_description_count = 4;
 // A larger description outlasts a request only if the node's pool for plans has room for it.
 constexpr std::size_t max_block_description_size = std::size_t{256} << 10U;
-constexpr std::size_t max_expired_description_size = std::size_t{8} << 10U;
+constexpr std::size_t max_idle_description_size = std::size_t{8} << 10U;
 
 auto find_unnamed_description(SessionState& session, const CompiledStatement& statement) {
   return std::ranges::find_if(session.unnamed_descriptions, [&](const auto& description) {
@@ -366,10 +366,11 @@ void expire_unnamed_descriptions(SessionState& session) {
 
 void release_unnamed_descriptions(SessionState& session) {
   const bool has_transaction_ended = !session.transaction.is_in_block();
-  const std::size_t max_size =
-      has_transaction_ended ? max_expired_description_size : max_block_description_size;
   std::erase_if(session.unnamed_descriptions, [&](const auto& description) {
     const CompiledStatement& statement = *description.statement;
+    const std::size_t max_size = has_transaction_ended || description.is_bound
+                                     ? max_idle_description_size
+                                     : max_block_description_size;
     return (has_transaction_ended && description.is_bound) ||
            (statement.memory_size > max_size &&
             !statement.charge.try_charge(session.environment.get_engine().memory.plans,
