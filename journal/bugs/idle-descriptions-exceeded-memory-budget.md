@@ -4,7 +4,5 @@
 - **Symptom:** 2,000 idle connections, each with four described statements of 1.4 KB, took 872 MiB under a
   budget of 512 MiB.
 - **Cause:** [The descriptions](second-parse-lost-described-types.md) kept whole plans without a charge.
-- **Fix:** They keep only the text and the types, and at most 32 KiB without a charge outside a block.
-- **Left:** An open block can hold up to 1 MiB uncharged, if its four statements have texts of 256 KiB and
-  were described but never bound.
+- **Fix:** They keep only [a digest and the types](large-description-was-dropped.md), which count as prepared statements.
 - **Test:** `test_idle_descriptions_stay_within_memory_budget`.

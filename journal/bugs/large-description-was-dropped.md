@@ -1,13 +1,18 @@
-# A large unnamed description was dropped, and wrong values were stored
+# An unnamed description was dropped, and wrong values were stored
 
-- **Found by:** Independent testing of binary parameters (a model).
+- **Found by:** Independent testing of binary parameters (a model); the limit of four by reading the code.
 - **Symptom:** A multi-row `INSERT` of asyncpg with `statement_cache_size=0` stored 7.41e-321 for 1500, if a
-  type change committed during the driver's type lookup.
-- **Cause:** The lookup's Sync dropped a description of over 256 KiB, or 8 KiB outside a block, because
-  [descriptions were not charged](idle-descriptions-exceeded-memory-budget.md).
-- **Fix:** Such a description is charged to the pool for the plans of prepared statements.
-- **Left:** It is still dropped while that pool is full, and wrong values are then stored, as in every release.
-  Independent testing (a model) showed it: `test_large_insert_beside_prepared_statements`, an expected failure.
-  Not attempted: keeping hashes of the text and types, and giving 0A000 if the types differ.
-- **Cost:** Until it is dropped, it leaves less room for those plans.
-- **Test:** `test_large_description_outlasts_type_lookup`.
+  type change committed during the driver's type lookup. So did a small one, if its block described
+  four other statements before the Bind.
+- **Cause:** To [bound their memory](idle-descriptions-exceeded-memory-budget.md), a session dropped large
+  descriptions at a Sync, and kept only four. Bind takes a missing description for unchanged types.
+- **Fix:** A description holds a digest in place of its text. Its types count as a prepared statement's do, so
+  a full pool refuses a large Parse and drops nothing. Beyond four, a transaction drops only the
+  descriptions that it has bound and whose catalog is still its own.
+- **First attempt:** Large descriptions were charged to the pool for plans, and dropped if that was full, which
+  is a busy node's normal state.
+- **Rejected:** A digest of the types too. It cannot restore them, so a valid block would get an error.
+- **Left:** A transaction drops the oldest of more than 256 descriptions that are unbound or from another catalog.
+- **Cost:** 8 bytes per described parameter in the pool for prepared statements.
+- **Tests:** `test_large_description_outlasts_type_lookup`, `test_large_insert_beside_prepared_statements` and
+  `test_block_keeps_types_beside_other_descriptions`.

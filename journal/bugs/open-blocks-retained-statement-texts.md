@@ -5,5 +5,5 @@
   and valid queries got 53200.
 - **Cause:** A block [keeps its bound descriptions](block-lost-described-types.md), and those of up to
   256 KiB were not charged.
-- **Fix:** A bound description of over 8 KiB is charged to the pool for plans, or dropped if that is full.
+- **Fix:** A description holds [a digest](large-description-was-dropped.md) in place of its text.
 - **Test:** `tests/regressions/test_block_description_memory.py`.

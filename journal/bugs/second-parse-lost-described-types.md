@@ -5,12 +5,11 @@
   to `float8` stored 7.41e-321 for 1500, in 28 of 30 migrations. Queries returned such values too.
 - **Cause:** The driver describes the unnamed statement, and parses it again before Bind. Bind, or its
   rerun, inferred new types for the old bytes. PostgreSQL holds the table's lock in between.
-- **Fix:** The session keeps its latest four unnamed descriptions. A Bind whose binary formats have
+- **Fix:** The session keeps its [latest unnamed descriptions](large-description-was-dropped.md). A Bind whose binary formats have
   changed takes the described types, as if there had been one Parse, or is refused if the description
   [has expired](unnamed-description-outlived-transaction.md).
-- **Left:** A description whose text and types take over 256 KiB (8 KiB outside a block) outlasts a Sync
-  [only within a pool](large-description-was-dropped.md). Outside a block, none outlasts its first execution, a second Describe or a Query message, nor do
+- **Left:** Outside a block, none outlasts its first execution, a second Describe or a Query message, nor do
   PostgreSQL's locks.
 - **Cost:** Such a query gets 0A000 if its result types have changed, which asyncpg retries outside a
-  block. The descriptions are [not charged](idle-descriptions-exceeded-memory-budget.md).
+  block.
 - **Tests:** `tests/regressions/test_unnamed_descriptions.py`.

@@ -42,7 +42,6 @@ def test_finished_statements_of_open_blocks_use_no_memory(start_cluster, is_in_b
     assert not asyncio.run(count_sqlstates(cluster, is_in_block))
 
 
-@pytest.mark.known_bug("a large description is dropped while the pool for plans is full")
 @pytest.mark.parametrize("connection_count", [60, pytest.param(1, id="control")])
 def test_large_insert_beside_prepared_statements(start_cluster, connection_count):
     cluster = start_cluster(node_count=1)
@@ -67,3 +66,4 @@ def test_large_insert_beside_prepared_statements(start_cluster, connection_count
     writer.pgconn.exec_(b"COMMIT")
     wrong_rows = migrator.execute("SELECT weight FROM parcels WHERE weight <> 1500").fetchall()
     assert not wrong_rows, f"{len(wrong_rows)} rows, such as {wrong_rows[0]}"
+    assert migrator.execute("SELECT count(*) FROM parcels").fetchone() == (row_count,)

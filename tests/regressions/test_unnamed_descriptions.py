@@ -88,6 +88,22 @@ def test_block_keeps_described_types(cluster, looks_up_type):
     assert migrator.execute("TABLE parcels").fetchall() == [(1500,)] * 3
 
 
+@pytest.mark.parametrize(("is_executed", "statement_count"), [(False, 200), (True, 300)])
+def test_block_keeps_types_beside_other_descriptions(cluster, is_executed, statement_count):
+    migrator, writer = cluster.open_connection(), cluster.open_connection()
+    writer.execute("BEGIN")
+    describe_statement(writer.pgconn, INSERT)
+    migrator.execute(MIGRATION)
+    for _ in range(2):
+        for key in range(statement_count):
+            describe_statement(writer.pgconn, b"SELECT %d" % key)
+            if is_executed:
+                writer.pgconn.exec_params(b"SELECT %d" % key, [])
+        insert_weight(writer.pgconn, BIGINT_WEIGHT)
+    writer.execute("COMMIT")
+    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)] * 2
+
+
 @pytest.mark.parametrize("looks_up_type", [False, True])
 @pytest.mark.parametrize("weight", [BIGINT_WEIGHT, FLOAT_WEIGHT], ids=["old_type", "new_type"])
 def test_expired_description_refuses_changed_format(cluster, looks_up_type, weight):

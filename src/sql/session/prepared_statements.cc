@@ -13,8 +13,7 @@ constexpr std::size_t uncharged_memory_size = std::size_t{32} << 10U;
 // Clients rarely use the unnamed statement again, and cannot be expected to close it.
 constexpr std::size_t max_unnamed_plan_size = std::size_t{256} << 10U;
 
-}  // namespace
-
+// Keeps the types that the client has been told. No catalog has version zero.
 StatementPointer copy_without_plan_body(const CompiledStatement& statement) {
   auto plan = std::make_shared<Plan>(*statement.plan);
   plan->body = nullptr;
@@ -27,6 +26,8 @@ StatementPointer copy_without_plan_body(const CompiledStatement& statement) {
   copy->catalog_version = 0;
   return copy;
 }
+
+}  // namespace
 
 PreparedStatement& PreparedStatementSet::resolve_statement(std::string_view name) {
   if (const auto position = statements_.find(name); position != statements_.end()) {
@@ -86,7 +87,7 @@ std::optional<PreparedStatement> PreparedStatementSet::replace_statement(
 void PreparedStatementSet::remove_named_statements() {
   std::optional<PreparedStatement> unnamed = replace_statement("", std::nullopt);
   statements_.clear();
-  set_memory_size(0);
+  set_memory_size(description_size_);
   replace_statement("", std::move(unnamed));
 }
 

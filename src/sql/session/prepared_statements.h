@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -59,6 +60,10 @@ class PreparedStatementSet {
   void remove_named_statements();
   // Accounts for the statement that was last resolved or added. Call it after each request.
   void charge_last_statement();
+  // Accounts for the described types of earlier unnamed statements.
+  void set_description_size(std::size_t size) {
+    set_memory_size(memory_size_ + size - std::exchange(description_size_, size));
+  }
   [[nodiscard]] const auto& get_statements() const { return statements_; }
 
  private:
@@ -70,11 +75,10 @@ class PreparedStatementSet {
 
   NodeMemory& memory_;
   std::size_t memory_size_ = 0;
+  // Its part of memory_size_.
+  std::size_t description_size_ = 0;
   std::pair<const std::string, PreparedStatement>* last_entry_ = nullptr;
   absl::flat_hash_map<std::string, PreparedStatement, NameHash, std::equal_to<>> statements_;
 };
-
-// Keeps the types that the client has been told. No catalog has version zero.
-StatementPointer copy_without_plan_body(const CompiledStatement& statement);
 
 }  // namespace quorate::sql

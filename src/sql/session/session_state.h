@@ -10,6 +10,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
+#include <absl/numeric/int128.h>
 
 #include "sql/session/portal.h"
 #include "sql/session/prepared_statements.h"
@@ -58,7 +59,10 @@ struct Session::State {
   StatementPointer unnamed_table_description;
   // The latest unnamed statements that the client has described.
   struct UnnamedDescription {
-    // Has no plan body.
+    // Of the text and the type hints.
+    absl::uint128 digest;
+    std::uint64_t catalog_version = 0;
+    // Has no text, type hints or plan body.
     StatementPointer statement;
     // Otherwise a restart may have retracted the description.
     bool is_from_earlier_request = false;

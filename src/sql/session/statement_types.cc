@@ -5,6 +5,8 @@
 #include <functional>
 #include <utility>
 
+#include <xxhash.h>
+
 #include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/statement_runner.h"
@@ -13,27 +15,57 @@ namespace quorate::sql {
 namespace {
 
 // A driver's type lookups come between the description and the Bind of a statement.
-constexpr std::size_t max_unnamed_description_count = 4;
-// A larger description outlasts a request only if the node's pool for plans has room for it.
-constexpr std::size_t max_block_description_size = std::size_t{256} << 10U;
-constexpr std::size_t max_idle_description_size = std::size_t{8} << 10U;
+constexpr std::size_t recent_description_count = 4;
+// A transaction keeps older descriptions too, unless it has bound them on its present catalog.
+constexpr std::size_t max_unnamed_description_count = 256;
+
+absl::uint128 compute_statement_digest(const CompiledStatement& statement) {
+  const std::span hints(statement.type_hints);
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(statement.text.data(), statement.text.size(),
+                                                   XXH3_64bits(hints.data(), hints.size_bytes()));
+  return absl::MakeUint128(hash.high64, hash.low64);
+}
 
 auto find_unnamed_description(SessionState& session, const CompiledStatement& statement) {
-  return std::ranges::find_if(session.unnamed_descriptions, [&](const auto& description) {
-    return description.statement->text == statement.text &&
-           description.statement->type_hints == statement.type_hints;
-  });
+  auto& descriptions = session.unnamed_descriptions;
+  return descriptions.empty() ? descriptions.end()
+                              : std::ranges::find(descriptions, compute_statement_digest(statement),
+                                                  &SessionState::UnnamedDescription::digest);
+}
+
+StatementPointer copy_statement_types(const CompiledStatement& statement) {
+  const Plan& plan = *statement.plan;
+  return std::make_shared<CompiledStatement>(CompiledStatement{
+      .kind = statement.kind,
+      .is_writing = statement.is_writing,
+      .is_parameterized_utility = statement.is_parameterized_utility,
+      .plan = std::make_shared<Plan>(
+          Plan{.parameter_types = plan.parameter_types, .columns = plan.columns}),
+      .search_path_key = statement.search_path_key,
+      .uncommitted_parameter_enums = statement.uncommitted_parameter_enums,
+      .memory_size = sizeof(CompiledStatement) + sizeof(Plan) + statement.search_path_key.size() +
+                     std::span(plan.columns).size_bytes() +
+                     std::span(plan.parameter_types).size_bytes(),
+      .query_id = statement.query_id});
 }
 
 void record_unnamed_description(SessionState& session, const StatementPointer& statement) {
   auto& descriptions = session.unnamed_descriptions;
+  // A Bind without such a description infers the same types.
+  const auto is_redundant = [&statement](const auto& description) {
+    return description.is_bound && description.catalog_version == statement->catalog_version;
+  };
   if (const auto previous = find_unnamed_description(session, *statement);
       previous != descriptions.end()) {
     descriptions.erase(previous);
+  } else if (std::cmp_greater_equal(std::ranges::count_if(descriptions, is_redundant),
+                                    recent_description_count)) {
+    descriptions.erase(std::ranges::find_if(descriptions, is_redundant));
   } else if (descriptions.size() == max_unnamed_description_count) {
     descriptions.erase(descriptions.begin());
   }
-  descriptions.push_back({copy_without_plan_body(*statement)});
+  descriptions.push_back({compute_statement_digest(*statement), statement->catalog_version,
+                          copy_statement_types(*statement)});
 }
 
 [[noreturn]] void throw_schema_conflict(SessionState& session) {
@@ -132,9 +164,13 @@ bool can_restore_types(const SessionState::UnnamedDescription& description,
 }
 
 // Needs an attached transaction. Throws 0A000 if the result types have changed.
-StatementPointer plan_with_described_types(SessionState& session, StatementPointer described) {
-  session.environment.revalidate_statement(described);
-  return described;
+void plan_with_described_types(SessionState& session, const CompiledStatement& described,
+                               StatementPointer& statement) {
+  auto source = std::make_shared<CompiledStatement>(described);
+  source->text = statement->text;
+  StatementPointer replanned = std::move(source);
+  session.environment.revalidate_statement(replanned);
+  statement = std::move(replanned);
 }
 
 // After a type lookup, asyncpg 0.27 describes `statement` again, but uses the first description.
@@ -149,7 +185,7 @@ void record_or_restore_description(SessionState& session, StatementPointer& stat
     return;
   }
   run_with_catalog(session, {.is_for_write = statement->is_writing},
-                   [&] { statement = plan_with_described_types(session, previous->statement); });
+                   [&] { plan_with_described_types(session, *previous->statement, statement); });
 }
 
 // A transaction that has only read must not abort, so `statement` keeps the result types of its
@@ -354,7 +390,7 @@ bool infer_bind_types(SessionState& session, const BindRequest& request,
   if (!can_restore_types(*description, *statement)) {
     throw_outdated_plan("the types of the unnamed statement have changed since its description");
   }
-  statement = plan_with_described_types(session, description->statement);
+  plan_with_described_types(session, *description->statement, statement);
   return true;
 }
 
@@ -366,20 +402,23 @@ void expire_unnamed_descriptions(SessionState& session) {
 
 void release_unnamed_descriptions(SessionState& session) {
   const bool has_transaction_ended = !session.transaction.is_in_block();
-  std::erase_if(session.unnamed_descriptions, [&](const auto& description) {
-    const CompiledStatement& statement = *description.statement;
-    const std::size_t max_size = has_transaction_ended || description.is_bound
-                                     ? max_idle_description_size
-                                     : max_block_description_size;
-    return (has_transaction_ended && description.is_bound) ||
-           (statement.memory_size > max_size &&
-            !statement.charge.try_charge(session.environment.get_engine().memory.plans,
-                                         statement.memory_size));
-  });
-  for (auto& description : session.unnamed_descriptions) {
+  auto& descriptions = session.unnamed_descriptions;
+  if (has_transaction_ended) {
+    std::erase_if(descriptions, [](const auto& description) { return description.is_bound; });
+    if (descriptions.size() > recent_description_count) {
+      descriptions.erase(descriptions.begin(), descriptions.end() - recent_description_count);
+    }
+    if (descriptions.capacity() > 2 * recent_description_count) {
+      descriptions.shrink_to_fit();
+    }
+  }
+  std::size_t memory_size = 0;
+  for (auto& description : descriptions) {
     description.is_from_earlier_request = true;
     description.is_expired |= has_transaction_ended;
+    memory_size += description.statement->memory_size;
   }
+  session.prepared_statements.set_description_size(memory_size);
 }
 
 void revalidate_portal(SessionState& session, Portal& portal) {

@@ -34,8 +34,8 @@ bool infer_bind_types(SessionState& session, const BindRequest& request,
                       StatementPointer& statement);
 // Call before a statement that may end the transaction or change what names resolve to.
 void expire_unnamed_descriptions(SessionState& session);
-// Call when a request ends. Drops the large descriptions. Outside a block, drops the bound ones too
-// and expires the others.
+// Call when a request ends. Outside a block, drops the bound and the older descriptions, and
+// expires the others. Charges those that remain.
 void release_unnamed_descriptions(SessionState& session);
 
 // Gives the portal a current plan. Throws ConflictError if its parameters were decoded as types
