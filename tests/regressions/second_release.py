@@ -4,6 +4,8 @@ import shutil
 import subprocess
 
 from cluster import get_release_directory
+from node_operations import restart_until_synced
+from outcomes import poll_until
 
 
 def start_second_release_nodes(cluster):
@@ -19,3 +21,9 @@ def start_second_release(start_cluster, **options):
     shutil.rmtree(cluster.directory / "data")
     start_second_release_nodes(cluster)
     return cluster
+
+
+def upgrade_to_version_3(cluster):
+    for node in range(len(cluster.nodes)):
+        restart_until_synced(cluster, node)
+    assert poll_until(lambda: cluster.get_status(0)["cluster_version"] >= 3, 30)

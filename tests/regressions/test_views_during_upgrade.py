@@ -3,8 +3,8 @@
 import pytest
 from node_operations import restart_until_synced
 from outcomes import SUCCESS, try_execute
-from second_release import start_second_release
-from sql_workloads import PARCEL_TABLES, read_linearizable
+from second_release import start_second_release, upgrade_to_version_3
+from sql_workloads import PARCEL_TABLES, dump_and_restore, fetch_rows, read_linearizable
 
 DEPOT_NAME = "(SELECT name FROM depots d WHERE d.depot_id = p.depot_id)"
 
@@ -69,21 +69,55 @@ def test_view_with_keys_that_differ_by_cast_is_refused_during_upgrade(start_clus
     assert try_execute(connection, view.format("n")).sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("grouping sets no longer take a cast for its operand in these clauses")
 @pytest.mark.parametrize(
     "query",
     [
         "DISTINCT code FROM labels GROUP BY ROLLUP (code) ORDER BY code::varchar",
         "count(*) FROM labels GROUP BY ROLLUP (note::varchar::text, note)",
+        "DISTINCT ON (code::varchar) code FROM labels GROUP BY CUBE (code) ORDER BY code",
+        "DISTINCT ON (code, code::varchar) code FROM labels GROUP BY CUBE (code) ORDER BY 1, 1 + 1",
+        "count(*) FROM (SELECT n AS x, n::bigint AS x FROM labels GROUP BY ROLLUP (x)) s",
+        "nullif(n, 1::bigint) FROM labels GROUP BY ROLLUP (nullif(n::bigint, 1::bigint))",
+        "array_agg(DISTINCT day < now() ORDER BY day::timestamptz < now()) FROM labels"
+        " GROUP BY ROLLUP (n)",
     ],
-    ids=["distinct_order", "round_trip_key"],
+    ids=[
+        "distinct_order",
+        "round_trip_key",
+        "distinct_on_order",
+        "distinct_on_two_keys",
+        "output_name",
+        "nullif",
+        "aggregate_order",
+    ],
 )
-def test_view_of_second_release_with_redundant_cast_stays_readable(start_cluster, query):
+def test_view_of_second_release_with_redundant_cast_stays_readable(start_cluster, query, tmp_path):
     cluster = start_second_release(start_cluster, node_count=1)
-    cluster.execute_setup(
-        "CREATE TABLE labels (code varchar(9), note text)",
+    connection = cluster.execute_setup(
+        "CREATE SCHEMA depot; SET search_path = depot",
+        "CREATE TABLE labels (code varchar(9), note text, n int, day date)",
+        "INSERT INTO labels VALUES ('a', 'x', 1, '2020-01-01'), ('b', 'x', 2, '2020-01-02')",
         f"CREATE VIEW codes AS SELECT {query}",
     )
+    statement = "TABLE depot.codes ORDER BY 1"
+    expected_rows = fetch_rows(connection, statement)
+
+    upgrade_to_version_3(cluster)
+
+    outcome = cluster.try_execute(0, statement)
+    assert (outcome.sqlstate, outcome.rows) == (SUCCESS, expected_rows), outcome
+    restore = dump_and_restore(cluster, tmp_path / "dump")
+    assert restore.returncode == 0, restore.stderr
+    assert cluster.try_execute(0, statement).rows == expected_rows
+
+
+def test_stored_view_tells_round_trip_cast_from_its_operand(start_cluster):
+    """The expected rows are PostgreSQL's. The second release took both keys for one."""
+    cluster = start_second_release(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE labels AS SELECT 'x'::text AS note",
+        "CREATE VIEW notes AS SELECT note, grouping(note) FROM labels"
+        " GROUP BY ROLLUP (note::varchar::text, note)",
+    )
     restart_until_synced(cluster, 0)
-    outcome = cluster.try_execute(0, "TABLE codes")
-    assert outcome.sqlstate == SUCCESS, outcome
+    assert cluster.try_execute(0, "TABLE notes ORDER BY 2").rows == [("x", 0), (None, 1), (None, 1)]

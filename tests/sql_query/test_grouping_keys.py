@@ -28,8 +28,6 @@ FAMILIES = [
         ["{}", "{} < timestamp '2020-01-02'", "coalesce({}, timestamp 'epoch')"],
     ),
 ]
-# These equal the grouped columns once their casts are merged, which is unsupported.
-REPEATED_KEYS = ("t::varchar::text", "v::text::varchar")
 
 
 def generate_queries():
@@ -38,7 +36,7 @@ def generate_queries():
         for operand, key_cast, cast in itertools.product(operands, casts, casts):
             key = operand + key_cast
             targets = ", ".join(form.format(operand + cast) for form in forms)
-            for columns in ["id"] if key in REPEATED_KEYS else ["id", "n, t, v, w, r, d"]:
+            for columns in ["id", "n, t, v, w, r, d"]:
                 yield f"SELECT {targets} FROM parcels GROUP BY {columns}, ROLLUP ({key})"
                 yield (
                     f"SELECT {key}, grouping({key}) FROM parcels GROUP BY ROLLUP ({key}), {columns}"

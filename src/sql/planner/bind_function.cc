@@ -215,11 +215,11 @@ ExpressionPtr Binder::add_aggregate(const PgQuery__FuncCall& call, ResolvedFunct
   ExpressionList inputs = get_key_expressions(aggregate.order_keys);
   if (aggregate.is_distinct) {
     for (ExpressionPtr& argument : aggregate.arguments) {
-      argument = remove_identity_casts(resolve_unknown_type(argument));
+      argument = normalize_casts(resolve_unknown_type(argument));
       require_comparable_type(argument->type, "equality");
     }
     for (const ExpressionPtr& key : inputs) {
-      if (!find_expression(aggregate.arguments, *remove_identity_casts(key))) {
+      if (!find_expression(aggregate.arguments, *normalize_casts(key))) {
         throw SqlError(SqlState::invalid_column_reference,
                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in "
                        "argument list");

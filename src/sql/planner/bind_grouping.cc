@@ -55,19 +55,6 @@ ExpressionPtr remove_round_trip_casts(const ExpressionPtr& expression) {
   });
 }
 
-// Returns `expression` as a query without grouping sets binds it.
-ExpressionPtr normalize_casts(const ExpressionPtr& expression) {
-  return rewrite_expression(remove_identity_casts(expression), [](const ExpressionPtr& part) {
-    if (part->kind != ExpressionKind::cast || part->index == 0) {
-      return ExpressionPtr();
-    }
-    Expression conversion = *part;
-    conversion.index = 0;
-    conversion.arguments[0] = normalize_casts(part->arguments[0]);
-    return ExpressionPtr(std::make_shared<Expression>(std::move(conversion)));
-  });
-}
-
 // The primary key of the table that `slot` belongs to, if the keys include it. Otherwise null.
 const Constraint* find_determining_key(Slot slot, const SlotSet& common_key_slots,
                                        const Scope& scope) {
@@ -105,6 +92,25 @@ bool try_add_uncast_key(AggregateNode& aggregate, const ExpressionList& keys, Sl
     return true;
   }
   return false;
+}
+
+// Returns for each key the reference of the equal key that comes first among the target columns.
+// That is the one which other expressions read in PostgreSQL.
+ExpressionList select_first_equal_keys(const ExpressionList& keys,
+                                       const std::vector<std::size_t>& target_indexes,
+                                       const ExpressionList& key_references) {
+  ExpressionList references;
+  for (std::size_t position = 0; position < keys.size(); ++position) {
+    std::size_t first = position;
+    for (std::size_t other = 0; other < keys.size(); ++other) {
+      if (target_indexes[other] < target_indexes[first] &&
+          are_expressions_equal(*keys[other], *keys[position])) {
+        first = other;
+      }
+    }
+    references.push_back(key_references[first]);
+  }
+  return references;
 }
 
 // Replaces the parts of expressions that are grouping keys by references to those keys. With
@@ -178,7 +184,7 @@ Binder::Grouping Binder::bind_group_clause(const PgQuery__SelectStmt& select, Ta
   for (const Node* item : QUORATE_NODES(select, group_clause)) {
     sets = multiply_sets(sets, expand_grouping_item(*item, targets, grouping));
   }
-  if (has_ambiguous_keys(grouping.keys, sets)) {
+  if (has_ambiguous_keys(grouping.written_keys, sets)) {
     throw_unsupported("a grouping set with only one of two equal output columns");
   }
   ExpressionList uncast_keys;
@@ -224,6 +230,7 @@ GroupingSets Binder::expand_grouping_item(const Node& item, TargetList& targets,
         std::ranges::find(grouping.target_indexes, index) - grouping.target_indexes.begin());
     if (position == grouping.keys.size()) {
       grouping.keys.push_back(remove_round_trip_casts(expression));
+      grouping.written_keys.push_back(expression);
       grouping.target_indexes.push_back(index);
     }
     return {{position}};
@@ -313,13 +320,15 @@ PlanNodePtr Binder::add_aggregation(PlanNodePtr input, const Grouping& grouping,
     return input->produced_slots.contains(slot) && !key_slots.contains(slot) &&
            find_determining_key(slot, common_key_slots, scope) == nullptr;
   };
-  const GroupKeyMatcher matcher(grouping.keys, key_references, grouping.sets.size() > 1,
+  const ExpressionList matched_references =
+      select_first_equal_keys(grouping.keys, grouping.target_indexes, key_references);
+  const GroupKeyMatcher matcher(grouping.keys, matched_references, grouping.sets.size() > 1,
                                 is_ungrouped);
   for (const auto& [slot, arguments] : scope.grouping_calls) {
     GroupingCall& call = aggregate.grouping_calls.emplace_back(GroupingCall{slot});
     for (const ExpressionPtr& argument : arguments) {
-      const std::optional<std::size_t> position =
-          matcher.find_key(remove_round_trip_casts(argument));
+      std::optional<std::size_t> position = find_expression(grouping.written_keys, *argument);
+      position = position ? position : matcher.find_key(remove_round_trip_casts(argument));
       if (!position) {
         throw SqlError(SqlState::grouping_error,
                        "arguments to GROUPING must be grouping expressions of the associated query "

@@ -13,6 +13,11 @@ bool is_set_operation(const PgQuery__SelectStmt& select) {
   return select.op != PG_QUERY__SET_OPERATION__SETOP_NONE;
 }
 
+bool have_same_value(const ScopeColumn& left, const ScopeColumn& right) {
+  return are_expressions_equal(*normalize_casts(left.expression),
+                               *normalize_casts(right.expression));
+}
+
 }  // namespace
 
 BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions options) {
@@ -87,6 +92,7 @@ BoundQuery Binder::bind_query(const PgQuery__SelectStmt& select, QueryOptions op
       distinct_indexes.push_back(index);
     }
   }
+  match_distinct_keys(targets, orders, distinct_indexes, is_distinct_on);
   LimitNode limit{.offset = bind_row_count(select.limit_offset, "OFFSET")};
   limit.count = bind_row_count(select.limit_count, "LIMIT");
   check_window_definitions();
@@ -195,8 +201,7 @@ std::size_t Binder::find_target(TargetList& targets, const Node& node, Clause cl
         if (targets.columns[index].name != name) {
           continue;
         }
-        if (result && !are_expressions_equal(*targets.columns[*result].expression,
-                                             *targets.columns[index].expression)) {
+        if (result && !have_same_value(targets.columns[*result], targets.columns[index])) {
           throw_sql_error(SqlState::ambiguous_column, "{} \"{}\" is ambiguous", clause.name, name);
         }
         result = result.value_or(index);
@@ -258,36 +263,66 @@ std::vector<SortKey> Binder::bind_sort_keys(NodeList nodes) {
   return keys;
 }
 
+bool Binder::is_order_compatible(const std::vector<TargetOrder>& orders,
+                                 const std::vector<std::size_t>& distinct_indexes,
+                                 bool is_distinct_on) {
+  const auto first_other = std::ranges::find_if(orders, [&](const TargetOrder& order) {
+    return std::ranges::count(distinct_indexes, order.target_index) == 0;
+  });
+  const auto is_leading_key = [&](std::size_t index) {
+    return is_distinct_on &&
+           std::ranges::count(orders.begin(), first_other, index, &TargetOrder::target_index) > 0;
+  };
+  return first_other == orders.end() || std::ranges::all_of(distinct_indexes, is_leading_key);
+}
+
+void Binder::match_distinct_keys(const TargetList& targets, std::vector<TargetOrder>& orders,
+                                 std::vector<std::size_t>& distinct_indexes,
+                                 bool is_distinct_on) const {
+  if (is_order_compatible(orders, distinct_indexes, is_distinct_on)) {
+    return;
+  }
+  // Only grouping sets tell an identity cast from its operand. Views of earlier releases rely on
+  // their equality here.
+  const auto select_equal_key = [&](std::size_t& index) {
+    const auto key = std::ranges::find_if(distinct_indexes, [&](std::size_t key_index) {
+      return scope_->keeps_identity_casts &&
+             targets.columns[key_index].expression->type.is(
+                 targets.columns[index].expression->type) &&
+             have_same_value(targets.columns[key_index], targets.columns[index]);
+    });
+    index = key != distinct_indexes.end() ? *key : index;
+  };
+  if (is_distinct_on) {
+    std::ranges::for_each(distinct_indexes, select_equal_key);
+  }
+  for (TargetOrder& order : orders) {
+    if (std::ranges::count(distinct_indexes, order.target_index) == 0) {
+      select_equal_key(order.target_index);
+    }
+  }
+  if (!is_order_compatible(orders, distinct_indexes, is_distinct_on)) {
+    throw SqlError(SqlState::invalid_column_reference,
+                   is_distinct_on
+                       ? "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+                       : "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+  }
+}
+
 PlanNodePtr Binder::add_ordering(PlanNodePtr input, TargetList& targets,
                                  const std::vector<TargetOrder>& orders,
                                  const std::vector<std::size_t>& distinct_indexes,
                                  bool is_distinct_on) {
-  const auto is_distinct_key = [&](std::size_t index) {
-    return std::ranges::count(distinct_indexes, index) > 0;
-  };
   std::vector<TargetOrder> keys = orders;
   if (is_distinct_on) {
-    // The leading sort keys must be distinct keys; the missing ones are appended.
-    const auto first_other =
-        std::ranges::find_if_not(keys, is_distinct_key, &TargetOrder::target_index);
-    const std::vector<TargetOrder> leading_keys(keys.begin(), first_other);
-    const bool has_other_key = first_other != keys.end();
+    // The leading sort keys are distinct keys; the missing ones are appended.
     for (const std::size_t index : distinct_indexes) {
       require_comparable_type(targets.columns[index].expression->type, "equality");
-      if (std::ranges::count(leading_keys, index, &TargetOrder::target_index) == 0) {
-        if (has_other_key) {
-          throw SqlError(SqlState::invalid_column_reference,
-                         "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
-        }
+      if (std::ranges::count(orders, index, &TargetOrder::target_index) == 0) {
         keys.push_back({index});
       }
     }
   } else if (!distinct_indexes.empty()) {
-    if (targets.columns.size() > targets.visible_count &&
-        !std::ranges::all_of(orders, is_distinct_key, &TargetOrder::target_index)) {
-      throw SqlError(SqlState::invalid_column_reference,
-                     "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
-    }
     input = add_distinct(input, std::span(targets.columns).first(targets.visible_count));
   }
   if (keys.empty()) {

@@ -114,6 +114,8 @@ class Binder {
   struct Grouping {
     // As in PostgreSQL, a key is a target column, so two keys can have equal expressions.
     ExpressionList keys;
+    // Unlike `keys`, these include the casts back to an operand's own type.
+    ExpressionList written_keys;
     std::vector<std::size_t> target_indexes;
     // A key such as 1 + 4, which cannot be told from the output column 2 + 3 once both are folded.
     bool has_folded_key = false;
@@ -284,6 +286,13 @@ class Binder {
   std::size_t find_target(TargetList& targets, const Node& node, Clause clause);
   KeyOrder bind_key_order(const PgQuery__SortBy& sort, Type type);
   std::vector<SortKey> bind_sort_keys(NodeList nodes);
+  // Whether ORDER BY has the keys that DISTINCT requires.
+  static bool is_order_compatible(const std::vector<TargetOrder>& orders,
+                                  const std::vector<std::size_t>& distinct_indexes,
+                                  bool is_distinct_on);
+  // Throws 42P10 if ORDER BY is incompatible with DISTINCT even without identity casts.
+  void match_distinct_keys(const TargetList& targets, std::vector<TargetOrder>& orders,
+                           std::vector<std::size_t>& distinct_indexes, bool is_distinct_on) const;
   PlanNodePtr add_ordering(PlanNodePtr input, TargetList& targets,
                            const std::vector<TargetOrder>& orders,
                            const std::vector<std::size_t>& distinct_indexes, bool is_distinct_on);

@@ -136,6 +136,18 @@ ExpressionPtr remove_identity_casts(const ExpressionPtr& expression) {
   });
 }
 
+ExpressionPtr normalize_casts(const ExpressionPtr& expression) {
+  return rewrite_expression(remove_identity_casts(expression), [](const ExpressionPtr& part) {
+    if (part->kind != ExpressionKind::cast || part->index == 0) {
+      return ExpressionPtr();
+    }
+    Expression conversion = *part;
+    conversion.index = 0;
+    conversion.arguments[0] = normalize_casts(part->arguments[0]);
+    return ExpressionPtr(std::make_shared<Expression>(std::move(conversion)));
+  });
+}
+
 ExpressionPtr apply_default_settings(const ExpressionPtr& expression) {
   return make_expression(ExpressionKind::with_default_settings, expression->type, {expression});
 }

@@ -130,6 +130,8 @@ struct Expression {
 [[nodiscard]] ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type);
 // Replaces each cast that keeps the representation by its relabeled operand.
 [[nodiscard]] ExpressionPtr remove_identity_casts(const ExpressionPtr& expression);
+// Returns `expression` as a query without grouping sets binds it.
+[[nodiscard]] ExpressionPtr normalize_casts(const ExpressionPtr& expression);
 
 // For whatever is stored or enforced on behalf of all sessions: index keys and predicates, CHECK
 // constraints and generated columns.
