@@ -3,7 +3,9 @@
 import signal
 
 import pytest
+from node_operations import delay_lagging_node
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
+from sql_workloads import LAGGING_NODE
 
 
 @pytest.mark.parametrize("consistency", ["linearizable", "prefix"])
@@ -95,7 +97,6 @@ def test_first_query_on_node_without_quorum_is_refused(start_cluster):
     assert sqlstates == ["57P03", "57P03", SUCCESS]
 
 
-@pytest.mark.known_bug("Parse plans on the snapshot of the statement before the first query")
 @pytest.mark.parametrize("protocol", ["extended", "control_simple"])
 @pytest.mark.parametrize(
     ("first_statement", "change"),
@@ -121,3 +122,52 @@ def test_parsed_first_query_follows_schema_change(start_cluster, first_statement
         outcome = try_execute(reader, "SELECT id FROM scans WHERE id = 1")
 
     assert outcome.rows == [(1,)], outcome
+
+
+FIRST_STATEMENTS = [
+    "LOCK depots",
+    "LOCK depots IN ACCESS SHARE MODE",
+    "SET CONSTRAINTS ALL DEFERRED",
+]
+
+
+@pytest.mark.parametrize("consistency", ["linearizable", "prefix"])
+def test_statement_prepared_before_first_query_takes_no_snapshot(start_cluster, consistency):
+    cluster = start_cluster(node_count=1)
+    writer = cluster.execute_setup("CREATE TABLE depots (id int)")
+    client = cluster.execute_setup(f"SET quorate.read_consistency = '{consistency}'")
+    for index, first_statement in enumerate(FIRST_STATEMENTS):
+        table = f"scans_{index}"
+        client.execute(f"BEGIN; {first_statement}")
+        writer.execute(f"CREATE TABLE {table} (id int)")
+        for name, text in [
+            (f"query_{index}", f"SELECT id FROM {table} WHERE id = $1"),
+            (f"columns_{index}", f"SELECT id FROM {table}"),
+            (f"write_{index}", f"INSERT INTO {table} VALUES ($1)"),
+        ]:
+            assert not client.pgconn.prepare(name.encode(), text.encode()).error_message
+            assert not client.pgconn.describe_prepared(name.encode()).error_message
+        writer.execute(f"GRANT SELECT ON {table} TO PUBLIC; INSERT INTO {table} VALUES (1)")
+        client.execute(f"EXECUTE write_{index} (2)")
+        assert client.execute(f"EXECUTE query_{index} (1)").fetchall() == [(1,)]
+        client.execute("COMMIT")
+        assert fetch_value(writer, f"SELECT count(*) FROM {table}") == 2
+
+
+@pytest.mark.parametrize("first_statement", FIRST_STATEMENTS)
+def test_first_query_on_lagging_node_sees_other_nodes_commits(start_cluster, first_statement):
+    cluster = start_cluster(emulate_network=True)
+    writer = cluster.execute_setup("CREATE TABLE depots (id int)")
+    reader = cluster.open_connection(LAGGING_NODE)
+    delay_lagging_node(cluster)
+    reader.execute(f"BEGIN; {first_statement}")
+    writer.execute("CREATE TABLE scans (id int)")
+    outcome = try_execute(reader, "TABLE scans")
+    # The failed look-up conflicts with the new table, and a new attempt would lose the lock.
+    assert outcome.sqlstate in (SUCCESS, "40001" if first_statement == "LOCK depots" else None)
+    reader.execute("ROLLBACK")
+
+    reader.execute(f"BEGIN; {first_statement}; SET LOCAL quorate.read_consistency = linearizable")
+    writer.execute("INSERT INTO scans VALUES (1)")
+    assert reader.execute("TABLE scans").fetchall() == [(1,)]
+    reader.execute("COMMIT")

@@ -3,6 +3,7 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 
@@ -29,3 +30,49 @@ def test_scanning_write_is_refused_within_5_seconds(start_cluster, is_prepared):
         is_answered = poll_until(future.done, 5)
 
     assert is_answered and future.result().sqlstate != SUCCESS, future.result()
+
+
+SLOW_CONDITION = "pg_sleep(0.1)::text || id = '100'"
+SETVAL_QUERY = f"SELECT setval('ids', id) FROM scans WHERE {SLOW_CONDITION}"
+
+
+@pytest.mark.parametrize(
+    ("query", "statement"),
+    [
+        (None, f"COPY (DELETE FROM scans WHERE {SLOW_CONDITION} RETURNING id) TO STDOUT"),
+        (None, SETVAL_QUERY),
+        (None, f"COPY ({SETVAL_QUERY}) TO STDOUT"),
+        (f"SELECT FROM scans WHERE {SLOW_CONDITION} FOR UPDATE", "FETCH c"),
+        (SETVAL_QUERY, "FETCH c"),
+    ],
+    ids=["copy_delete", "setval", "copy_setval", "locking_cursor", "setval_cursor"],
+)
+def test_indirect_write_is_refused_within_5_seconds(start_cluster, query, statement):
+    cluster = start_cluster()
+    writer = cluster.execute_setup(
+        "CREATE TABLE scans (id int PRIMARY KEY); CREATE SEQUENCE ids",
+        "INSERT INTO scans SELECT generate_series(1, 100)",
+    )
+    if query:
+        writer.execute(f"BEGIN; DECLARE c CURSOR FOR {query}")
+
+    def run_statement():
+        if not statement.startswith("COPY"):
+            return try_execute(writer, statement).sqlstate
+        try:
+            with writer.cursor().copy(statement) as copy:
+                list(copy)
+        except psycopg.Error as error:
+            return error.sqlstate
+        return SUCCESS
+
+    observer = cluster.open_connection()
+    activity_query = "SELECT count(*) FROM pg_stat_activity WHERE query = %s"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(run_statement)
+        assert poll_until(lambda: observer.execute(activity_query, [statement]).fetchone()[0], 10)
+        for node in (1, 2):
+            cluster.send_signal(node, signal.SIGSTOP)
+        is_answered = poll_until(future.done, 5)
+
+    assert is_answered and future.result() == "25006", future.result()

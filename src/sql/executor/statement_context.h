@@ -56,6 +56,8 @@ struct StatementContext {
   bool has_savepoints = false;
   // The snapshot includes every commit that was acknowledged before the statement began.
   bool is_snapshot_current = false;
+  // The command writes or locks, so its interrupt checks refuse it after the loss of the quorum.
+  bool requires_primary = false;
   // The statement is an UPDATE or DELETE that also ran in the attempt that last lost a conflict.
   bool is_retried_search = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.

@@ -128,11 +128,13 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   request.is_linearizable =
       request.is_linearizable || rerun_barrier_ || environment_.get_settings().is_linearizable;
   if (attempt_ && request.is_linearizable && !is_snapshot_linearizable_) {
-    if (has_used_snapshot) {
+    if (has_run_query) {
       throw SqlError(SqlState::active_sql_transaction,
                      "quorate.read_consistency must be set before the transaction's first query");
     }
-    discard_attempt();
+    if (!has_used_snapshot) {
+      discard_attempt();
+    }
   }
   bool needs_attempt = !attempt_;
   if (attempt_ && !has_run_query) {
@@ -143,6 +145,9 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
     }
     needs_attempt =
         has_used_snapshot && !attempt_->get_locks().advance_to_first_query(request.is_linearizable);
+    if (has_used_snapshot) {
+      is_snapshot_linearizable_ = request.is_linearizable;
+    }
   }
   if (needs_attempt) {
     const bool may_client_retry =

@@ -129,6 +129,10 @@ class SessionTransaction {
   [[nodiscard]] bool has_savepoints() const { return !savepoints_.empty(); }
   // Null before the first query.
   [[nodiscard]] Transaction* find_attempt() { return attempt_ ? &*attempt_ : nullptr; }
+  // Also null after only LOCK TABLE and SET CONSTRAINTS: the first query takes a later snapshot.
+  [[nodiscard]] Transaction* find_query_attempt() {
+    return has_used_snapshot && !has_run_query ? nullptr : find_attempt();
+  }
   [[nodiscard]] bool is_snapshot_linearizable() const {
     return attempt_ && is_snapshot_linearizable_;
   }

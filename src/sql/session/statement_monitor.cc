@@ -22,9 +22,9 @@ StatementMonitor::StatementMonitor(StatementEnvironment& environment, PortalSet&
   environment.get_evaluation().check_interrupts = [this] {
     check_time_slice();
     throw_if_interrupted();
-    if (const Transaction* transaction = environment_.get_context().transaction;
-        transaction != nullptr && is_writing_) {
-      transaction->check_primary();
+    if (const StatementContext& context = environment_.get_context();
+        context.transaction != nullptr && context.requires_primary) {
+      context.transaction->check_primary();
     }
     memory_.check_usage(0);
   };

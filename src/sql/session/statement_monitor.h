@@ -27,8 +27,6 @@ class StatementMonitor final : public TransactionClient {
   // Starts the timeout for a message's or a statement's work, and sets statement_time.
   void begin_work();
   void record_statement(const StatementPointer& statement);
-  // While set, the interrupt check throws NotPrimaryError outside the primary component.
-  void set_writing(bool is_writing) { is_writing_ = is_writing; }
   // Adds the recorded statement to pg_stat_statements.
   void record_completion(std::string_view command_tag);
   // Adds the time since begin_work() to the request's.
@@ -78,7 +76,6 @@ class StatementMonitor final : public TransactionClient {
   StatementPointer running_statement_;
   bool is_in_request_ = false;
   bool is_working_ = false;
-  bool is_writing_ = false;
   bool has_reported_interruption_ = false;
   bool is_interruption_resumed_ = false;
   bool is_restarting_ = false;

@@ -216,8 +216,7 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
 }
 
 void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  session.monitor.set_writing(portal.statement->is_writing);
-  const absl::Cleanup end_write = [&session] { session.monitor.set_writing(false); };
+  session.environment.get_context().requires_primary = portal.statement->is_writing;
   portal.has_failed = true;
   run_with_snapshot(session, portal.statement->is_writing,
                     [&] { run_data_statement_once(session, portal, max_row_count); });
@@ -264,7 +263,7 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
 void run_with_catalog(SessionState& session, SnapshotRequest request,
                       absl::FunctionRef<void()> action) {
   StatementEnvironment& environment = session.environment;
-  if (Transaction* attempt = session.transaction.find_attempt()) {
+  if (Transaction* attempt = session.transaction.find_query_attempt()) {
     session.transaction.record_statement(request.is_for_write);
     // After a lock wait, the catalog must include the previous holder's changes.
     attempt->begin_command(request.is_for_write);
@@ -273,7 +272,9 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
     return;
   }
   Transaction snapshot = session.transaction.take_snapshot(request);
-  const absl::Cleanup detach = [&environment] { environment.detach_transaction(); };
+  const absl::Cleanup detach = [&session] {
+    session.environment.get_context().transaction = session.transaction.find_attempt();
+  };
   try {
     environment.attach_transaction(snapshot);
     action();
@@ -298,8 +299,9 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
 void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
   SessionTransaction& transaction = session.transaction;
   transaction.open_attempt({.is_for_write = is_for_write});
-  const bool can_replace =
-      !transaction.has_used_snapshot && !transaction.is_snapshot_linearizable();
+  const bool can_replace = !transaction.has_run_query && !transaction.is_snapshot_linearizable();
+  // Its locks and constraint modes must stay, so open_attempt() advances the snapshot instead.
+  const bool keeps_attempt = transaction.has_used_snapshot;
   const std::uint64_t output_position = session.channel.get_output_position();
   const std::uint32_t effect_count = session.irreversible_effect_count;
   const SessionCheckpoint checkpoint =
@@ -307,12 +309,14 @@ void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionR
   try {
     action();
   } catch (const SqlError& error) {
-    if (!can_replace || !is_schema_error(error) ||
+    if (!can_replace || (keeps_attempt && transaction.has_run_query) || !is_schema_error(error) ||
         session.irreversible_effect_count != effect_count ||
         output_position < session.channel.get_flushed_position()) {
       throw;
     }
-    discard_unused_attempt(session);
+    if (!keeps_attempt) {
+      discard_unused_attempt(session);
+    }
     transaction.restore_checkpoint(checkpoint);
     try {
       transaction.open_attempt({.is_for_write = is_for_write, .is_linearizable = true});
@@ -405,6 +409,9 @@ void complete_online_change(SessionState& session) {
 }
 
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  const absl::Cleanup end_write = [&session] {
+    session.environment.get_context().requires_primary = false;
+  };
   session.completion_begin.reset();
   session.monitor.record_statement(portal.statement);
   check_block_state(session, *portal.statement);

@@ -10,7 +10,7 @@
 
 namespace quorate::sql {
 
-// Calls `action` with the catalog of the transaction's snapshot or, so as not to start one early,
+// Calls `action` with the catalog of the transaction's snapshot or, before its first query,
 // of a temporary snapshot. Here and below, a schema error on a snapshot that may lag behind a
 // change made through another node leads to one more call, on a linearizable snapshot.
 void run_with_catalog(SessionState& session, SnapshotRequest request,

@@ -232,7 +232,7 @@ bool adopt_current_parameters(SessionState& session, Transaction& attempt,
 void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
   StatementEnvironment& environment = session.environment;
   const auto plan_query = [&] { environment.plan_named_statement(prepared.statement); };
-  Transaction* attempt = session.transaction.find_attempt();
+  Transaction* attempt = session.transaction.find_query_attempt();
   // Such a session must not wait for a barrier while its node loses the quorum. A table description
   // still does, because outdated types would refuse a binary COPY until the client closes it.
   if (const Settings& settings = environment.get_settings();
@@ -308,7 +308,7 @@ void infer_types(SessionState& session, const StatementPointer& statement, bool 
   run_with_catalog(session,
                    {.is_for_write = statement->is_writing, .is_linearizable = must_be_current},
                    plan_statement);
-  if (Transaction* attempt = session.transaction.find_attempt();
+  if (Transaction* attempt = session.transaction.find_query_attempt();
       attempt != nullptr && must_be_current && statement->is_writing) {
     confirm_plan(session, *attempt, *statement);
   }
