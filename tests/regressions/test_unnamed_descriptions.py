@@ -10,6 +10,8 @@ import psycopg
 import pytest
 from outcomes import fetch_value
 from psycopg import pq
+from sql_workloads import format_connection_string
+from wire_client import SYNC, WireClient, make_bind, make_describe, make_execute, make_parse
 
 INSERT = b"INSERT INTO parcels VALUES ($1)"
 SELECT = b"SELECT * FROM parcels LIMIT 1"
@@ -202,15 +204,29 @@ def test_rerun_keeps_parameter_type(cluster):
 
 @pytest.mark.parametrize(
     ("result_format", "sqlstate"),
-    [(pq.Format.BINARY, b"0A000"), pytest.param(pq.Format.TEXT, None, id="control")],
+    [(pq.Format.BINARY, "0A000"), pytest.param(pq.Format.TEXT, None, id="control")],
 )
 def test_second_parse_reports_changed_result_type(cluster, result_format, sqlstate):
-    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
-    describe_statement(client, SELECT)
-    migrator.execute(MIGRATION)
-    results = [client.exec_params(SELECT, [], result_format=result_format) for _ in range(2)]
-    sqlstates = [result.error_field(pq.DiagnosticField.SQLSTATE) for result in results]
+    """Unlike libpq, asyncpg does not describe the portal."""
+    parse = make_parse(SELECT.decode())
+    request = parse + make_bind(result_formats=[result_format]) + make_execute() + SYNC
+    with WireClient.open_authenticated(format_connection_string(cluster, 0)) as client:
+        client.exchange(parse + make_describe("S") + SYNC)
+        cluster.execute_setup(MIGRATION)
+        replies = [client.exchange(request)[-2] for _ in range(2)]
+    sqlstates = [reply.split()[-1] if reply.startswith("E") else None for reply in replies]
     assert sqlstates == [sqlstate, None]
+
+
+def test_described_portal_has_changed_result_type(cluster):
+    """The messages of Npgsql for CommandBehavior.SchemaOnly, and for a later execution."""
+    client = cluster.open_connection().pgconn
+    describe_statement(client, SELECT)
+    cluster.execute_setup(MIGRATION, "INSERT INTO parcels VALUES (1500)")
+    result = client.exec_params(SELECT, [], result_format=pq.Format.BINARY)
+    assert not result.error_message
+    assert result.ftype(0) == psycopg.postgres.types["float8"].oid
+    assert result.get_value(0, 0) == FLOAT_WEIGHT
 
 
 def test_table_description_outlasts_type_lookup(cluster):

@@ -68,6 +68,7 @@ void Portal::reset() {
   rows.clear();
   rows_plan = nullptr;
   position = 0;
+  has_outdated_description = false;
   has_unconfirmed_types = is_started = was_suspended = is_past_end = has_failed = false;
 }
 

@@ -274,6 +274,8 @@ void Session::bind_portal(const BindRequest& request) {
     }
     if (portal.statement->kind == StatementKind::query) {
       static_cast<void>(make_row_format(*portal.statement->plan, portal.result_formats));
+      portal.has_outdated_description =
+          infers_types && has_outdated_result_description(session, request, *portal.statement);
     }
     portal.has_failed = false;
   }
@@ -296,7 +298,8 @@ void Session::describe_statement(std::string_view name) {
 }
 
 void Session::describe_portal(std::string_view name) {
-  const Portal& portal = resolve_portal(*state_, name);
+  Portal& portal = resolve_portal(*state_, name);
+  portal.has_outdated_description = false;
   send_result_description(*state_, *portal.statement, describe_result(*state_, portal).get(),
                           portal.result_formats);
 }
@@ -304,7 +307,11 @@ void Session::describe_portal(std::string_view name) {
 void Session::execute_portal(std::string_view name, std::uint32_t max_row_count) {
   SessionState& session = *state_;
   session.begin_work();
-  run_portal(session, resolve_portal(session, name), max_row_count);
+  Portal& portal = resolve_portal(session, name);
+  if (portal.has_outdated_description) {
+    throw_outdated_description();
+  }
+  run_portal(session, portal, max_row_count);
   session.monitor.end_work();
 }
 

@@ -150,11 +150,20 @@ bool has_binary_mismatch(std::span<const ValueFormat> formats,
   return false;
 }
 
-bool has_binary_mismatch(const BindRequest& request, const Plan& described, const Plan& current) {
+bool has_parameter_mismatch(const BindRequest& request, const Plan& described,
+                            const Plan& current) {
   return has_binary_mismatch(request.parameter_formats, described.parameter_types,
-                             current.parameter_types) ||
-         has_binary_mismatch(request.result_formats, described.columns, current.columns,
+                             current.parameter_types);
+}
+
+bool has_result_mismatch(const BindRequest& request, const Plan& described, const Plan& current) {
+  return has_binary_mismatch(request.result_formats, described.columns, current.columns,
                              &ResultColumn::type);
+}
+
+bool has_binary_mismatch(const BindRequest& request, const Plan& described, const Plan& current) {
+  return has_parameter_mismatch(request, described, current) ||
+         has_result_mismatch(request, described, current);
 }
 
 bool can_restore_types(const SessionState::UnnamedDescription& description,
@@ -388,10 +397,24 @@ bool infer_bind_types(SessionState& session, const BindRequest& request,
     return false;
   }
   if (!can_restore_types(*description, *statement)) {
-    throw_outdated_plan("the types of the unnamed statement have changed since its description");
+    if (has_parameter_mismatch(request, *description->statement->plan, *statement->plan)) {
+      throw_outdated_description();
+    }
+    return false;
   }
   plan_with_described_types(session, *description->statement, statement);
   return true;
+}
+
+bool has_outdated_result_description(SessionState& session, const BindRequest& request,
+                                     const CompiledStatement& statement) {
+  const auto description = find_unnamed_description(session, statement);
+  return description != session.unnamed_descriptions.end() &&
+         has_result_mismatch(request, *description->statement->plan, *statement.plan);
+}
+
+void throw_outdated_description() {
+  throw_outdated_plan("the types of the unnamed statement have changed since its description");
 }
 
 void expire_unnamed_descriptions(SessionState& session) {

@@ -29,9 +29,15 @@ void plan_for_bind(SessionState& session, const BindRequest& request, PreparedSt
 
 // Plans `statement` on the attached transaction. asyncpg parses the unnamed statement again after
 // its Describe, and encodes binary values from that description. If their formats have changed,
-// this restores the described types and returns true, or throws 0A000 for an expired description.
+// this restores the described types and returns true. For an expired description, it throws 0A000
+// if a parameter's format has changed.
 bool infer_bind_types(SessionState& session, const BindRequest& request,
                       StatementPointer& statement);
+// Whether the unnamed `statement` was described with another format for a binary result column.
+[[nodiscard]] bool has_outdated_result_description(SessionState& session,
+                                                   const BindRequest& request,
+                                                   const CompiledStatement& statement);
+[[noreturn]] void throw_outdated_description();
 // Call before a statement that may end the transaction or change what names resolve to.
 void expire_unnamed_descriptions(SessionState& session);
 // Call when a request ends. Outside a block, drops the bound and the older descriptions, and
