@@ -8,5 +8,3 @@
   of deadlines of `rolled-back-row-expired-commit.md`.
 - **Cost:** One pass over the written keys of such a block for each validation.
 - **Test:** `tests/regressions/test_undone_expiring_rows.py`.
-- **Left:** A row that `TRUNCATE` or `DROP TABLE` removes stays in the write buffer, and its deadline
-  still gives 40001. No fix was attempted.

@@ -318,6 +318,7 @@ void Transaction::remove(std::string_view key) {
 void Transaction::discard_range(KeyRange range) {
   range.end = std::min(range.end, key_space_end);
   if (range.begin < range.end) {
+    record_undone_write(*state_);
     add_write(*state_, {MutationKind::discard_range, range.begin, range.end});
   }
 }

@@ -30,8 +30,12 @@ def test_block_commits_after_undoing_its_expiring_row(start_cluster, case, ttl):
     [
         "INSERT INTO leases VALUES (1), (2); DELETE FROM leases WHERE id = 1",
         "INSERT INTO leases VALUES (1); SAVEPOINT a; DELETE FROM leases; ROLLBACK TO a",
+        "INSERT INTO leases VALUES (1); SAVEPOINT a; TRUNCATE leases; ROLLBACK TO a",
+        "INSERT INTO leases VALUES (1); TRUNCATE leases; INSERT INTO leases VALUES (2)",
+        "CREATE INDEX extra ON leases (id); INSERT INTO leases VALUES (1); DROP INDEX extra",
+        "INSERT INTO leases VALUES (1); ALTER TABLE leases ALTER id TYPE text",
     ],
-    ids=["other_row", "restored_row"],
+    ids=["other_row", "restored_row", "undone_truncate", "later_row", "dropped_index", "rewrite"],
 )
 def test_block_fails_if_an_expired_row_remains(start_cluster, statements):
     connection = start_cluster(node_count=1).execute_setup(
@@ -41,7 +45,6 @@ def test_block_fails_if_an_expired_row_remains(start_cluster, statements):
     assert try_execute(connection, "COMMIT").sqlstate == "40001"
 
 
-@pytest.mark.known_bug("the deadline of a row in a discarded range is still certified")
 @pytest.mark.parametrize(
     "removal",
     ["TRUNCATE leases", "DROP TABLE leases", "DELETE FROM leases"],

@@ -92,10 +92,16 @@ void ReadSet::add_all(const ReadSet& other) {
 }
 
 WallTime ReadSet::compute_write_expiry() const {
+  std::vector<KeyInterval> discards;
+  writes_.visit_discards([&discards](const Mutation& discard) {
+    discards.push_back({std::string(discard.key), std::string(discard.value)});
+  });
+  const KeyIntervalSet discarded_keys(std::move(discards));
   WallTime earliest = no_expiry;
   for (auto reader = writes_.get_index().read_entries(); const auto entry = reader.read_next();) {
     if (const BufferedWrite* write = entry->latest_write;
-        write != nullptr && write->mutation.kind == MutationKind::put) {
+        write != nullptr && write->mutation.kind == MutationKind::put &&
+        !discarded_keys.contains(entry->key)) {
       earliest = std::min(earliest, write->mutation.expiry);
     }
   }

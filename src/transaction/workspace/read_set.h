@@ -38,8 +38,8 @@ class ReadSet {
   // As add_expiry(), for the deadline of a row in the write buffer.
   void add_write_expiry(WallTime expiry) { write_expiry_ = std::min(write_expiry_, expiry); }
   [[nodiscard]] bool has_write_expiry() const { return write_expiry_ != no_expiry; }
-  // Call when a written row is removed or rolled back. Its deadline then no longer counts, and
-  // get_earliest_expiry() reads all the writes.
+  // Call when a written row is removed, discarded or rolled back. Its deadline then no longer
+  // counts, and get_earliest_expiry() reads all the writes.
   void record_undone_write() { has_undone_write_ = has_write_expiry(); }
   // Makes get_earliest_expiry() cheap again. Precondition: the writes are final.
   void fix_write_expiry();
