@@ -6,5 +6,9 @@
   into ranges, which are no longer marked as references, and the claim's list was cut off.
 - **Failed attempt:** Beyond 256 KiB of referenced keys, the commit first locked ranges that contain them,
   in the mode of `FOR KEY SHARE`. That [caused deadlocks](disjoint-bulk-loads-deadlocked.md), and was removed.
-- **Status:** Open. A fix needs the exact references of a large transaction, compared with the locks.
-- **Tests:** `test_for_update_on_parent_excludes_bulk_insert_of_children`.
+- **Fix:** The origin keeps a hash of each referenced key. As for a staged commit's writes, it sends ranges
+  and the lock requests that it has found compatible, and the sequencer rejects the commit for any other
+  holder. The commit then waits only for a holder of one of its parents. No format changes.
+- **Cost:** Up to 9 MiB for the hashes. After a second rejection, new locks within the ranges queue behind
+  the commit. Beyond 900,000 parents, and against range locks, only the ranges are compared.
+- **Tests:** The `bulk_insert_of_children` tests of `test_lock_coverage.py`.

@@ -57,11 +57,12 @@ struct LockReport {
   void serialize(auto& archive) { archive(is_complete, events); }
 };
 
-// Narrows the check of a staged commit, whose blocks span keys that it does not write.
+// Narrows the check of a staged commit, whose blocks span keys that it does not write. Any commit
+// with too many references to list has one too.
 struct StagedKeys {
-  // Contains every written key. Empty for the spans of the blocks.
+  // Contains every written key, and those references. Empty for the spans of the blocks.
   KeyIntervalSet cover;
-  // Ascending: the requests that conflict with none of the writes.
+  // Ascending: the requests that conflict with none of the writes and references.
   std::vector<LockId> compatible_ids;
 
   void serialize(auto& archive) { archive(cover, compatible_ids); }

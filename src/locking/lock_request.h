@@ -53,6 +53,10 @@ struct LockRequest {
 
   [[nodiscard]] LockId get_owner() const { return {id.client, owner_number}; }
   [[nodiscard]] bool is_explicit() const { return kind <= LockKind::advisory; }
+  // A foreign key's reference acts as FOR KEY SHARE, but does not wait for a retry of an update.
+  [[nodiscard]] bool blocks_references() const {
+    return is_explicit() && do_modes_conflict(mode, LockMode::row_share);
+  }
   void serialize(auto& archive) {
     archive(id, owner_number, kind, mode, intervals, lifetime, process_id, boot, node_name);
   }

@@ -203,10 +203,8 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
       return {VerdictKind::locked, std::string(*key)};
     }
   }
-  // A foreign key's reference acts as FOR KEY SHARE, but does not wait for a retry of an update.
   const auto blocks_reference = [&claim](const LockRequest& holder) {
-    return holder.get_owner() != claim.owner && holder.is_explicit() &&
-           do_modes_conflict(holder.mode, LockMode::row_share);
+    return holder.get_owner() != claim.owner && holder.blocks_references();
   };
   for (const std::string& key : claim.referenced_rows) {
     if (queues.find_held_key({key, {}}, blocks_reference)) {

@@ -95,7 +95,8 @@ void add_write(Transaction::State& state, const Mutation& mutation) {
   // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
   WriteBuffer& writes = state.writes;
   state.write_memory.grow_to(
-      writes.get_memory_size() + std::min(writes.get_encoded_size(), staging_threshold),
+      writes.get_memory_size() + std::min(writes.get_encoded_size(), staging_threshold) +
+          state.locks.get_implicit_locks().get_referenced_rows().get_memory_size(),
       state.client);
   const WriteMemoryPool& pool = state.services.write_memory;
   const std::size_t max_tree_size = std::min(pool.capacity / 4, max_spilling_tree_size);

@@ -1,7 +1,10 @@
 """A lock covers its rows whatever the size or storage of the other write."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
-from outcomes import SUCCESS, fetch_value, try_execute
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 from sql_workloads import BULK_TABLES, SETTINGS, UPDATE_SIZES
 
 
@@ -72,7 +75,6 @@ def test_for_update_on_parent_excludes_new_child(start_cluster, level):
     assert [insert.sqlstate, commit.sqlstate].count(SUCCESS) == 1, f"{insert=}, {commit=}"
 
 
-@pytest.mark.known_bug("merged references are not held against locks")
 @pytest.mark.parametrize("row_count", [200_000, pytest.param(2000, id="control")])
 @pytest.mark.parametrize("key", ["PRIMARY KEY", "UNIQUE"], ids=["primary_key", "unique"])
 def test_for_update_on_parent_excludes_bulk_insert_of_children(start_cluster, row_count, key):
@@ -91,3 +93,66 @@ def test_for_update_on_parent_excludes_bulk_insert_of_children(start_cluster, ro
     holder.execute("ROLLBACK; BEGIN; SELECT FROM trailers WHERE id = 1000 FOR NO KEY UPDATE")
     assert try_execute(cluster.open_connection(), insert).sqlstate == SUCCESS
     assert fetch_value(holder, "SELECT count(*) FROM pg_locks") == 1
+
+
+def create_sparse_load(cluster, key="PRIMARY KEY"):
+    """Returns an insert whose 40,000 parents have even keys. Its commit is not staged."""
+    cluster.execute_setup(
+        f"CREATE TABLE trailers (id text {key})",
+        "CREATE TABLE loads (trailer_id text REFERENCES trailers (id))",
+        "INSERT INTO trailers SELECT lpad(generate_series(1, 80000)::text, 24, '0')",
+    )
+    return "INSERT INTO loads SELECT lpad(generate_series(2, 80000, 2)::text, 24, '0')"
+
+
+def lock_trailer(number, strength="UPDATE"):
+    return f"SELECT FROM trailers WHERE id = '{number:024}' FOR {strength}"
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", "UNIQUE"], ids=["primary_key", "unique"])
+def test_bulk_insert_of_children_waits_only_for_its_parents(start_cluster, key):
+    cluster = start_cluster()
+    insert = create_sparse_load(cluster, key)
+    cluster.execute_setup(f"BEGIN; {lock_trailer(66_001)}; {lock_trailer(66_002, 'SHARE')}")
+    holder = cluster.execute_setup(f"BEGIN; {lock_trailer(66_004)}")
+    observer = cluster.open_connection()
+    waiter_query = "SELECT count(*) FROM pg_locks WHERE NOT granted AND cause = 'commit'"
+
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(
+            try_execute, cluster.open_connection(1), f"SET lock_timeout = '30s'; {insert}"
+        )
+        assert poll_until(lambda: fetch_value(observer, waiter_query) == 1, 30)
+        holder.execute("COMMIT")
+        assert load.result().sqlstate == SUCCESS, load.result()
+
+
+def test_no_bulk_insert_of_children_commits_under_a_short_lock(start_cluster):
+    """Locks that are granted while the commit is in flight delay it too, but do not starve it."""
+    cluster = start_cluster()
+    insert = create_sparse_load(cluster)
+    cluster.execute_setup("CREATE TABLE load_counts (id serial PRIMARY KEY)")
+    is_finished = threading.Event()
+
+    def count_loads_under_lock(node):
+        holder, observer = cluster.open_connection(node), cluster.open_connection(node)
+        observer.execute("SET quorate.read_consistency = 'linearizable'")
+        query = "SELECT count(*) FROM load_counts"
+        count_pairs = []
+        while not is_finished.is_set():
+            holder.execute(f"BEGIN; {lock_trailer(40_000 + 2 * node)}")
+            count_pairs.append((fetch_value(observer, query), fetch_value(observer, query)))
+            holder.execute("COMMIT")
+        return count_pairs
+
+    with ThreadPoolExecutor(3) as executor:
+        results = executor.map(count_loads_under_lock, range(3))
+        try:
+            loader = cluster.execute_setup("SET statement_timeout = '60s'")
+            for _ in range(5):
+                loader.execute(f"{insert}; INSERT INTO load_counts DEFAULT VALUES")
+        finally:
+            is_finished.set()
+        count_pairs = [pair for result in results for pair in result]
+    assert count_pairs
+    assert [(first, second) for first, second in count_pairs if first != second] == []

@@ -45,17 +45,26 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
                index.keys[key_index].order);
   }
   const ReadMode mode{intent, Visibility::latest};
-  const StorageId row_storage_id = foreign_key.parent->get_clustered_index().storage_id;
-  if (intent != ReadIntent::existence || index.storage_id == row_storage_id) {
-    return key.size() <= max_key_size && transaction.contains(key, mode);
-  }
-  // A lock on the parent names its row, not this entry.
-  std::string clustered_key;
-  if (key.size() > max_key_size || !transaction.get(key, clustered_key, mode)) {
+  if (key.size() > max_key_size) {
     return false;
   }
-  transaction.get_locks().get_implicit_locks().add_referenced_row(
-      make_storage_prefix(row_storage_id) + clustered_key);
+  if (intent != ReadIntent::existence) {
+    return transaction.contains(key, mode);
+  }
+  const StorageId row_storage_id = foreign_key.parent->get_clustered_index().storage_id;
+  const bool is_clustered = index.storage_id == row_storage_id;
+  std::string clustered_key;
+  if (!(is_clustered ? transaction.contains(key, mode)
+                     : transaction.get(key, clustered_key, mode))) {
+    return false;
+  }
+  // A written row waits for every lock that a referenced one does.
+  if (!is_clustered || !transaction.has_written_key(key)) {
+    const std::string prefix = make_storage_prefix(row_storage_id);
+    // A lock on the parent names its row, not an entry of a secondary index.
+    transaction.get_locks().get_implicit_locks().get_referenced_rows().add_row(
+        is_clustered ? std::move(key) : prefix + clustered_key, prefix.size(), is_clustered);
+  }
   return true;
 }
 

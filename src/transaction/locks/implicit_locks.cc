@@ -1,10 +1,10 @@
 #include "transaction/locks/implicit_locks.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
 #include <utility>
 
-#include "transaction/locks/write_conflicts.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -20,8 +20,6 @@ constexpr std::size_t min_large_key_count = 1024;
 constexpr std::size_t max_compared_key_count = 16;
 // Every node's applier indexes the intervals of a request in one step.
 constexpr std::size_t max_cover_size = std::size_t{64} << 10U;
-// About as many keys as a read-set keeps exact.
-constexpr std::size_t max_referenced_rows_size = std::size_t{256} << 10U;
 // A client that pauses between statements delays other writers by at most this much.
 constexpr Duration max_client_lifetime = 10s;
 constexpr Duration max_rerun_lifetime = 60s;
@@ -177,12 +175,21 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   const auto unless_probe = [is_probe](const auto& list_intervals) {
     return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
   };
+  if (has_large_references()) {
+    const WriteConflicts conflicts = find_commit_conflicts(compute_commit_cover());
+    if (!is_probe) {
+      reserve_write_cover();
+    }
+    if (conflicts.blocked_key) {
+      request_turn(*conflicts.blocked_key, conflicts.blocked_mode, std::nullopt);
+    }
+    return;
+  }
   std::string blocked_key(key);
   const bool has_staged_keys = is_staged && can_extend_claim();
   bool is_write_blocked = is_staged || writes.find(key, writes.get_position()) != nullptr;
   if (has_staged_keys) {
-    const WriteConflicts conflicts = find_write_conflicts(
-        transaction_.services.lock_client, requester_.get_owner(), writes, get_write_cover());
+    const WriteConflicts conflicts = find_commit_conflicts(get_write_cover());
     is_write_blocked = conflicts.blocked_key.has_value();
     blocked_key = conflicts.blocked_key.value_or(blocked_key);
   }
@@ -219,7 +226,7 @@ bool ImplicitLocks::can_extend_claim() const {
 }
 
 void ImplicitLocks::reserve_write_cover() {
-  std::vector<KeyInterval> intervals = cover_rows(get_write_cover().get_intervals());
+  std::vector<KeyInterval> intervals = cover_rows(compute_commit_cover().get_intervals());
   if (intervals.empty() ||
       (cover_reservation_ && cover_reservation_->get_ticket().state <= LockState::granted)) {
     return;
@@ -232,37 +239,50 @@ void ImplicitLocks::reserve_write_cover() {
   std::ignore = transaction_.wait_for_barrier();
 }
 
-std::optional<StagedKeys> ImplicitLocks::make_staged_keys() {
-  if (!can_extend_claim()) {
-    return std::nullopt;
+std::optional<StagedKeys> ImplicitLocks::make_staged_keys(bool is_staged) {
+  if (!has_large_references()) {
+    if (!is_staged || !can_extend_claim()) {
+      return std::nullopt;
+    }
+    if (!was_blocked_) {
+      return StagedKeys();
+    }
   }
-  if (!was_blocked_) {
-    return StagedKeys();
-  }
-  return StagedKeys{get_write_cover(),
-                    find_write_conflicts(transaction_.services.lock_client, requester_.get_owner(),
-                                         transaction_.writes, get_write_cover())
-                        .compatible_ids};
+  KeyIntervalSet cover = compute_commit_cover();
+  std::vector<LockId> compatible_ids = find_commit_conflicts(cover).compatible_ids;
+  return StagedKeys{std::move(cover), std::move(compatible_ids)};
 }
 
-void ImplicitLocks::add_referenced_row(std::string key) {
-  if (const std::size_t size = key.size(); referenced_rows_size_ < max_referenced_rows_size &&
-                                           referenced_rows_.insert(std::move(key)).second) {
-    referenced_rows_size_ += size;
+bool ImplicitLocks::has_large_references() const {
+  return referenced_rows_.is_large() && can_extend_claim();
+}
+
+KeyIntervalSet ImplicitLocks::compute_commit_cover() {
+  std::vector<KeyInterval> intervals = get_write_cover().get_intervals();
+  if (has_large_references()) {
+    std::ranges::move(referenced_rows_.list_spans(), std::back_inserter(intervals));
   }
+  return KeyIntervalSet(std::move(intervals));
+}
+
+WriteConflicts ImplicitLocks::find_commit_conflicts(const KeyIntervalSet& cover) {
+  return find_write_conflicts(transaction_.services.lock_client, requester_.get_owner(),
+                              transaction_.writes,
+                              has_large_references() ? &referenced_rows_ : nullptr, cover);
 }
 
 std::vector<std::string> ImplicitLocks::list_referenced_rows() const {
-  if (referenced_rows_.empty() || !can_extend_claim()) {
+  const std::set<std::string>& keys = referenced_rows_.get_uncertified_keys();
+  if (keys.empty() || referenced_rows_.is_large() || !can_extend_claim()) {
     return {};
   }
-  return {referenced_rows_.begin(), referenced_rows_.end()};
+  return {keys.begin(), keys.end()};
 }
 
 std::vector<KeyInterval> ImplicitLocks::list_references() const {
   std::vector<KeyInterval> references;
-  references.reserve(referenced_rows_.size());
-  for (const std::string& key : referenced_rows_) {
+  references.reserve(referenced_rows_.get_uncertified_keys().size());
+  for (const std::string& key : referenced_rows_.get_uncertified_keys()) {
     references.push_back(KeyInterval::from_read({.key = key}));
   }
   transaction_.reads.visit_recorded_reads([&references](const CertifiedRead& read) {

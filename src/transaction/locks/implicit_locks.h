@@ -2,13 +2,14 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "transaction/errors.h"
 #include "transaction/locks/lock_requester.h"
+#include "transaction/locks/referenced_rows.h"
+#include "transaction/locks/write_conflicts.h"
 
 namespace quorate {
 
@@ -43,12 +44,13 @@ class ImplicitLocks {
   void wait_for_reservation();
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
-  // The commit waits for FOR UPDATE on the row `key`, up to a limit on the size of such keys.
-  void add_referenced_row(std::string key);
+  // The commit waits for FOR UPDATE on these rows.
+  [[nodiscard]] ReferencedRows& get_referenced_rows() { return referenced_rows_; }
   // For the claim. Empty below cluster version 3.
   [[nodiscard]] std::vector<std::string> list_referenced_rows() const;
-  // For the claim of a staged commit. Nullopt below cluster version 3.
-  [[nodiscard]] std::optional<StagedKeys> make_staged_keys();
+  // For the claim of a commit whose writes or references the sequencer does not receive key by key.
+  // Nullopt for any other, and below cluster version 3.
+  [[nodiscard]] std::optional<StagedKeys> make_staged_keys(bool is_staged);
   // Keeps other commits away from the intervals until this attempt ends. Waits, but
   // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
   void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
@@ -71,10 +73,15 @@ class ImplicitLocks {
   [[nodiscard]] const KeyIntervalSet& get_write_cover();
   [[nodiscard]] KeyIntervalSet compute_write_cover() const;
   [[nodiscard]] std::vector<KeyInterval> list_references() const;
+  // Whether this node compares the references with the locks, because they are too many to send.
+  [[nodiscard]] bool has_large_references() const;
+  // The write cover, and with has_large_references() the spans of the references.
+  [[nodiscard]] KeyIntervalSet compute_commit_cover();
+  [[nodiscard]] WriteConflicts find_commit_conflicts(const KeyIntervalSet& cover);
   // Waits for the holders of `key`, and with `intervals` also takes a turn on those.
   void request_turn(std::string_view key, LockMode mode,
                     std::optional<std::vector<KeyInterval>> intervals);
-  // Makes later requests within the write cover queue behind this commit, without waiting for the
+  // Makes later requests within the commit cover queue behind this commit, without waiting for the
   // earlier ones, which may be on rows that it does not write.
   void reserve_write_cover();
   [[nodiscard]] bool can_extend_claim() const;
@@ -101,8 +108,7 @@ class ImplicitLocks {
   std::unique_ptr<LockHandle> write_turn_;
   std::unique_ptr<LockHandle> cover_reservation_;
   std::optional<KeyIntervalSet> write_cover_;
-  std::set<std::string> referenced_rows_;
-  std::size_t referenced_rows_size_ = 0;
+  ReferencedRows referenced_rows_;
 };
 
 }  // namespace quorate

@@ -347,8 +347,7 @@ bool TransactionLocks::advance_to_first_query(bool is_linearizable) {
 }
 
 void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
-  std::optional<StagedKeys> staged_keys =
-      is_staged ? implicit_locks_.make_staged_keys() : std::nullopt;
+  std::optional<StagedKeys> staged_keys = implicit_locks_.make_staged_keys(is_staged);
   std::vector<std::string> referenced_rows = implicit_locks_.list_referenced_rows();
   if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys &&
       referenced_rows.empty()) {

@@ -7,16 +7,26 @@
 namespace quorate {
 namespace {
 
-std::optional<std::string> find_conflicting_write(const LockRequest& request,
-                                                  const WriteBuffer& writes) {
+struct KeyAccess {
+  std::string key;
+  LockMode mode;
+};
+
+std::optional<KeyAccess> find_conflicting_access(const LockRequest& request,
+                                                 const WriteBuffer& writes,
+                                                 const ReferencedRows* references) {
   for (const KeyInterval& interval : request.intervals) {
+    if (references != nullptr && request.blocks_references() &&
+        references->may_intersect(interval)) {
+      return KeyAccess{interval.begin, LockMode::row_share};
+    }
     const auto rows =
         writes.scan({interval.begin, interval.end}, ScanDirection::forward, writes.get_position());
     while (const StoredRow* row = rows ? rows->read_next() : nullptr) {
       const MutationKind kind =
           row->version.is_present() ? MutationKind::put : MutationKind::remove;
       if (do_modes_conflict(request.mode, get_write_lock_mode(kind))) {
-        return std::string(row->key);
+        return KeyAccess{std::string(row->key), get_write_lock_mode(kind)};
       }
     }
   }
@@ -26,7 +36,8 @@ std::optional<std::string> find_conflicting_write(const LockRequest& request,
 }  // namespace
 
 WriteConflicts find_write_conflicts(const LockClient& lock_client, LockId owner,
-                                    const WriteBuffer& writes, const KeyIntervalSet& cover) {
+                                    const WriteBuffer& writes, const ReferencedRows* references,
+                                    const KeyIntervalSet& cover) {
   const auto is_covered = [&cover](const KeyInterval& interval) {
     return cover.intersects(CertifiedRead{ReadKind::range, interval.begin, interval.end});
   };
@@ -39,10 +50,12 @@ WriteConflicts find_write_conflicts(const LockClient& lock_client, LockId owner,
           std::ranges::none_of(request.intervals, is_covered)) {
         continue;
       }
-      if (std::optional<std::string> key = find_conflicting_write(request, writes); !key) {
+      if (std::optional<KeyAccess> access = find_conflicting_access(request, writes, references);
+          !access) {
         conflicts.compatible_ids.push_back(request.id);
       } else if (lock.is_granted()) {
-        conflicts.blocked_key = std::move(key);
+        conflicts.blocked_key = std::move(access->key);
+        conflicts.blocked_mode = access->mode;
       }
     }
   });
