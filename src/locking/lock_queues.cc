@@ -84,6 +84,19 @@ void LockQueues::add_bound(const std::string& key) {
   ++segment->second.bound_count;
 }
 
+std::size_t LockQueues::count_copied_slots(const LockRequest& request) const {
+  std::size_t slot_count = 0;
+  for (const KeyInterval& interval : request.intervals) {
+    for (const std::string* key : {&interval.begin, &interval.end}) {
+      const auto next = segments_.upper_bound(*key);
+      if (next != segments_.begin() && std::prev(next)->first != *key) {
+        slot_count += std::prev(next)->second.queue.size();
+      }
+    }
+  }
+  return slot_count;
+}
+
 // Without a bound, a segment's queue equals its predecessor's.
 void LockQueues::remove_bound(const std::string& key) {
   if (const auto segment = segments_.find(key); --segment->second.bound_count == 0) {

@@ -73,6 +73,9 @@ class LockQueues {
   [[nodiscard]] std::size_t get_encoded_size_of(LockId owner) const;
   // The sum of the queues' lengths.
   [[nodiscard]] std::size_t get_slot_count() const { return slot_count_; }
+  // An upper bound on the slots that insert_lock() copies, to divide the segments that contain
+  // the bounds of `request`.
+  [[nodiscard]] std::size_t count_copied_slots(const LockRequest& request) const;
 
  private:
   using QueuePosition = std::pair<LockRank, std::uint64_t>;

@@ -27,7 +27,7 @@ constexpr std::size_t reserved_size_per_owner = std::size_t{16} << 10U;
 
 bool has_room_for(const LockQueues& queues, const LockRequest& request) {
   const std::size_t size = queues.get_encoded_size();
-  const std::size_t slot_count = queues.get_slot_count();
+  const std::size_t slot_count = queues.get_slot_count() + queues.count_copied_slots(request);
   if (size < max_lock_table_size && slot_count < max_slot_count) {
     return true;
   }
@@ -116,12 +116,12 @@ void LockService::acquire_lock(LockAcquisition acquisition, BootId boot,
   if (queues.find_lock(request.id) != nullptr) {
     return;
   }
+  if (acquisition.policy == LockWaitPolicy::skip_locked) {
+    select_free_candidates(acquisition, conflict_index);
+  }
   if (!has_room_for(queues, request)) {
     table_.refuse_lock(request.id, LockState::table_full);
     return;
-  }
-  if (acquisition.policy == LockWaitPolicy::skip_locked) {
-    select_free_candidates(acquisition, conflict_index);
   }
   if (request.intervals.empty()) {
     table_.refuse_lock(request.id, LockState::unavailable);
