@@ -52,6 +52,6 @@ restart. Tables written by the earlier release were lengthened and shortened cor
 
 ## Limits
 
-If the earlier release changed a `ttl`, nothing records which rows have which one. `RESET (ttl)` followed
-by `SET` repairs that. The history of an index is removed with the index. Until then a read pays two
+If the earlier release changed a `ttl`, [only the log](bugs/lengthened-ttl-without-column.md) tells which rows
+have which one. `RESET (ttl)` followed by `SET` repairs the rest. The history of an index is removed with the index. Until then a read pays two
 divisions for each change since its row was written.

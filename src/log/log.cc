@@ -211,7 +211,8 @@ class Log::Implementation {
 
   void enable_recycling(std::uint64_t random_seed) { checksum_mask_seed_ = random_seed; }
 
-  absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number, std::size_t max_bytes) {
+  absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number, std::size_t max_bytes,
+                                   bool allows_earlier_start) {
     std::unique_lock lock(state_mutex_);
     const std::uint64_t rewrite_count = rewrite_count_;
     QUORATE_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
@@ -222,7 +223,8 @@ class Log::Implementation {
         segment.descriptor.id + cached_segment_count > segments_.back().descriptor.id;
     lock.unlock();
 
-    auto bytes = read_batches(cursor, first_sequence_number, max_bytes, is_cached);
+    auto bytes =
+        read_batches(cursor, first_sequence_number, max_bytes, is_cached, allows_earlier_start);
 
     lock.lock();
     if (!bytes.ok() || rewrite_count != rewrite_count_) {
@@ -498,7 +500,8 @@ class Log::Implementation {
   }
 
   absl::StatusOr<SharedBytes> read_batches(ReadCursor& cursor, SequenceNumber first_sequence_number,
-                                           std::size_t max_bytes, bool is_cached) const {
+                                           std::size_t max_bytes, bool is_cached,
+                                           bool allows_earlier_start) const {
     const std::string name = format_segment_name(cursor.segment.id);
     const auto make_corruption_error = [&] {
       return absl::DataLossError(fmt::format(
@@ -516,6 +519,9 @@ class Log::Implementation {
       QUORATE_DECLARE_OR_RETURN(batch, seek_scanner.read_next_batch());
       if (!cursor.advance(batch)) {
         return make_corruption_error();
+      }
+      if (allows_earlier_start && cursor.next_batch.sequence_number > first_sequence_number) {
+        return batch->get_bytes();
       }
     }
     if (cursor.next_batch.sequence_number != first_sequence_number) {
@@ -661,7 +667,13 @@ void Log::enable_recycling(std::uint64_t random_seed) {
 
 absl::StatusOr<SharedBytes> Log::read(SequenceNumber first_sequence_number,
                                       std::size_t max_bytes) const {
-  return implementation_->read(first_sequence_number, max_bytes);
+  return implementation_->read(first_sequence_number, max_bytes, /*allows_earlier_start=*/false);
+}
+
+absl::StatusOr<WallTime> Log::read_timestamp(SequenceNumber sequence_number) const {
+  QUORATE_DECLARE_OR_RETURN(bytes, implementation_->read(sequence_number, Batch::header_size,
+                                                         /*allows_earlier_start=*/true));
+  return Batch::parse_prefix(bytes).value().get_header().timestamp;
 }
 
 absl::Status Log::evict(std::uint64_t retention_bytes,

@@ -127,6 +127,8 @@ class Log {
   //   DataLoss         corrupt; the message names the file and offset
   absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number,
                                    std::size_t max_bytes) const;
+  // The timestamp of the batch that contains the entry. Errors as for read().
+  absl::StatusOr<WallTime> read_timestamp(SequenceNumber sequence_number) const;
 
   // Removes the oldest segments while the log exceeds retention_bytes, but no entry from
   // first_required_sequence_number on. Also prepares the next segment and drops old ones from

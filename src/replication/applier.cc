@@ -168,4 +168,12 @@ std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,
   return extract_commits(parse_batches(*std::move(bytes), through));
 }
 
+std::optional<WallTime> Applier::read_entry_timestamp(SequenceNumber sequence_number) const {
+  if (sequence_number <= installed_sequence_number_.load()) {
+    return std::nullopt;
+  }
+  const absl::StatusOr<WallTime> timestamp = parts_.log.read_timestamp(sequence_number);
+  return timestamp.ok() ? std::optional(*timestamp) : std::nullopt;
+}
+
 }  // namespace quorate

@@ -58,6 +58,7 @@ class Applier {
   // See Replica. Thread-safe.
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
+  [[nodiscard]] std::optional<WallTime> read_entry_timestamp(SequenceNumber sequence_number) const;
   [[nodiscard]] ClusterVersion get_cluster_version() const { return cluster_version_; }
 
   [[nodiscard]] const StorageState& get_state() const { return state_; }

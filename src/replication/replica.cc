@@ -367,6 +367,10 @@ std::optional<OrderedTail> Replica::read_applied_commits(SequenceNumber after,
   return implementation_->applier_.read_applied_commits(after, through);
 }
 
+std::optional<WallTime> Replica::read_entry_timestamp(SequenceNumber sequence_number) const {
+  return implementation_->applier_.read_entry_timestamp(sequence_number);
+}
+
 void Replica::initialize_cluster(StatusCallback callback) {
   implementation_->thread_.post_event([this, callback = std::move(callback)]() mutable {
     implementation_->administration_.initialize_cluster(

@@ -106,6 +106,8 @@ class Replica {
   // differ. Nullopt if the log does not have those commits.
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
+  // Blocks for the disk. The timestamp of an applied entry's batch, unless the log lacks it.
+  [[nodiscard]] std::optional<WallTime> read_entry_timestamp(SequenceNumber sequence_number) const;
 
   // Creates the cluster from options.nodes. AlreadyExists if any node has data, Unavailable naming
   // a node that is absent. OK once this node is synced.

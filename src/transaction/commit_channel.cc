@@ -37,6 +37,10 @@ class ReplicaChannel final : public CommitChannel {
       SequenceNumber after, SequenceNumber through) const override {
     return replica_.read_applied_commits(after, through);
   }
+  [[nodiscard]] std::optional<WallTime> read_entry_timestamp(
+      SequenceNumber sequence_number) const override {
+    return replica_.read_entry_timestamp(sequence_number);
+  }
   void set_forwarded_request_handler(ForwardedRequestHandler handler) override {
     replica_.set_forwarded_request_handler(std::move(handler));
   }

@@ -27,6 +27,10 @@ class CommitChannel {
   virtual void submit_barrier(OutcomeCallback callback) = 0;
   [[nodiscard]] virtual std::optional<OrderedTail> read_applied_commits(
       SequenceNumber after, SequenceNumber through) const = 0;
+  [[nodiscard]] virtual std::optional<WallTime> read_entry_timestamp(
+      SequenceNumber /*sequence_number*/) const {
+    return std::nullopt;
+  }
   virtual void set_forwarded_request_handler(ForwardedRequestHandler handler) = 0;
 };
 

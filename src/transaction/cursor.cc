@@ -81,4 +81,8 @@ bool Cursor::next() {
   return true;
 }
 
+SequenceNumber Cursor::get_sequence_number() const {
+  return state_->current_row->version.sequence_number;
+}
+
 }  // namespace quorate

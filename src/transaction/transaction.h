@@ -45,6 +45,8 @@ class Cursor {
   [[nodiscard]] std::string_view get_key() const { return key_; }
   [[nodiscard]] std::string_view get_value() const { return value_; }
   [[nodiscard]] WallTime get_expiry() const { return expiry_; }
+  // Of the commit that wrote the row.
+  [[nodiscard]] SequenceNumber get_sequence_number() const;
 
  private:
   std::unique_ptr<State> state_;

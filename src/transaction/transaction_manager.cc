@@ -101,6 +101,11 @@ std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client
   return services_->lock_client.list_locks();
 }
 
+std::optional<WallTime> TransactionManager::read_entry_timestamp(
+    SequenceNumber sequence_number) const {
+  return services_->channel->read_entry_timestamp(sequence_number);
+}
+
 AdmissionQueue& TransactionManager::get_admission_queue() const {
   return *services_->admission;
 }

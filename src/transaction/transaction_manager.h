@@ -52,6 +52,8 @@ class TransactionManager {
   void wait_for_submissions(const TransactionClient* client);
   // Waits for a barrier, and returns the cluster's granted and waiting lock requests.
   [[nodiscard]] std::vector<QueuedLock> list_locks(TransactionClient* client = nullptr);
+  // As Replica::read_entry_timestamp().
+  [[nodiscard]] std::optional<WallTime> read_entry_timestamp(SequenceNumber sequence_number) const;
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.

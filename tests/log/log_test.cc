@@ -110,6 +110,23 @@ TEST_F(LogTest, ReadErrorsAreDistinct) {
   EXPECT_TRUE(absl::IsDataLoss(log->read(SequenceNumber{41}, 1).status()));
 }
 
+TEST_F(LogTest, TimestampIsThatOfTheContainingBatch) {
+  for (const std::uint64_t first : {71U, 74U}) {
+    const Batch batch({.epoch = log->get_state().last_position.epoch,
+                       .first_sequence_number = SequenceNumber{first},
+                       .entry_count = 3,
+                       .timestamp = WallTime(Duration(first))},
+                      "payload");
+    ASSERT_TRUE(log->append({&batch, 1}).ok());
+  }
+  for (std::uint64_t entry = 71; entry <= 76; ++entry) {
+    EXPECT_EQ(log->read_timestamp(SequenceNumber{entry}).value(),
+              WallTime(Duration(entry < 74 ? 71 : 74)));
+  }
+  EXPECT_TRUE(absl::IsOutOfRange(log->read_timestamp(SequenceNumber{77}).status()));
+  EXPECT_TRUE(absl::IsNotFound(log->read_timestamp(SequenceNumber{0}).status()));
+}
+
 TEST_F(LogTest, EvictionStopsAtRetentionSize) {
   ASSERT_TRUE(log->evict(20000, SequenceNumber{71}).ok());
   EXPECT_EQ(log->get_base_position().sequence_number.value, 40U);

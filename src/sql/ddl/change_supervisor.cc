@@ -111,10 +111,11 @@ void ChangeSupervisor::throw_if_stopping() const {
 
 // Every node tries. Those that lose a step to another wait longer, so one does most of the work.
 void ChangeSupervisor::repair_upgraded_tables() {
+  CommitTimeCache commit_times(service_.get_transaction_manager());
   for (Duration pause = inspection_interval; wait_unless_stopping(pause);) {
     const MonotonicTime start_time = SystemClock().get_monotonic_time();
     try {
-      if (!run_upgrade_repair_step(service_, [&] { throw_if_stopping(); })) {
+      if (!run_upgrade_repair_step(service_, commit_times, [&] { throw_if_stopping(); })) {
         return;
       }
       pause = SystemClock().get_monotonic_time() - start_time;

@@ -8,6 +8,7 @@
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/row_expiry.h"
+#include "storage/expiry_history.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -45,10 +46,12 @@ bool depends_on_settings(const Relation& table, const Index& index, StatementCon
 
 class TableRepair {
  public:
-  TableRepair(StatementContext& context, const Relation& table)
+  TableRepair(StatementContext& context, const Relation& table, CommitTimeCache& commit_times)
       : context_(context),
         transaction_(*context.transaction),
         table_(table),
+        commit_times_(commit_times),
+        descriptor_version_(transaction_.read_committed_version(make_descriptor_key(table.oid))),
         decoder_(table, list_all_columns(table)),
         row_(table.columns.size()) {
     for (const Index& index : std::span(table.indexes).subspan(1)) {
@@ -78,13 +81,17 @@ class TableRepair {
     if (std::exchange(position.index_oid, 0) != 0) {
       position.next_key.clear();
     }
-    return (has_ttl_column() || !dependent_oids_.empty()) &&
+    return (has_ttl_column() || has_logged_start_times() || !dependent_oids_.empty()) &&
            scan_index(table_.get_clustered_index(), position.next_key,
                       [&](const Cursor& cursor) { repair_row(cursor); });
   }
 
  private:
   [[nodiscard]] bool has_ttl_column() const { return table_.expiry && table_.expiry->column; }
+  // Whether the log may have the commit of a row that an earlier ttl gave its deadline.
+  [[nodiscard]] bool has_logged_start_times() const {
+    return table_.expiry && !has_ttl_column() && commit_times_.read_time(descriptor_version_);
+  }
 
   // Returns whether entries remain, from `next_key` on.
   bool scan_index(const Index& index, std::string& next_key,
@@ -126,15 +133,14 @@ class TableRepair {
 
   void repair_row(const Cursor& cursor) {
     decoder_.decode_row(cursor.get_key(), cursor.get_value(), row_);
-    WallTime deadline = cursor.get_expiry();
     // A certified read also keeps a row that expires meanwhile from coming back.
     const auto certify_row = [&] {
       std::ignore = transaction_.contains(cursor.get_key(), {ReadIntent::certified});
     };
-    const bool is_early = has_ttl_column() && is_early_deadline(deadline);
+    const WallTime deadline = correct_deadline(cursor);
+    const bool is_early = deadline != cursor.get_expiry();
     if (is_early) {
       certify_row();
-      deadline = compute_row_deadline(table_.expiry, row_, context_);
       transaction_.put(cursor.get_key(), cursor.get_value(), deadline);
     }
     const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
@@ -162,6 +168,29 @@ class TableRepair {
     }
   }
 
+  // Returns the deadline of row_, or a later one if the current ttl requires that.
+  [[nodiscard]] WallTime correct_deadline(const Cursor& cursor) const {
+    const WallTime deadline = cursor.get_expiry();
+    if (has_ttl_column()) {
+      return is_early_deadline(deadline) ? compute_row_deadline(table_.expiry, row_, context_)
+                                         : deadline;
+    }
+    const SequenceNumber commit = cursor.get_sequence_number();
+    if (!table_.expiry || commit > descriptor_version_) {
+      return deadline;
+    }
+    // The commit's time replaces the statement's, which is not stored.
+    const Duration ttl = table_.expiry->duration;
+    const Duration resolution = ttl / 1000;
+    const std::optional<WallTime> estimate =
+        commit_times_.estimate_time(commit, descriptor_version_, resolution);
+    if (!estimate || deadline - ttl >= *estimate) {
+      return deadline;
+    }
+    return compute_stored_deadline(commit_times_.read_time(commit).value_or(*estimate + resolution),
+                                   ttl);
+  }
+
   // Whether it precedes the exact one. Rounding differs between releases, and only adds to that.
   [[nodiscard]] bool is_early_deadline(WallTime deadline) const {
     const Value& start = row_[*table_.expiry->column];
@@ -173,6 +202,9 @@ class TableRepair {
   StatementContext& context_;
   Transaction& transaction_;
   const Relation& table_;
+  CommitTimeCache& commit_times_;
+  // Later rows were written under the current ttl.
+  const SequenceNumber descriptor_version_;
   const RowDecoder decoder_;
   const MonotonicTime end_time_ = SystemClock().get_monotonic_time() + max_step_duration;
   std::vector<IndexEntryEncoder> encoders_;
@@ -183,7 +215,8 @@ class TableRepair {
 };
 
 // Returns false once the table is complete.
-bool repair_table(StatementContext& context, const Relation& table, RepairPosition& position) {
+bool repair_table(StatementContext& context, const Relation& table, CommitTimeCache& commit_times,
+                  RepairPosition& position) {
   if (!table.list_pending_oids().empty()) {
     // A copy or a pending index would miss the repairs.
     throw ConflictError({}, {}, {});
@@ -199,7 +232,7 @@ bool repair_table(StatementContext& context, const Relation& table, RepairPositi
       pin_constant_zones(context, table, index, index.storage_id);
     }
   }
-  return TableRepair(context, table).advance_position(position);
+  return TableRepair(context, table, commit_times).advance_position(position);
 }
 
 }  // namespace
@@ -208,7 +241,8 @@ void skip_upgrade_repair(Transaction& transaction) {
   transaction.put(position_key, encode(RepairPosition{.table_oid = end_oid}));
 }
 
-bool run_upgrade_repair_step(SchemaService& service, std::function<void()> check_interrupts) {
+bool run_upgrade_repair_step(SchemaService& service, CommitTimeCache& commit_times,
+                             std::function<void()> check_interrupts) {
   Transaction transaction = service.get_transaction_manager().begin();
   std::string value;
   auto position =
@@ -236,7 +270,7 @@ bool run_upgrade_repair_step(SchemaService& service, std::function<void()> check
     transaction.certify_key(make_descriptor_key(table->oid));
     standalone.context.role_oid = table->access.owner;
     try {
-      if (!repair_table(standalone.context, *table, position)) {
+      if (!repair_table(standalone.context, *table, commit_times, position)) {
         position = {.table_oid = table->oid + 1};
       }
     } catch (const SqlError& error) {

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "sql/catalog/schema_service.h"
+#include "sql/ddl/commit_time_cache.h"
 
 namespace quorate::sql {
 
@@ -15,7 +16,7 @@ void skip_upgrade_repair(Transaction& transaction);
 
 // Commits one short step, which any node may follow with the next. Returns false once the pass is
 // complete. Throws TransactionError if the step must be tried again later.
-[[nodiscard]] bool run_upgrade_repair_step(SchemaService& service,
+[[nodiscard]] bool run_upgrade_repair_step(SchemaService& service, CommitTimeCache& commit_times,
                                            std::function<void()> check_interrupts);
 
 }  // namespace quorate::sql
