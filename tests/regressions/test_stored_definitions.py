@@ -463,7 +463,6 @@ def test_definition_changed_by_earlier_release_regains_its_meaning(
     assert try_execute(cluster.open_connection(), query).rows == expected_rows
 
 
-@pytest.mark.known_bug("stored rows and index entries depend on the type that NULLIF has had")
 def test_nullif_in_table_expression_keeps_left_type(start_cluster):
     connection = start_cluster(node_count=1).execute_setup(
         "CREATE TABLE scans (day date, at timestamp, CHECK (length(nullif(day, at)::text) = 10))"

@@ -281,7 +281,8 @@ std::string translate_definition(const StoredDefinition& definition, const Catal
 }
 
 std::string make_portable_view_query(const Relation& view, StatementContext& context) {
-  const ParsedStatement parsed = parse_statements(view.view_query).at(0);
+  std::string query = make_null_if_portable({&view, view.view_query}, context);
+  const ParsedStatement parsed = parse_statements(query).at(0);
   const Node& inner_query = *unwrap_view_query(parsed.node);
   if (&inner_query != parsed.node && is_projection(*inner_query.select_stmt)) {
     if (const auto bound = try_bind_definition(view, inner_query, std::nullopt, context)) {
@@ -296,13 +297,13 @@ std::string make_portable_view_query(const Relation& view, StatementContext& con
   }
   const auto bound = try_bind_definition(view, *parsed.node, std::nullopt, context);
   if (bound == nullptr) {
-    return view.view_query;
+    return query;
   }
   const bool has_later_columns =
       std::ranges::any_of(bound->bindings.from_items,
                           [](const auto& item) { return !item.second.later_columns.empty(); });
   const std::string text =
-      rewrite_text(*bound, view.view_query, *context.catalog, context, has_later_columns);
+      rewrite_text(*bound, query, *context.catalog, context, has_later_columns);
   return std::ranges::equal(bound->results, view.columns, {}, &ScopeColumn::name, &Column::name)
              ? text
              : wrap_view_query(text, view);

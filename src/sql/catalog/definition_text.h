@@ -34,20 +34,20 @@ namespace quorate::sql {
 
 // The column's default or generation expression. A string literal gets the cast by which ORMs
 // recognize a constant.
-[[nodiscard]] std::string get_typed_default(const Column& column, const StatementContext& context);
+[[nodiscard]] std::string get_typed_default(const Relation& table, const Column& column,
+                                            StatementContext& context);
 
 // Stored text with names in place of OIDs. `is_pretty` omits redundant parentheses.
 [[nodiscard]] std::string format_expression(std::string_view stored_text,
                                             const StatementContext& context,
                                             bool is_pretty = false);
 [[nodiscard]] std::string format_index_key(const Relation& table, const IndexKey& key,
-                                           const StatementContext& context, bool is_pretty);
+                                           StatementContext& context, bool is_pretty);
 [[nodiscard]] std::string format_index_definition(const Relation& table, const Index& index,
-                                                  const StatementContext& context, bool is_pretty);
+                                                  StatementContext& context, bool is_pretty);
 [[nodiscard]] std::string format_constraint_definition(const Relation& table,
                                                        const Constraint& constraint,
-                                                       const StatementContext& context,
-                                                       bool is_pretty);
+                                                       StatementContext& context, bool is_pretty);
 [[nodiscard]] std::string format_view_definition(const Relation& view, StatementContext& context);
 [[nodiscard]] std::string_view get_action_keywords(ReferentialAction action);
 

@@ -51,12 +51,11 @@ bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
   }
 }
 
-// PostgreSQL compares these with each other, and with timestamptz, without a cast.
+}  // namespace
+
 bool is_local_datetime_type(Type type) {
   return type.is(types::date) || type.is(types::timestamp);
 }
-
-}  // namespace
 
 Type get_scalar_type(Type type) {
   return is_array_type(type) ? get_element_type(type) : type;

@@ -75,7 +75,7 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
     const EnumDescriptor* enumeration = scan.catalog.find_enum(column.type.oid & ~1U);
     const TypeDimensions dimensions = get_type_dimensions(column.type);
     const Value expression = make_nullable_text(
-        format_expression(get_typed_default(column, scan.context), scan.context));
+        format_expression(get_typed_default(relation, column, scan.context), scan.context));
     const bool is_generated = column.generation == ColumnGeneration::stored;
     const char* identity =
         column.generation == ColumnGeneration::identity_always ? "ALWAYS" : "BY DEFAULT";

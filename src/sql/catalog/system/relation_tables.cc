@@ -119,7 +119,7 @@ void scan_defaults(SystemScan& scan, const Relation& relation) {
   for (const ColumnIndex column : list_all_columns(relation)) {
     if (has_shown_default(relation.columns[column])) {
       scan.emit_row({make_default_oid(relation, column), relation.oid, column + 1,
-                     get_typed_default(relation.columns[column], scan.context)});
+                     get_typed_default(relation, relation.columns[column], scan.context)});
     }
   }
 }
