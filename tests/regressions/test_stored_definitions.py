@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from outcomes import SUCCESS, try_execute
 from release_upgrades import start_old_cluster, upgrade_nodes
+from second_release import start_second_release
 from sql_workloads import PARCEL_TABLES, create_user, dump_and_restore, fetch_rows, run_client
 
 JOIN_ALIAS_VIEW = "SELECT j.d FROM (depots CROSS JOIN cards) j(a, b, c, d)"
@@ -414,7 +415,9 @@ def test_definition_waits_until_every_node_can_bind_it(start_cluster):
     cluster.execute_setup(*statements)
 
 
-@pytest.mark.known_bug("the text that an earlier release stored is ambiguous")
+@pytest.mark.known_bug(
+    "the number that 0.1 stored names another view since 0.2", cases=["system_view"]
+)
 @pytest.mark.parametrize("name", ["pg_tables", "depot.parcels"], ids=["system_view", "unqualified"])
 def test_regclass_default_of_earlier_release_names_same_relation(start_cluster, name):
     cluster = start_old_cluster(start_cluster, node_count=1)
@@ -428,7 +431,9 @@ def test_regclass_default_of_earlier_release_names_same_relation(start_cluster, 
     assert try_execute(cluster.open_connection(), statement).rows == [(name,)]
 
 
-@pytest.mark.known_bug("the earlier release changed the meaning of the stored text")
+@pytest.mark.known_bug(
+    "the earlier release changed the meaning of the text", cases=["retyped_check"]
+)
 @pytest.mark.parametrize(
     ("statements", "query", "expected_rows"),
     [
@@ -461,6 +466,120 @@ def test_definition_changed_by_earlier_release_regains_its_meaning(
     cluster.execute_setup(*statements)
     upgrade_nodes(cluster, [0])
     assert try_execute(cluster.open_connection(), query).rows == expected_rows
+
+
+@pytest.mark.parametrize(
+    ("histories", "text_query"),
+    [
+        pytest.param(
+            [
+                (start_old_cluster, "CREATE TABLE t (c regclass DEFAULT 'pg_tables'::regclass)"),
+                (
+                    start_second_release,
+                    "CREATE TABLE t (c regclass DEFAULT 'pg_stat_statements'::regclass)",
+                ),
+            ],
+            "SELECT adbin FROM pg_attrdef",
+            id="system_view",
+        ),
+        pytest.param(
+            [
+                (
+                    start_old_cluster,
+                    "CREATE TABLE t (c text CHECK (c > '10'));"
+                    " ALTER TABLE t ALTER c TYPE int USING c::int",
+                ),
+                (
+                    start_old_cluster,
+                    "CREATE TABLE t (c bigint CHECK (c > '10')); ALTER TABLE t ALTER c TYPE int",
+                ),
+            ],
+            "SELECT conbin, atttypid FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid"
+            " WHERE attname = 'c'",
+            id="retyped_check",
+        ),
+    ],
+)
+def test_earlier_releases_store_one_text_for_two_meanings(start_cluster, histories, text_query):
+    """No later release can tell these definitions apart, to repair or refuse just one of them."""
+    first, second = (
+        fetch_rows(start(start_cluster, node_count=1).execute_setup(script), text_query)
+        for start, script in histories
+    )
+    assert len(first) == 1
+    assert first == second
+
+
+def test_ambiguous_regclass_constant_of_earlier_release_is_refused(start_cluster, tmp_path):
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE parcels ()",
+        "CREATE TABLE revisions (source regclass DEFAULT 'parcels')",
+        "CREATE TABLE labels (); CREATE TABLE public.labels ()",
+        "CREATE TABLE prints (source regclass DEFAULT 'labels')",
+        "CREATE VIEW sources AS SELECT coalesce(NULL::regclass, 'labels')::text",
+    )
+    upgrade_nodes(cluster, [0])
+    connection = cluster.open_connection()
+    insert = "INSERT INTO depot.{} DEFAULT VALUES RETURNING source::text"
+
+    assert fetch_rows(connection, "TABLE depot.sources") == [("depot.labels",)]
+    assert try_execute(connection, insert.format("prints")).sqlstate == "42P09"
+    connection.execute("ALTER TABLE depot.prints ALTER source SET DEFAULT 'depot.labels'")
+    assert fetch_rows(connection, insert.format("prints")) == [("depot.labels",)]
+
+    connection.execute("DROP VIEW depot.sources")
+    restore = dump_and_restore(cluster, tmp_path / "dump")
+    assert restore.returncode == 0, restore.stderr
+    assert fetch_rows(connection, insert.format("revisions")) == [("depot.parcels",)]
+
+
+def test_shifted_join_aliases_of_earlier_release_regain_their_columns(start_cluster, tmp_path):
+    queries = {
+        "shifted": "SELECT e FROM (depots CROSS JOIN cards) j(a, b, c, d, e)",
+        "too_long": "SELECT a, e, g FROM (depots CROSS JOIN cards) j(a, b, c, d, e, f, g)",
+        "unaliased": "SELECT holder FROM (depots CROSS JOIN cards) j(a, b, c, d)",
+        "adjacent": "SELECT d, e FROM (depots CROSS JOIN cards) j(a, b, c, d, e)",
+        "unshifted": "SELECT a, pin FROM (depots CROSS JOIN cards) j(a)",
+        "whole_row": "SELECT e, to_json(o)::text FROM (depots CROSS JOIN cards) j(a, b, c, d, e),"
+        " owners o",
+    }
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE owners AS SELECT 8 AS id",
+        "CREATE TABLE depots AS SELECT 0 AS former, 1 AS id, 2 AS unused, 3 AS spare",
+        "ALTER TABLE depots DROP former",
+        "CREATE TABLE cards AS SELECT 4 AS id, 5 AS holder, 6 AS pin, 7 AS code",
+        *(f"CREATE VIEW {name} AS {query}" for name, query in queries.items()),
+    )
+    statements = [f"TABLE depot.{name}" for name in queries]
+    expected_rows = [fetch_rows(connection, statement) for statement in statements]
+    connection.execute("ALTER TABLE depots DROP unused; ALTER TABLE depots DROP spare")
+
+    upgrade_nodes(cluster, [0])
+
+    connection = cluster.open_connection()
+    assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
+    connection.execute("ALTER TABLE depot.cards RENAME holder TO name")
+    assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
+    restore = dump_and_restore(cluster, tmp_path / "dump")
+    assert restore.returncode == 0, restore.stderr
+    assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
+
+
+def test_shifted_join_aliases_with_too_many_candidates_are_refused(start_cluster):
+    columns = [f"c{index}" for index in range(30)]
+    aliases = ", ".join(f"a{index}" for index in range(25))
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(
+        f"CREATE TABLE cards ({' int, '.join(columns)} int); CREATE TABLE depots ()",
+        f"CREATE VIEW holders AS SELECT a24 FROM (cards CROSS JOIN depots) j({aliases})",
+        *(f"ALTER TABLE cards DROP {column}" for column in columns[:4]),
+    )
+    upgrade_nodes(cluster, [0])
+    connection = cluster.open_connection()
+    assert try_execute(connection, "TABLE holders").sqlstate == "42P17"
+    assert try_execute(connection, "DROP VIEW holders").sqlstate == SUCCESS
 
 
 def test_nullif_in_table_expression_keeps_left_type(start_cluster):

@@ -6,6 +6,9 @@ from sql_workloads import INSUFFICIENT_PRIVILEGE, create_user
 SCHEMA = ("CREATE SCHEMA depot", "CREATE TYPE depot.sizes AS ENUM ('small')")
 STATEMENTS = [
     "SELECT 'small'::depot.sizes",
+    "SELECT 'depot.sizes'::regtype",
+    "SELECT '{depot.sizes[]}'::regtype[]",
+    "SELECT to_regtype('depot.sizes')",
     "SELECT '{small}'::depot.sizes[]",
     "SELECT * FROM json_to_record('{}') r (size depot.sizes)",
     "PREPARE format_size (depot.sizes) AS SELECT $1",
@@ -22,8 +25,9 @@ def test_cast_to_enum_requires_schema_usage(start_cluster):
     admin = cluster.execute_setup(*SCHEMA)
     clerk = create_user(cluster, "clerk")
     clerk.execute("CREATE TABLE labels (name text, other text)")
-    # The clerk gets this plan from the cache.
-    admin.execute(STATEMENTS[0])
+    # The clerk gets these plans from the cache.
+    for statement in STATEMENTS[:4]:
+        admin.execute(statement)
 
     for statement in STATEMENTS:
         assert try_execute(clerk, statement).sqlstate == INSUFFICIENT_PRIVILEGE, statement
@@ -41,6 +45,8 @@ def test_stored_cast_needs_no_schema_usage(start_cluster):
         " CHECK (size = 'small'::depot.sizes), note text)",
         "CREATE INDEX ON parcels (id) WHERE size = 'small'::depot.sizes",
         "CREATE VIEW smallest AS SELECT id FROM parcels WHERE size = 'small'::depot.sizes",
+        "ALTER TABLE parcels ADD kind regtype DEFAULT 'depot.sizes'",
+        "ALTER TABLE parcels ADD CHECK (pg_typeof(size) = 'depot.sizes'::regtype)",
         "ALTER TABLE parcels OWNER TO clerk; GRANT ALL ON smallest TO clerk",
     )
     for statement in [

@@ -1,6 +1,8 @@
 """An uncorrelated volatile subquery in FROM is evaluated once, not once per joined row."""
 
+import psycopg
 import pytest
+from postgres_server import run_postgres
 
 SCHEMA = (
     "CREATE TABLE depots AS SELECT generate_series(1, 3) AS id",
@@ -68,12 +70,14 @@ def test_uncorrelated_input_of_simple_lateral_query_runs_once(start_cluster):
     assert connection.execute(query).fetchall() == [(1,)] * 3
 
 
-@pytest.mark.known_bug("PostgreSQL's plan for this query runs the volatile subquery per row")
-def test_filtered_input_of_simple_lateral_query_runs_again(start_cluster):
-    connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
+def test_filtered_input_of_simple_lateral_query_runs_as_in_default_plan(start_cluster):
     subquery = "SELECT * FROM (SELECT nextval('labels') n) s WHERE id > 0"
-    rows = connection.execute(f"SELECT n FROM depots, LATERAL ({subquery}) s").fetchall()
-    assert len(set(rows)) == 3
+    query = f"SELECT n FROM depots, LATERAL ({subquery}) s"
+    with run_postgres() as address, psycopg.connect(address, autocommit=True) as postgres:
+        postgres.execute(";".join(SCHEMA))
+        expected_rows = postgres.execute(query).fetchall()
+    connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
+    assert connection.execute(query).fetchall() == expected_rows == [(1,)] * 3
 
 
 @pytest.mark.known_bug("only an explicit JOIN keeps a volatile input from running again")
@@ -96,9 +100,14 @@ def test_joined_values_are_evaluated_once(start_cluster, join):
     assert outcome.rows == [(2,)]
 
 
-@pytest.mark.known_bug("PostgreSQL runs the volatile input again if it is joined to a single row")
-def test_input_joined_to_one_row_runs_for_each_outer_row(start_cluster):
+@pytest.mark.known_bug("PostgreSQL's plan for a join to one row keeps no input", cases=["key"])
+@pytest.mark.parametrize(
+    ("source", "condition"),
+    [("(SELECT depots.id)", "single.id > 0"), ("parcels", "single.id = depots.id")],
+    ids=["subquery", "key"],
+)
+def test_input_joined_to_one_row_runs_for_each_outer_row(start_cluster, source, condition):
     connection = start_cluster(node_count=1).execute_setup(*SCHEMA)
-    join = "(SELECT depots.id) single JOIN (SELECT nextval('labels') n) s ON single.id > 0"
+    join = f"{source} single JOIN (SELECT nextval('labels') n) s ON {condition}"
     rows = connection.execute(f"SELECT (SELECT n FROM {join}) FROM depots").fetchall()
     assert sorted(rows) == [(1,), (2,), (3,)]

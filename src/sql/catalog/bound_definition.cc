@@ -1,6 +1,7 @@
 #include "sql/catalog/bound_definition.h"
 
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/join_alias_repair.h"
 #include "sql/planner/binder.h"
 
 namespace quorate::sql {
@@ -111,10 +112,15 @@ void remove_unstored_casts(BoundDefinition& bound) {
 
 std::unique_ptr<BoundDefinition> try_bind_definition(const StoredDefinition& definition,
                                                      StatementContext& context) {
-  const ParsedStatement parsed = definition.relation->kind == RelationKind::view
-                                     ? parse_statements(definition.text).at(0)
-                                     : parse_expression(definition.text);
-  return try_bind_definition(*definition.relation, *parsed.node, definition.target_type, context);
+  const Relation& relation = *definition.relation;
+  if (relation.kind != RelationKind::view) {
+    return try_bind_definition(relation, *parse_expression(definition.text).node,
+                               definition.target_type, context);
+  }
+  const std::optional<std::string> query = repair_join_aliases(relation, definition.text, context);
+  return query ? try_bind_definition(relation, *parse_statements(*query).at(0).node,
+                                     definition.target_type, context)
+               : nullptr;
 }
 
 std::unique_ptr<BoundDefinition> try_bind_definition(const Relation& relation, const Node& root,

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/from_item_rewriter.h"
+#include "sql/catalog/join_alias_repair.h"
 #include "sql/planner/binder.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -281,7 +282,9 @@ std::string translate_definition(const StoredDefinition& definition, const Catal
 }
 
 std::string make_portable_view_query(const Relation& view, StatementContext& context) {
-  std::string query = make_null_if_portable({&view, view.view_query}, context);
+  const std::string stored_query =
+      repair_join_aliases(view, view.view_query, context).value_or(view.view_query);
+  std::string query = make_null_if_portable({&view, stored_query}, context);
   const ParsedStatement parsed = parse_statements(query).at(0);
   const Node& inner_query = *unwrap_view_query(parsed.node);
   if (&inner_query != parsed.node && is_projection(*inner_query.select_stmt)) {

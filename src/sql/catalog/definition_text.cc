@@ -110,6 +110,14 @@ std::string get_typed_default(const Relation& table, const Column& column,
                       &cast)) {
     return make_null_if_portable({&table, column.default_expression}, context);
   }
+  // An earlier release may have stored the name without its schema.
+  if (column.type.is(types::regclass) && cast == "::regclass") {
+    if (const auto bound = try_bind_definition({&table, column.default_expression}, context);
+        bound != nullptr && bound->results[0].expression->is_constant()) {
+      return format_stored_regclass(
+          static_cast<Oid>(bound->results[0].expression->value.get_integer()));
+    }
+  }
   // Clients parse these texts, and expect PostgreSQL's form. The deparser escapes only backslashes.
   if (!escape_prefix.empty()) {
     absl::StrReplaceAll({{R"(\\)", R"(\)"}}, &literal);

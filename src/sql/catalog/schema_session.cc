@@ -189,11 +189,14 @@ std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::stri
   const auto get_oid = [](const auto* descriptor) {
     return descriptor != nullptr ? std::optional(descriptor->oid) : std::nullopt;
   };
+  if (!schema_name.empty() &&
+      (reference_type.is(types::regclass) || reference_type.is(types::regtype))) {
+    if (const Schema* schema = catalog.find_schema(schema_name)) {
+      require_privilege(catalog, context_.role_oid, *schema, Privilege::usage);
+    }
+  }
   switch (reference_type.oid) {
     case types::regclass.oid: {
-      if (const Schema* schema = schema_name.empty() ? nullptr : catalog.find_schema(schema_name)) {
-        require_privilege(catalog, context_.role_oid, *schema, Privilege::usage);
-      }
       const Oid oid = catalog.find_class_oid({schema_name, name}, context_.search_path);
       return oid != 0 ? std::optional(oid) : std::nullopt;
     }

@@ -51,6 +51,44 @@ bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
   }
 }
 
+// Earlier releases stored some regclass constants without their schema. The search path of the
+// current session does not tell which relation their author meant. Returns nullopt unless `text` is
+// the unqualified name of a relation outside pg_catalog.
+std::optional<Oid> resolve_unqualified_relation(std::string_view text, const Catalog& catalog,
+                                                std::span<const Relation* const> open_views) {
+  if (text == "-" || std::ranges::all_of(text, is_digit)) {
+    return std::nullopt;
+  }
+  const std::vector<std::string> parts = split_identifiers(text);
+  if (parts.size() != 1 || catalog.find_class_oid(pg_catalog_schema_oid, parts[0]) != 0) {
+    return std::nullopt;
+  }
+  std::vector<Oid> oids;
+  for (const auto& [schema_oid, schema] : catalog.get_schemas()) {
+    if (const Oid oid = catalog.find_class_oid(schema_oid, parts[0]); oid != 0) {
+      oids.push_back(oid);
+    }
+  }
+  if (oids.empty()) {
+    return std::nullopt;
+  }
+  if (oids.size() > 1 && !open_views.empty()) {
+    // A view depends on the relation that its constant named.
+    std::erase_if(oids, [&](Oid oid) {
+      return std::ranges::count(open_views.back()->view_dependencies, oid,
+                                &ViewDependency::relation_oid) == 0;
+    });
+  }
+  if (oids.size() != 1) {
+    throw SqlError(SqlState::ambiguous_alias,
+                   fmt::format("a definition of an earlier release names relation \"{}\", which "
+                               "several schemas have",
+                               parts[0]))
+        .with_hint("Create the default, constraint or view again.");
+  }
+  return oids[0];
+}
+
 }  // namespace
 
 bool is_local_datetime_type(Type type) {
@@ -149,6 +187,14 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
                   cast.is_explicit ? CastContext::explicit_cast : CastContext::assignment);
   }
   const bool is_stored = is_in_stored_definition();
+  if (is_stored && type.is(types::regclass) && !literal->value.is_null()) {
+    if (const std::optional<Oid> oid =
+            resolve_unqualified_relation(literal->value.get_string(), catalog_, open_views_)) {
+      return coerce_literal(make_constant(Value::from_string(std::to_string(*oid)), types::unknown,
+                                          literal->location),
+                            cast);
+    }
+  }
   const ScopedAssignment role(context_.role_oid, is_stored && is_object_name_type(type)
                                                      ? administrator_role_oid
                                                      : context_.role_oid);
@@ -162,7 +208,8 @@ ExpressionPtr Binder::coerce_literal(const ExpressionPtr& literal, const Cast& c
   if (value.is_null()) {
     return make_constant({}, type);
   }
-  if (!is_stored && get_scalar_type(type).is(types::regclass) &&
+  if (!is_stored &&
+      (get_scalar_type(type).is(types::regclass) || get_scalar_type(type).is(types::regtype)) &&
       literal->value.get_string().find('.') != std::string_view::npos) {
     require_schema_usage(value, type);
   }
@@ -221,6 +268,12 @@ void Binder::require_schema_usage(const Value& classes, Type type) {
   for (const Value& element :
        is_array_type(type) ? classes.get_elements() : std::span(&classes, 1)) {
     const Oid oid = element.is_null() ? 0 : static_cast<Oid>(element.get_integer());
+    if (get_scalar_type(type).is(types::regtype)) {
+      if (const EnumDescriptor* enumeration = catalog_.find_enum(get_scalar_type({oid}).oid)) {
+        body_.used_schema_oids.insert(enumeration->schema_oid);
+      }
+      continue;
+    }
     const Relation* relation = catalog_.find_relation(oid);
     relation = relation != nullptr ? relation : catalog_.find_table_of_index(oid);
     if (relation != nullptr) {

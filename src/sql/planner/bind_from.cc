@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/catalog/join_alias_repair.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/binder.h"
 #include "sql/table/row_codec.h"
@@ -68,6 +69,18 @@ bool is_simple_query(const PgQuery__SelectStmt& select, const FunctionRegistry& 
     });
   }
   return is_simple;
+}
+
+ParsedStatement parse_view_query(const Relation& view, StatementContext& context) {
+  const std::optional<std::string> query = repair_join_aliases(view, view.view_query, context);
+  if (!query) {
+    throw SqlError(SqlState::invalid_object_definition,
+                   fmt::format("a join's column aliases in view \"{}\" name other columns since a "
+                               "column was dropped",
+                               view.name))
+        .with_hint("Create the view again.");
+  }
+  return parse_statements(*query).at(0);
 }
 
 // A condition that is true unless it raises an error for a JSON value that is not an object.
@@ -221,7 +234,7 @@ BoundIndex Binder::bind_index(const Index& index, const RangeEntry& entry) {
 
 Binder::OpenView::OpenView(Binder& binder, const Relation& view)
     : binder_(binder),
-      statement_(parse_statements(view.view_query).at(0)),
+      statement_(parse_view_query(view, binder.context_)),
       source_text_(binder.source_text_, {}),
       owner_oid_(binder.view_owner_oid_, view.access.owner),
       isolated_scope_(binder, nullptr) {
@@ -431,18 +444,28 @@ Binder::FromItem Binder::bind_join(const PgQuery__JoinExpr& join) {
   const bool is_right = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
   const bool is_full = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
   const bool is_inner = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER;
-  // PostgreSQL may keep the rows of any input but the preserved one of a left or right join.
+  // PostgreSQL may keep the rows of any input but the preserved one of a left or right join. It
+  // removes an inner join with a simple subquery that has no FROM.
+  const auto is_removed = [&](const Node& input) {
+    if (!is_inner || input.node_case != PG_QUERY__NODE__NODE_RANGE_SUBSELECT) {
+      return false;
+    }
+    const PgQuery__SelectStmt& select = *input.range_subselect->subquery->select_stmt;
+    return select.n_from_clause == 0 && select.n_values_lists <= 1 &&
+           is_simple_query(select, *context_.functions);
+  };
   const auto bind_input = [&](const Node& input, bool is_preserved) {
     const ScopedAssignment rescans(scope_->rescans_input, scope_->rescans_input && is_preserved);
     return bind_from_item(input);
   };
-  FromItem left = bind_input(*join.larg, join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT);
+  FromItem left = bind_input(
+      *join.larg, join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT || is_removed(*join.rarg));
 
   // LATERAL items of the right side see the left side.
   const std::size_t outer_entry_count = scope_->entries.size();
   std::ranges::move(left.entries, std::back_inserter(scope_->entries));
   scope_->input_slots.insert_all(left.node->produced_slots);
-  FromItem right = bind_input(*join.rarg, is_right);
+  FromItem right = bind_input(*join.rarg, is_right || is_removed(*join.larg));
   std::move(scope_->entries.begin() + static_cast<std::ptrdiff_t>(outer_entry_count),
             scope_->entries.end(), left.entries.begin());
   scope_->entries.resize(outer_entry_count);

@@ -152,7 +152,7 @@ class Binder {
   // Its names were checked when it was created.
   [[nodiscard]] bool is_in_stored_definition() const;
   Type bind_type_name(const PgQuery__TypeName& type_name);
-  // For a regclass constant, or an array of them, which other roles get with the cached plan.
+  // For a regclass or regtype constant, or an array of them, which other roles get with the plan.
   void require_schema_usage(const Value& classes, Type type);
   ExpressionPtr infer_parameter_type(const Expression& parameter, Type type);
   ExpressionPtr coerce_argument(const ExpressionPtr& expression, Type type,
