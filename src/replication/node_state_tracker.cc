@@ -40,7 +40,7 @@ NodeState NodeStateTracker::compute_state() {
   const bool is_member = view.has_member(identity.node, identity.boot);
   was_member_ |= is_member;
   if (!group.is_primary() || (was_member_ && view.find_node(identity.node) == nullptr)) {
-    return group.get_log().get_latest_view().nodes.empty() && !group.has_live_sequencer()
+    return !group.get_log().get_last_position().sequence_number && !group.has_live_sequencer()
                ? NodeState::uninitialized
                : NodeState::non_primary;
   }

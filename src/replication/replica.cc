@@ -298,7 +298,8 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& opt
                                                        ReplicaHooks hooks) {
   std::mt19937_64 random(options.random_seed);
   absl::StatusOr<RecoveredNode> recovered =
-      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random));
+      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random),
+                   options.nodes.size());
   if (!recovered.ok()) {
     return recovered.status();
   }
