@@ -4,7 +4,8 @@
 - **Symptom:** with correct clocks in three sites, `restore --time T` included a statement that was sent 2.6 ms after T.
 - **Cause:** a heartbeat's time counted as the peer's time at its arrival, so the median of the clocks was late by one transit.
 - **Fix:** the estimate moves toward the sequencer's own clock by up to half the lowest round trip. With correct clocks it never passes the true time.
-- **Left:** a heartbeat that queues, or a link that has become slower within 10 minutes, still makes timestamps late by the added delay.
+- **Second fix:** a heartbeat that queued, or a link that had become slower, still made timestamps late by the added delay. The limit now counts from the heartbeat with the shortest transit, until a round trip shows that the peer's clock is behind that one. Queues do not raise this limit.
+- **Left:** timestamps are late by half the difference between a link's two directions, which no protocol can measure. A commit that joins a batch which a replayed statement has opened gets that batch's timestamp, up to about one flush interval earlier. If a majority of the clocks is wrong, no node can know the time, and `restore --time` follows those clocks.
 - **Rejected:** allowing the heartbeat's own round trip. A fast sequencer could then expire rows early by as long as its packets queue.
-- **Cost:** on an asymmetric link, a fast sequencer can advance the timestamp by less than half the round trip.
-- **Tests:** `PeerTest.WallTimeIncludesTheTransitThatTheOwnClockConfirms`. `test_restore_to_time_omits_later_commit_after_links_slow_down` is an expected failure. The finder's script failed on the default links before the fix, and passed three times after it.
+- **Cost:** on an asymmetric link, a fast sequencer can advance the timestamp by less than half the round trip, and with drifting clocks by up to one more transit.
+- **Tests:** `PeerTest.WallTimeIncludesTheTransitThatTheOwnClockConfirms`, `PeerTest.QueuedHeartbeatNeitherDelaysTheWallTimeNorHelpsAFastClock` and `test_restore_to_time_omits_later_commit_after_links_slow_down`. The finder's script failed on the default links before the fix, and passed three times after it.

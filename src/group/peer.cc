@@ -37,8 +37,13 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
   status_ = heartbeat.status;
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
+  const Duration round_trip_time =
+      std::max(current_time - echo.send_time - echo.hold_duration, Duration(0));
+  highest_wall_time_offset_ = highest_wall_time_offset_ > wall_time_offset_ + round_trip_time
+                                  ? wall_time_offset_
+                                  : std::max(highest_wall_time_offset_, wall_time_offset_);
   handle_acknowledgement({status_.incarnation, status_.acknowledged_position});
-  record_round_trip(current_time - echo.send_time - echo.hold_duration, current_time);
+  record_round_trip(round_trip_time, current_time);
   return true;
 }
 
@@ -91,7 +96,9 @@ Duration Peer::get_round_trip_time() const {
 
 WallTime Peer::estimate_wall_time(WallTime own_time, MonotonicTime current_time) const {
   const WallTime earliest_time(current_time.time_since_epoch() + wall_time_offset_);
-  return std::clamp(own_time, earliest_time, earliest_time + get_round_trip_time() / 2);
+  const WallTime latest_time(current_time.time_since_epoch() + highest_wall_time_offset_ +
+                             get_round_trip_time() / 2);
+  return std::clamp(own_time, earliest_time, latest_time);
 }
 
 void Peer::record_round_trip(Duration round_trip_time, MonotonicTime current_time) {
@@ -99,7 +106,7 @@ void Peer::record_round_trip(Duration round_trip_time, MonotonicTime current_tim
     window_start_time_ = current_time;
     previous_window_minimum_ = std::exchange(window_minimum_, Duration::max());
   }
-  window_minimum_ = std::min(window_minimum_, std::max(round_trip_time, Duration(0)));
+  window_minimum_ = std::min(window_minimum_, round_trip_time);
 }
 
 }  // namespace quorate

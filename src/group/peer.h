@@ -38,7 +38,8 @@ class Peer {
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
   // The minimum of the last 5 to 10 minutes, so queueing does not count.
   [[nodiscard]] Duration get_round_trip_time() const;
-  // Adds a heartbeat's transit, up to half the round trip, as far as `own_time` confirms it.
+  // Adds a heartbeat's transit as far as `own_time` confirms it: up to half the round trip, plus
+  // the delay by which it exceeds the shortest transit.
   [[nodiscard]] WallTime estimate_wall_time(WallTime own_time, MonotonicTime current_time) const;
   // True if the peer became unreachable or restarted after `time`.
   [[nodiscard]] bool was_lost_after(MonotonicTime time) const {
@@ -61,7 +62,11 @@ class Peer {
   MemberStatus status_;
   Acknowledgement acknowledgement_;
   PeerRecord record_;
+  // The peer's wall time minus the own monotonic time, as if the latest heartbeat had no transit.
   Duration wall_time_offset_{0};
+  // The same for the heartbeat with the shortest transit. It is discarded once a round trip shows
+  // that the peer's clock is behind it.
+  Duration highest_wall_time_offset_{0};
 
   bool is_reachable_ = false;
   std::optional<MonotonicTime> loss_time_;

@@ -41,5 +41,26 @@ TEST(PeerTest, WallTimeIncludesTheTransitThatTheOwnClockConfirms) {
   EXPECT_EQ(peer.estimate_wall_time(send_time - 1h, arrival_time), send_time);
 }
 
+TEST(PeerTest, QueuedHeartbeatNeitherDelaysTheWallTimeNorHelpsAFastClock) {
+  using namespace std::chrono_literals;
+  const BootId own_boot{1};
+  Peer peer({});
+  std::uint64_t counter = 0;
+  const auto deliver_heartbeat = [&](WallTime send_time, Duration arrival, Duration round_trip) {
+    Heartbeat heartbeat{.counter = ++counter, .wall_time = send_time};
+    heartbeat.echo = {.boot = own_boot, .send_time = MonotonicTime(arrival - round_trip)};
+    ASSERT_TRUE(peer.handle_heartbeat(BootId{2}, heartbeat, own_boot, MonotonicTime(arrival)));
+  };
+  // The peer's clock is 1000 s ahead of the monotonic time.
+  deliver_heartbeat(WallTime(1005s - 15ms), 5s, 30ms);
+  deliver_heartbeat(WallTime(1006s - 300ms), 6s, 700ms);
+  EXPECT_EQ(peer.estimate_wall_time(WallTime(1006s), MonotonicTime(6s)), WallTime(1006s));
+  EXPECT_EQ(peer.estimate_wall_time(WallTime(2000s), MonotonicTime(6s)), WallTime(1006s));
+
+  // It is set back by 100 s.
+  deliver_heartbeat(WallTime(907s - 15ms), 7s, 30ms);
+  EXPECT_EQ(peer.estimate_wall_time(WallTime(2000s), MonotonicTime(7s)), WallTime(907s));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -229,7 +229,6 @@ def test_fast_clock_of_the_only_peer_lengthens_no_row(start_cluster, offset_s):
     assert poll_until(lambda: select_ids(cluster, 0) == [], 12)
 
 
-@pytest.mark.known_bug("a heartbeat's transit counts as half the lowest round trip", strict=False)
 def test_restore_to_time_omits_later_commit_after_links_slow_down(start_cluster):
     """All clocks agree. The DELETE reaches the sequencer within a one-way delay of the target."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
