@@ -14,7 +14,7 @@
 
 **What remains, and why.** Follower F submits a commit, sequencer S and F sync it, and F acknowledges it. S fails before F's acknowledgement arrives, F is rolled back, and F and the third node elect a sequencer. In a second execution, S and F fail before F has synced the entry, and nothing is rolled back. All three disks are equal in both. In the second, S must truncate the entry and rejoin, so it does in the first. Only a second round trip before each acknowledgement, in which S records that F holds the entry, would separate them. That would double the latency of commits, and was not built. The entry survives in `truncated-*`, which no command reads.
 
-A cluster that has never reached version 3 records no history, so a snapshot can still replace a diverged log there.
+A cluster that has never reached version 3 records no history, so [a snapshot can still replace a diverged log](snapshot-replaces-diverged-log.md) there.
 
 **Cost.** A third sync on the path of a commit that only a bare quorum holds: with a node down, and usually between distant sites. Clusters of one or two nodes never need it. No format version changes. A node of the first build of 0.3.0 that has missed over 500 epochs may take an omitted epoch for a divergence until it is upgraded.
 
