@@ -63,6 +63,7 @@ class Log::Implementation {
 
   [[nodiscard]] const LogRecovery& get_recovery() const { return recovery_; }
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
+  [[nodiscard]] std::mutex& get_saved_entries_mutex() { return saved_entries_mutex_; }
   [[nodiscard]] std::uint64_t get_sync_count() const {
     return sync_count_ + manifest_store_.get_sync_count();
   }
@@ -568,6 +569,9 @@ class Log::Implementation {
   std::uint64_t first_cached_id_ = 0;
   RemovedFiles<File> evicted_files_{/*max_file_count=*/2};
 
+  // Held while a copy of truncated entries is written or deleted. Locked before the others.
+  std::mutex saved_entries_mutex_;
+
   // Held across manifest writes, and never by append or sync unless the segment is full.
   // Locked before state_mutex_.
   std::mutex manifest_mutex_;
@@ -639,8 +643,15 @@ absl::Status Log::reset(LogPosition base_position) {
 }
 
 absl::StatusOr<std::string> Log::save_entries_after(SequenceNumber sequence_number) {
+  const std::lock_guard lock(implementation_->get_saved_entries_mutex());
   return log_format::save_truncated_entries(*this, implementation_->get_file_system(),
                                             sequence_number);
+}
+
+absl::Status Log::evict_saved_entries() {
+  const std::unique_lock lock(implementation_->get_saved_entries_mutex(), std::try_to_lock);
+  return lock ? log_format::evict_truncated_entries(implementation_->get_file_system())
+              : absl::OkStatus();
 }
 
 absl::Status Log::prepare_repair(std::string damage,

@@ -104,6 +104,8 @@ class Log {
   // Durably copies the entries after `sequence_number` to a file outside the log, before they are
   // removed. Returns its path. Only the newest 16 such files are kept.
   absl::StatusOr<std::string> save_entries_after(SequenceNumber sequence_number);
+  // For a full disk. Deletes the oldest such file of at least 1 MiB, and logs that.
+  absl::Status evict_saved_entries();
   // Invokes LogOptions::prepare_repair. Call it before `damage` makes the writer remove the entries
   // after last_kept_sequence_number, or without that number all entries.
   absl::Status prepare_repair(std::string damage,

@@ -113,6 +113,10 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
     return status;
   }
   const NodeLoad load = compute_node_load(storage, *space);
+  // They may hold the last copy of a commit, so they give way only where statements are refused.
+  if (space->free_bytes < DiskReserve(space->total_bytes).new_data_limit) {
+    log.evict_saved_entries().IgnoreError();
+  }
   const bool is_log_too_long =
       log.get_size() > 2 * parts_.options.log_retention_byte_count + max_unflushed_log_size &&
       plan.first_required_sequence_number == first_unflushed_sequence_number;
