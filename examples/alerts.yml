@@ -45,6 +45,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The data of {{ $labels.instance }} and of a peer differed."
+      - alert: QuorateChecksumFailed
+        expr: increase(quorate_checksum_failures_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A node could not read its data. The log of {{ $labels.instance }} names it."
       - alert: QuorateDiskStalled
         expr: quorate_disk_stalled == 1
         for: 30s

@@ -5,7 +5,6 @@ Each came from independent testing or from a review of this journal (models).
 Shown by an expected failure:
 
 - A node with a damaged block supplies no snapshot, so after `recover` from such a node the cluster does not form. Sending the block would copy the damage to every node, and omitting it would drop rows silently. The manual's way out, through a cluster of one node, is tested. `tests/regressions/test_damaged_only_copy.py`.
-- Four interrupted backups block a fifth for 2 minutes. A shorter timeout would end backups with a low `transfer_rate_limit`. `tests/regressions/test_operator_commands.py`.
 
 Tried without a result:
 

@@ -99,7 +99,8 @@ void AdminService::run_blocking(AdminResponder responder, auto operation) {
   });
 }
 
-void AdminService::handle_request(const std::string& bytes, AdminResponder responder) {
+void AdminService::handle_request(const std::string& bytes, const AdminConnectionToken& connection,
+                                  AdminResponder responder) {
   AdminRequest request;
   try {
     Decoder decoder(bytes);
@@ -113,8 +114,15 @@ void AdminService::handle_request(const std::string& bytes, AdminResponder respo
     responder(absl::InvalidArgumentError(error.what()));
     return;
   }
-  std::visit([&](const auto& alternative) { serve_request(alternative, std::move(responder)); },
-             request);
+  std::visit(
+      [&]<typename Request>(const Request& alternative) {
+        if constexpr (std::is_same_v<Request, BeginBackupRequest>) {
+          serve_request(alternative, connection, std::move(responder));
+        } else {
+          serve_request(alternative, std::move(responder));
+        }
+      },
+      request);
 }
 
 void AdminService::serve_request(const StatusRequest& /*request*/, AdminResponder responder) const {
@@ -184,14 +192,16 @@ void AdminService::serve_request(const ReloadCertificatesRequest& /*request*/,
 }
 
 // The barrier makes the backup include every commit acknowledged before it was requested.
-void AdminService::serve_request(const BeginBackupRequest& /*request*/, AdminResponder responder) {
+void AdminService::serve_request(const BeginBackupRequest& /*request*/,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
   node_.replica.submit_barrier(
-      [this, responder = std::move(responder)](const Outcome& outcome) mutable {
+      [this, connection, responder = std::move(responder)](const Outcome& outcome) mutable {
         if (outcome.kind != OutcomeKind::committed) {
           responder(make_not_synced_error(node_.replica));
           return;
         }
-        run_blocking(std::move(responder), [this] { return backup_source_.begin_backup(); });
+        run_blocking(std::move(responder),
+                     [this, connection] { return backup_source_.begin_backup(connection); });
       });
 }
 

@@ -28,7 +28,8 @@ class AdminService {
   explicit AdminService(Dependencies dependencies);
 
   // Does not block.
-  void handle_request(const std::string& bytes, AdminResponder responder);
+  void handle_request(const std::string& bytes, const AdminConnectionToken& connection,
+                      AdminResponder responder);
   // Joins the service's thread. Requests that need it get no response from then on.
   void stop() { thread_.stop(); }
   [[nodiscard]] BackupStatistics get_backup_statistics() const {
@@ -45,7 +46,8 @@ class AdminService {
   void serve_request(const ChecksumRequest& request, AdminResponder responder) const;
   void serve_request(const ChangeNodeRequest& request, AdminResponder responder) const;
   void serve_request(const ReloadCertificatesRequest& request, AdminResponder responder);
-  void serve_request(const BeginBackupRequest& request, AdminResponder responder);
+  void serve_request(const BeginBackupRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
   void serve_request(const ReadBackupRequest& request, AdminResponder responder);
   void serve_request(const ReadLogRequest& request, AdminResponder responder);
 

@@ -41,7 +41,9 @@ absl::Status check_same_history(const LogState& log, LogPosition applied, LogPos
              : absl::OkStatus();
 }
 
-absl::StatusOr<BackupDescription> BackupSource::begin_backup() {
+absl::StatusOr<BackupDescription> BackupSource::begin_backup(
+    const AdminConnectionToken& connection) {
+  release_abandoned_resources();
   if (checkpoints_.size() >= max_checkpoint_count) {
     return absl::ResourceExhaustedError(
         fmt::format("{} backups are already running", checkpoints_.size()));
@@ -59,7 +61,7 @@ absl::StatusOr<BackupDescription> BackupSource::begin_backup() {
   pin_log_for_backup(manifest, checkpoint_timeout);
   checkpoints_.emplace(
       manifest.checkpoint_id,
-      OpenCheckpoint{*checkpoint, clock_.get_monotonic_time(), clock_.get_wall_time()});
+      OpenCheckpoint{*checkpoint, clock_.get_monotonic_time(), clock_.get_wall_time(), connection});
   return BackupDescription{replica_.get_status().view.cluster_id, manifest};
 }
 
@@ -128,7 +130,8 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
 void BackupSource::release_abandoned_resources() {
   const MonotonicTime current_time = clock_.get_monotonic_time();
   std::erase_if(checkpoints_, [&](const auto& entry) {
-    return current_time - entry.second.last_use_time > checkpoint_timeout;
+    return entry.second.connection.expired() ||
+           current_time - entry.second.last_use_time > checkpoint_timeout;
   });
   std::erase_if(log_pins_,
                 [&](const auto& entry) { return current_time > entry.second.expiry_time; });

@@ -7,6 +7,7 @@
 #include "log/log.h"
 #include "replication/replica.h"
 #include "server/admin_protocol.h"
+#include "transport/admin.h"
 
 namespace quorate {
 
@@ -34,7 +35,8 @@ class BackupSource {
   BackupSource(Replica& replica, Log& log, Storage& storage)
       : replica_(replica), log_(log), storage_(storage) {}
 
-  absl::StatusOr<BackupDescription> begin_backup();
+  // The backup ends when `connection` closes.
+  absl::StatusOr<BackupDescription> begin_backup(const AdminConnectionToken& connection);
   absl::StatusOr<std::string> read_backup(const ReadBackupRequest& request);
   absl::StatusOr<SharedBytes> read_log(const ReadLogRequest& request);
   // Releases the checkpoints and the log pins of clients that have gone. Call it periodically.
@@ -47,6 +49,7 @@ class BackupSource {
     std::shared_ptr<Checkpoint> checkpoint;
     MonotonicTime last_use_time;
     WallTime creation_time;
+    AdminConnectionToken connection;
   };
 
   struct LogPin {

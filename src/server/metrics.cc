@@ -211,6 +211,9 @@ void add_storage_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.verifier.agreement_count);
   metrics.add_value("quorate_checksum_mismatches_total",
                     "Peers' checksums and indexes that differed", report.verifier.mismatch_count);
+  metrics.add_value("quorate_checksum_failures_total",
+                    "Checksums, of this node or of peers, that ended with an error",
+                    report.verifier.failure_count);
 }
 
 void add_admission_metrics(const NodeReport& report, MetricSet& metrics) {

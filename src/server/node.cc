@@ -124,9 +124,11 @@ ReplicaOptions Node::make_replica_options() const {
 }
 
 void Node::open_replica() {
-  auto handle_admin_request = [this](const std::string& request, AdminResponder responder) {
+  auto handle_admin_request = [this](const std::string& request,
+                                     const AdminConnectionToken& connection,
+                                     AdminResponder responder) {
     if (is_started_) {
-      admin_service_->handle_request(request, std::move(responder));
+      admin_service_->handle_request(request, connection, std::move(responder));
     } else {
       responder(absl::UnavailableError("the node is starting or stopping"));
     }

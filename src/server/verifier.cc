@@ -212,12 +212,22 @@ void Verifier::record_result(std::uint64_t comparison_id, const std::string& nod
     return;
   }
   auto& results = comparison->results;
+  // A read error proves no divergence. The storage repairs damage by itself.
   results[node_name] = result;
-  if (!results.contains(node_name_)) {
+  if (!result.error.empty()) {
+    ++statistics_.failure_count;
+    spdlog::error("checksum failed: sequence_number={} node={} error={:?}", result.sequence_number,
+                  node_name, result.error);
+    return;
+  }
+  if (!results.contains(node_name_) || !results[node_name_].error.empty()) {
     return;
   }
   const ChecksumResult& own_result = results[node_name_];
   for (const auto& [name, candidate] : results) {
+    if (!candidate.error.empty()) {
+      continue;
+    }
     if (!candidate.has_same_data(own_result) && (name == node_name || node_name == node_name_)) {
       ++statistics_.mismatch_count;
       spdlog::error("checksums differ: sequence_number={} hash={:016x} peer={} peer_hash={:016x}",
@@ -228,9 +238,8 @@ void Verifier::record_result(std::uint64_t comparison_id, const std::string& nod
       const auto iterator = results.find(node.descriptor.name);
       return iterator != results.end() && iterator->second.has_same_data(candidate);
     };
-    // A read error proves no divergence. The storage reports damage by itself.
-    if (comparison->is_decided || !candidate.error.empty() || !own_result.error.empty() ||
-        candidate.sequence_number != own_result.sequence_number || !view.is_quorum(agrees)) {
+    if (comparison->is_decided || candidate.sequence_number != own_result.sequence_number ||
+        !view.is_quorum(agrees)) {
       continue;
     }
     comparison->is_decided = true;

@@ -21,6 +21,8 @@ struct VerifierStatistics {
   std::uint64_t agreement_count = 0;
   // Results of other nodes that differed from this node's, and indexes that differed from rows.
   std::uint64_t mismatch_count = 0;
+  // Results, of this node or of others, that have an error instead of a checksum.
+  std::uint64_t failure_count = 0;
 };
 
 // Compares the nodes' data online. A marker in the log makes every synced node compute a checksum

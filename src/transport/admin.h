@@ -21,7 +21,10 @@ inline constexpr std::size_t max_admin_message_byte_count = std::size_t{64} << 2
 
 // Call it once, from any thread, at any later time. The client receives the status unchanged.
 using AdminResponder = absl::AnyInvocable<void(absl::StatusOr<std::string> response)>;
-using AdminHandler = absl::AnyInvocable<void(std::string request, AdminResponder responder)>;
+// Expires when the client's connection has closed.
+using AdminConnectionToken = std::weak_ptr<const void>;
+using AdminHandler = absl::AnyInvocable<void(std::string request, AdminConnectionToken connection,
+                                             AdminResponder responder)>;
 
 // One blocking connection, with one call at a time. Not thread-safe.
 class AdminClient {

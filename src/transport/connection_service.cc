@@ -210,7 +210,7 @@ class AsioConnectionService final : public ConnectionService {
       }
       is_established = true;
       while (identity.role == CertificateRole::admin) {
-        co_await serve_admin_call(*connection);
+        co_await serve_admin_call(*connection, connection);
       }
     } catch (const ConnectionError& error) {
       if (!is_established) {
@@ -272,13 +272,14 @@ class AsioConnectionService final : public ConnectionService {
     return connection.encode_hello(hello_);
   }
 
-  asio::awaitable<void> serve_admin_call(TlsConnection& connection) {
+  asio::awaitable<void> serve_admin_call(TlsConnection& connection, AdminConnectionToken token) {
     connection.set_timeout(admin_idle_timeout);
     std::string request = co_await connection.read_frame(max_admin_message_byte_count);
     connection.cancel_timeout();
     const auto call = std::make_shared<PendingCall>(
         PendingCall{asio::steady_timer(io_context_, asio::steady_timer::time_point::max())});
-    listener_.handle_admin_request(std::move(request), CallResponder(mailbox_, call));
+    listener_.handle_admin_request(std::move(request), std::move(token),
+                                   CallResponder(mailbox_, call));
     boost::system::error_code cancellation;
     co_await call->completion.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
     connection.set_timeout(admin_idle_timeout);

@@ -47,7 +47,8 @@ class ConnectionService {
     virtual PeerAdmission accept_key(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_failure(const PeerAddress& peer, std::string reason) = 0;
-    virtual void handle_admin_request(std::string request, AdminResponder responder) = 0;
+    virtual void handle_admin_request(std::string request, AdminConnectionToken connection,
+                                      AdminResponder responder) = 0;
   };
 
   // Binds the address of `local_node`. `listener` must outlive the result.

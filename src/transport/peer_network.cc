@@ -252,12 +252,13 @@ class UdpPeerNetwork final : public PeerNetwork,
     });
   }
 
-  void handle_admin_request(std::string request, AdminResponder responder) override {
+  void handle_admin_request(std::string request, AdminConnectionToken connection,
+                            AdminResponder responder) override {
     protocol_executor_.post([weak_handler = std::weak_ptr(admin_handler_),
-                             request = std::move(request),
+                             request = std::move(request), connection = std::move(connection),
                              responder = std::move(responder)]() mutable {
       if (const auto handler = weak_handler.lock(); handler && *handler) {
-        (*handler)(std::move(request), std::move(responder));
+        (*handler)(std::move(request), std::move(connection), std::move(responder));
       }
     });
   }

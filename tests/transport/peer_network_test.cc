@@ -55,7 +55,8 @@ class TestNode {
                                                               credentials_directory, address.name))
                                          .value(),
                       .admin_handler =
-                          [this](const std::string& request, AdminResponder responder) {
+                          [this](const std::string& request, const AdminConnectionToken&,
+                                 AdminResponder responder) {
                             handle_admin_request(request, std::move(responder));
                           }},
                      thread_)

@@ -35,6 +35,7 @@ tests:
       - {series: 'quorate_link_connected{instance="a",peer="b"}', values: 0x20}
       - {series: 'quorate_disk_stalled{instance="a"}', values: 1x20}
       - {series: 'quorate_checksum_mismatches_total{instance="a"}', values: 0 1x19}
+      - {series: 'quorate_checksum_failures_total{instance="a"}', values: 0 1x19}
       - {series: 'quorate_view_changes_total{instance="a"}', values: 0+5x20}
       - {series: 'quorate_commit_wait_seconds_bucket{instance="a",le="0.05"}', values: 0+90x20}
       - {series: 'quorate_commit_wait_seconds_bucket{instance="a",le="1"}', values: 0+100x20}
@@ -45,7 +46,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{value: 11}]
+        exp_samples: [{value: 12}]
   - name: lag is reported only while the node serves clients
     interval: 1m
     input_series:
