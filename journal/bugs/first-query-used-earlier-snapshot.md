@@ -6,8 +6,8 @@
 - **Cause:** They need a catalog, so they opened the transaction, whose snapshot then stayed.
 - **Fix:** Until the first query, each statement advances the snapshot, after a barrier if the block is
   linearizable. If an object that they named has changed, a block without locks starts a new attempt.
-  With a lock, a linearizable block gets 40001, and any other one keeps its snapshot.
-- **First attempt:** Blocks without locks followed that last rule too, so a `READ ONLY` one could get
-  40001. Independent testing (a model) found that.
+  With a lock, it gets 40001, as its commit would.
+- **First attempts:** Blocks without locks got that 40001 too if they were linearizable, even `READ ONLY` ones.
+  Other blocks kept their snapshot, and so missed acknowledged rows. Independent testing (a model) found both.
 - **Cost:** More barriers in a linearizable block that starts with these statements.
 - **Test:** `tests/regressions/test_first_query_snapshots.py`.

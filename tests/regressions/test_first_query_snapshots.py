@@ -171,3 +171,14 @@ def test_first_query_on_lagging_node_sees_other_nodes_commits(start_cluster, fir
     writer.execute("INSERT INTO scans VALUES (1)")
     assert reader.execute("TABLE scans").fetchall() == [(1,)]
     reader.execute("COMMIT")
+
+
+@pytest.mark.parametrize("consistency", ["linearizable", "prefix"])
+def test_change_of_locked_table_gives_no_earlier_snapshot(start_cluster, consistency):
+    cluster = start_cluster(node_count=1)
+    writer = cluster.execute_setup("CREATE TABLE depots (id int); CREATE TABLE scans (id int)")
+    reader = cluster.execute_setup(
+        f"SET quorate.read_consistency = '{consistency}'", "BEGIN; LOCK depots"
+    )
+    writer.execute("GRANT SELECT ON depots TO PUBLIC; INSERT INTO scans VALUES (1)")
+    assert try_execute(reader, "TABLE scans").sqlstate == "40001"

@@ -338,10 +338,8 @@ bool TransactionLocks::advance_to_first_query(bool is_linearizable) {
     if (locks_.empty()) {
       return false;
     }
-    // The old snapshot is still a consistent prefix.
-    if (is_linearizable) {
-      throw;
-    }
+    // The commit would fail on the same change.
+    throw;
   }
   return true;
 }
