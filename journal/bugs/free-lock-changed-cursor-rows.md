@@ -9,10 +9,17 @@
   queries to be unchanged. Otherwise later reads are certified, and it is tried again after `CLOSE`.
 - **Rejected:** Leaving the cursor on its own snapshot. The transaction would read two snapshots, and
   could see part of another one. So after a wait or a restart, the cursor still follows.
-- **Left:** As in release 0.2.0, a cursor with no scan in progress, as before its first `FETCH`, follows
-  any advance. Refusing that advance would give 40001 to blocks that commit in that release.
+- **Second fix:** A cursor before its first row, which has no scan yet, still followed every advance. It now
+  counts as open too. As for one in the middle of a scan, a later lock does not make its own rows certified.
+  That alone starved a retry which had locked and advanced at its first `FETCH` (`test_cursor_retries.py`), so a
+  retry on the same connection now locks at `DECLARE`.
+- **Left:** A query that has returned a row and is between two scans, as in `UNION ALL`, follows any advance
+  (`test_free_lock_keeps_rows_of_cursor_between_scans`, an expected failure). Counting it would also count sorted
+  cursors and finished look-ups, whose blocks would get 40001 for nothing. So does a portal that is only bound,
+  unless a write or `LOCK TABLE` has started it.
 - **Cost:** Beside a cursor whose tables have changed or exceed 1 MiB, a read under a free lock can
-  be stale, and the commit then gets 40001, as in release 0.2.0.
+  be stale, and the commit then gets 40001, as in release 0.2.0. At `SERIALIZABLE`, so does a block whose
+  cursor's rows changed between `DECLARE` and the lock.
 - **Tests:** `CursorTest.FreeLockDoesNotChangeTheRemainingRows`, `SnapshotAdvancesAfterTheCursorIsClosed`
   and `tests/regressions/test_cursor_snapshots.py`.
 

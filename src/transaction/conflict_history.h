@@ -24,6 +24,8 @@ struct ConflictHistory {
   bool is_large = false;
   // The last conflict was on a key that the transaction had only read.
   bool has_read_conflict = false;
+  // An attempt had its lock, but kept its snapshot for an open cursor.
+  bool has_preserved_cursor = false;
   // Of the last attempt, without its waits for locks.
   Duration attempt_duration{0};
   MonotonicTime abort_time;

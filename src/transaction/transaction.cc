@@ -179,9 +179,11 @@ void Transaction::State::record_cursor_ranges() {
 }
 
 bool Transaction::State::has_open_cursor() const {
-  return std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
-    return !cursor->is_started || cursor->current_row != nullptr;
-  });
+  return std::ranges::any_of(cursors,
+                             [](const Cursor::State* cursor) {
+                               return !cursor->is_started || cursor->current_row != nullptr;
+                             }) ||
+         (client != nullptr && client->has_unread_cursor());
 }
 
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,

@@ -27,3 +27,34 @@ def test_cursor_ignores_other_clients_conflicts(start_cluster, level, loss_count
     reader.execute("COMMIT")
 
     assert (total, done_count) == (0, 0)
+
+
+LOSER_WITH_CURSOR = pytest.mark.known_bug(
+    "a block cannot be told from the retry of a similar one", strict=False
+)
+
+
+@pytest.mark.parametrize("fetched_count", [0, 1])
+@pytest.mark.parametrize("has_loser_cursor", [False, pytest.param(True, marks=LOSER_WITH_CURSOR)])
+def test_later_block_is_not_taken_for_retry(start_cluster, has_loser_cursor, fetched_count):
+    cluster = start_cluster(node_count=1)
+    writer = cluster.execute_setup(
+        "CREATE TABLE depots (id int PRIMARY KEY, total int)",
+        "INSERT INTO depots SELECT generate_series(1, 4), 0",
+        "CREATE TABLE jobs (id int PRIMARY KEY, is_done bool)",
+        "INSERT INTO jobs SELECT generate_series(1, 5000), false",
+        "CREATE TABLE scans (id int PRIMARY KEY); INSERT INTO scans VALUES (0)",
+    )
+    reader, loser = cluster.open_connection(), cluster.open_connection()
+    for depot_id in range(1, 5):
+        loser.execute("BEGIN" + "; DECLARE c CURSOR FOR TABLE scans; FETCH c" * has_loser_cursor)
+        writer.execute(f"INSERT INTO scans VALUES ({depot_id})")
+        loser.execute("UPDATE depots SET total = total + 1 WHERE id IN (1, 2, 3, 4)")
+        writer.execute(f"UPDATE depots SET total = total + 1 WHERE id = {depot_id}")
+        assert try_execute(loser, "COMMIT").sqlstate == "40001"
+    reader.execute("BEGIN; DECLARE c CURSOR FOR TABLE jobs" + "; FETCH c" * fetched_count)
+    writer.execute("UPDATE jobs SET is_done = true WHERE id > 4000")
+
+    reader.execute("SELECT total FROM depots WHERE id = 1")
+
+    assert not any(is_done for _, is_done in reader.execute("FETCH ALL c"))

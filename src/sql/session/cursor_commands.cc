@@ -35,8 +35,13 @@ void open_execution(SessionState& session, Portal& cursor) {
   session.transaction.open_attempt({.is_for_write = cursor.statement->is_writing});
   session.transaction.mark_snapshot_used();
   session.environment.revalidate_statement(cursor.statement);
-  cursor.execution.emplace(cursor.statement->plan, cursor.parameters,
-                           session.environment.get_context());
+  if (!cursor.statement->is_writing) {
+    ImplicitLocks& locks = session.transaction.find_attempt()->get_locks().get_implicit_locks();
+    for (const std::string& prefix : cursor.list_table_prefixes()) {
+      locks.observe_cursor({prefix, get_prefix_end(prefix)});
+    }
+  }
+  start_cursor_query(session, cursor);
   cursor.is_started = true;
   cursor.has_failed = false;
 }
@@ -106,6 +111,21 @@ void visit_fetched_rows(StatementContext& context, Portal& cursor,
 
 }  // namespace
 
+void start_cursor_query(SessionState& session, Portal& cursor) {
+  StatementContext& context = session.environment.get_context();
+  cursor.execution.emplace(cursor.statement->plan, cursor.parameters, context);
+  cursor.started_past_grants = context.transaction->get_locks().is_snapshot_past_grants();
+}
+
+void read_cursor_rows(SessionState& session, const Portal& cursor,
+                      absl::FunctionRef<void()> read_rows) {
+  if (cursor.is_unread_cursor() && cursor.started_past_grants) {
+    session.environment.get_context().transaction->get_locks().read_before_grants(read_rows);
+  } else {
+    read_rows();
+  }
+}
+
 bool has_data_modifying_with(const Plan& plan) {
   return std::ranges::any_of(plan.body->common_tables, &CommonTable::is_writing);
 }
@@ -174,7 +194,7 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
   const RowFormat format = make_row_format(*plan, portal.result_formats);
   const bool is_move = command.ismove != 0;
   std::uint64_t row_count = 0;
-  visit_fetched_rows(context, cursor, command, [&](std::span<const Value> row) {
+  const auto visit_row = [&](std::span<const Value> row) {
     ++row_count;
     if (is_move) {
       return;
@@ -184,7 +204,9 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
     } else {
       session.channel.send_row(row, format, *context.evaluation);
     }
-  });
+  };
+  read_cursor_rows(session, cursor,
+                   [&] { visit_fetched_rows(context, cursor, command, visit_row); });
   cursor.was_suspended = true;
   if (!is_move) {
     portal.rows_plan = plan;

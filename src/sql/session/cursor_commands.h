@@ -23,4 +23,11 @@ void run_declare_command(SessionState& session, Portal& portal);
 [[nodiscard]] std::string run_close_command(SessionState& session,
                                             const PgQuery__ClosePortalStmt& command);
 
+// Creates the execution of a query whose rows a later command may read. Needs an attached
+// transaction.
+void start_cursor_query(SessionState& session, Portal& cursor);
+// Calls `read_rows`, which reads from such a query.
+void read_cursor_rows(SessionState& session, const Portal& cursor,
+                      absl::FunctionRef<void()> read_rows);
+
 }  // namespace quorate::sql

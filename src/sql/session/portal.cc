@@ -1,6 +1,6 @@
 #include "sql/session/portal.h"
 
-#include <set>
+#include <algorithm>
 #include <utility>
 
 #include <absl/hash/hash.h>
@@ -59,6 +59,16 @@ std::uint64_t Portal::compute_fingerprint() const {
   return parameters.empty() ? text_hash : extend_digest(text_hash, parameters);
 }
 
+std::set<std::string> Portal::list_table_prefixes() const {
+  std::set<std::string> prefixes;
+  for (const RequiredPrivilege& required : statement->plan->body->required_privileges) {
+    if (!required.relation->indexes.empty()) {
+      prefixes.insert(make_storage_prefix(required.relation->get_clustered_index().storage_id));
+    }
+  }
+  return prefixes;
+}
+
 void Portal::reset() {
   execution.reset();
   statement = nullptr;
@@ -68,7 +78,7 @@ void Portal::reset() {
   rows.clear();
   rows_plan = nullptr;
   position = 0;
-  has_outdated_description = false;
+  has_outdated_description = started_past_grants = false;
   has_unconfirmed_types = is_started = was_suspended = is_past_end = has_failed = false;
 }
 
@@ -124,6 +134,12 @@ void PortalSet::visit_portals(absl::FunctionRef<void(Portal&)> visit) {
   });
 }
 
+bool PortalSet::has_unread_cursor() const {
+  return unnamed_portal_.is_unread_cursor() ||
+         std::ranges::any_of(named_portals_,
+                             [](const auto& entry) { return entry.second.is_unread_cursor(); });
+}
+
 std::vector<std::string> PortalSet::list_cursor_table_prefixes() {
   std::set<std::string> prefixes;
   visit_portals([&prefixes](const Portal& portal) {
@@ -132,11 +148,7 @@ std::vector<std::string> PortalSet::list_cursor_table_prefixes() {
         portal.statement->plan->is_writing) {
       return;
     }
-    for (const RequiredPrivilege& required : portal.statement->plan->body->required_privileges) {
-      if (!required.relation->indexes.empty()) {
-        prefixes.insert(make_storage_prefix(required.relation->get_clustered_index().storage_id));
-      }
-    }
+    prefixes.merge(portal.list_table_prefixes());
   });
   return {prefixes.begin(), prefixes.end()};
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -53,6 +54,12 @@ struct Portal {
   }
   // Equal for the same text and parameters, whether or not a literal template runs the text.
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
+  // It is a read-only query that an earlier command has started, and has yet to read a row.
+  [[nodiscard]] bool is_unread_cursor() const {
+    return execution && was_suspended && position == 0 && !statement->plan->is_writing;
+  }
+  // The key prefixes of the tables that its plan uses.
+  [[nodiscard]] std::set<std::string> list_table_prefixes() const;
   void reset();
 
   // Null in a closed portal.
@@ -72,6 +79,8 @@ struct Portal {
   bool is_started = false;
   // Its `execution` has outlasted the command that started it.
   bool was_suspended = false;
+  // TransactionLocks::is_snapshot_past_grants() when that command started it.
+  bool started_past_grants = false;
   bool is_past_end = false;
   // Its statement threw, so it cannot continue.
   bool has_failed = false;
@@ -100,6 +109,7 @@ class PortalSet {
   void finish_transaction(bool is_committed);
 
   // See TransactionClient.
+  [[nodiscard]] bool has_unread_cursor() const;
   [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes();
   [[nodiscard]] std::uint64_t get_created_count() const { return created_count_; }
   [[nodiscard]] const auto& get_named_portals() const { return named_portals_; }

@@ -163,8 +163,8 @@ void start_bound_queries(SessionState& session) {
     }
     try {
       revalidate_portal(session, portal);
-      portal.execution.emplace(portal.statement->plan, portal.parameters,
-                               session.environment.get_context());
+      start_cursor_query(session, portal);
+      portal.was_suspended = true;
       session.transaction.mark_snapshot_used();
     } catch (const SqlError& error) {
       // Any other error recurs at the portal's own Execute.
@@ -182,7 +182,7 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
   if (portal.execution && !is_first) {
     // A replay would run it after the writes that it must not see.
     session.replay_log.disable_replay();
-    send_rows(session, portal, max_row_count);
+    read_cursor_rows(session, portal, [&] { send_rows(session, portal, max_row_count); });
     return;
   }
   if (portal.statement->is_writing || portal.statement->kind == StatementKind::utility) {

@@ -78,6 +78,13 @@ void ImplicitLocks::begin_attempt(AttemptKind kind) {
   }
 }
 
+void ImplicitLocks::observe_cursor(KeyRange range) {
+  if (const ConflictHistory* history = is_watching_reads_ ? find_history() : nullptr;
+      history != nullptr && overlaps_range(*history, range)) {
+    adopt_matching_history(range);
+  }
+}
+
 void ImplicitLocks::adopt_matching_history(KeyRange range) {
   SharedConflictHistories& shared_histories = transaction_.services.conflict_histories;
   std::unique_ptr<ConflictHistory>& own_history = requester_.get_session().history_;
@@ -123,10 +130,14 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
   }
   try {
     // A retry on another connection locks after its snapshot, and cannot win without the advance.
-    // An attempt that began before the abort is not its retry.
-    const bool preserves_cursors =
-        history_->abort_count < min_covering_abort_count || start_time_ < history_->abort_time;
-    std::ignore = transaction_.try_advance_snapshot(point, preserves_cursors);
+    // This attempt may be another client's, so cursors move only if they have cost a retry its
+    // turn. An attempt that began before the abort is not its retry.
+    const bool preserves_cursors = history_->abort_count < min_covering_abort_count ||
+                                   !history_->has_preserved_cursor ||
+                                   start_time_ < history_->abort_time;
+    if (!transaction_.try_advance_snapshot(point, preserves_cursors)) {
+      history_->has_preserved_cursor |= transaction_.has_open_cursor();
+    }
   } catch (const ConflictError&) {
     // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
     retry_lock_.reset();

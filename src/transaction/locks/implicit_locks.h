@@ -40,6 +40,9 @@ class ImplicitLocks {
       adopt_matching_history(range);
     }
   }
+  // Call before a cursor over `range` starts. Its session's retry must lock now, because the
+  // snapshot may not advance by the time of its first read.
+  void observe_cursor(KeyRange range);
   // Call before the commit. At cluster version 1, waits for the reservation of another retry.
   void wait_for_reservation();
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.

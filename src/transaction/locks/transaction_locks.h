@@ -7,9 +7,12 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "transaction/locks/implicit_locks.h"
 
@@ -71,7 +74,20 @@ class TransactionLocks {
   // Call before the first query, if statements that read no rows have opened the transaction.
   // Advances the snapshot to the one that this query would have taken. Returns false if a schema
   // object that they named has changed, and the transaction holds no lock, so can be replaced.
+  // With a lock, it throws ConflictError instead.
   [[nodiscard]] bool advance_to_first_query(bool is_linearizable);
+
+  // Whether the snapshot is known to include the commits of all earlier holders of its locks.
+  [[nodiscard]] bool is_snapshot_past_grants() const { return !transaction_.certifies_queries; }
+  // Calls `read_rows` for a query that began while that was true. The locks since then do not
+  // cover its reads, so they do not make them certified.
+  void read_before_grants(absl::FunctionRef<void()> read_rows) {
+    const absl::Cleanup restore = [this, previous =
+                                             std::exchange(transaction_.certifies_queries, false)] {
+      transaction_.certifies_queries |= previous;
+    };
+    read_rows();
+  }
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
@@ -79,8 +95,9 @@ class TransactionLocks {
   }
   void release_locks_after(std::uint64_t position);
 
-  // The rest is for this module.
   [[nodiscard]] ImplicitLocks& get_implicit_locks() { return implicit_locks_; }
+
+  // The rest is for this module.
   void begin_command(bool is_for_write) {
     // Each advance compares all reads. A write's reads are certified with or without it.
     constexpr std::size_t max_eager_lock_count = 64;
