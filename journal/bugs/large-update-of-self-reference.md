@@ -7,8 +7,10 @@
   every `UPDATE` or upsert of the parent table for a possible removal of a parent, and so queued one
   check per row in memory.
 - **Fix:** Only a statement that deletes, assigns a referenced column, or updates a table with a
-  referenced generated column counts. Such a statement still queues one check per changed reference
-  (`test_large_update_that_assigns_unchanged_key`, an expected failure).
-- **Cost:** None.
+  referenced generated column counts. If no foreign key of the child has a referential action, such a
+  statement queues only its first 1,024 checks: the check of a removed parent finds any later child.
+- **Left:** With `CASCADE`, `SET NULL` or `SET DEFAULT`, it still queues one check per changed reference
+  (`test_large_update_that_assigns_unchanged_key_with_cascade`, an expected failure).
+- **Cost:** Beyond those checks, the 23503 can have the parent's message where PostgreSQL has the child's.
 - **Tests:** `tests/regressions/test_large_reference_update.py`;
   `test_statement_fails_if_it_changes_parent_key_of_its_row` covers the statements that still count.

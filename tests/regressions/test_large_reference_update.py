@@ -22,12 +22,34 @@ def test_large_update_of_reference(start_cluster, parent):
     assert outcome.sqlstate == SUCCESS, outcome.message
 
 
-@pytest.mark.known_bug("assigning a referenced key queues one check per changed reference")
 @pytest.mark.parametrize("key_assignment", ["id = id,", ""], ids=["assigned_key", "control"])
 def test_large_update_that_assigns_unchanged_key(start_cluster, key_assignment):
+    check_update_of_wide_keys(start_cluster, key_assignment, action="")
+
+
+@pytest.mark.known_bug("with a referential action, each changed reference queues one check")
+def test_large_update_that_assigns_unchanged_key_with_cascade(start_cluster):
+    check_update_of_wide_keys(start_cluster, "id = id,", action="ON DELETE CASCADE")
+
+
+@pytest.mark.parametrize("action", ["", "ON UPDATE RESTRICT", "ON UPDATE CASCADE"])
+def test_large_update_fails_if_it_later_changes_key_of_new_parent(start_cluster, action):
+    connection = start_cluster(node_count=1).execute_setup(
+        f"CREATE TABLE parcels (id int PRIMARY KEY, parent_id int REFERENCES parcels {action})",
+        "INSERT INTO parcels SELECT generate_series(1, 5000)",
+    )
+    outcome = try_execute(
+        connection,
+        "UPDATE parcels SET parent_id = CASE id WHEN 4000 THEN 5000 ELSE 1 END,"
+        " id = CASE id WHEN 5000 THEN -1 ELSE id END",
+    )
+    assert outcome.sqlstate == "23503", outcome
+
+
+def check_update_of_wide_keys(start_cluster, key_assignment, action):
     """Each queued check holds the row's key, so wide keys reach the budget with few rows."""
     connection = start_cluster(node_count=1, memory_budget_mib=256).execute_setup(
-        "CREATE TABLE parcels (id text PRIMARY KEY, parent_id text REFERENCES parcels)",
+        f"CREATE TABLE parcels (id text PRIMARY KEY, parent_id text REFERENCES parcels {action})",
         "INSERT INTO parcels VALUES ('root')",
     )
     for first_id in range(0, 120_000, 10_000):

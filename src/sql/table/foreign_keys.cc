@@ -68,6 +68,17 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   return true;
 }
 
+// Whether the change of a parent row can delete or update rows of `table`.
+bool has_referential_action(const Relation& table) {
+  const auto changes_child = [](ReferentialAction action) {
+    return action != ReferentialAction::no_action && action != ReferentialAction::restrict;
+  };
+  return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
+    return constraint.kind == ConstraintKind::foreign_key &&
+           (changes_child(constraint.delete_action) || changes_child(constraint.update_action));
+  });
+}
+
 // Finds the rows that reference a key, through the index with the longest usable prefix.
 class ChildFinder {
  public:
@@ -358,7 +369,10 @@ void record_child_change(const ForeignKey& foreign_key, std::span<const Value> n
                          std::string_view row_key, bool may_remove_parent, Transaction& transaction,
                          std::vector<ForeignKeyEvent>& events) {
   // The action for a later removal would delete or change this row, so the check must precede it.
-  if (may_remove_parent ||
+  // Without an action, the removal's own check finds the row, and only the error's message differs.
+  constexpr std::size_t max_redundant_check_count = 1024;
+  if ((may_remove_parent &&
+       (events.size() < max_redundant_check_count || has_referential_action(*foreign_key.child))) ||
       !is_reference_satisfied(foreign_key, new_row, transaction, ReadIntent::existence)) {
     events.push_back({.kind = EventKind::missing_parent,
                       .foreign_key = &foreign_key,
