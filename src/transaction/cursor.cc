@@ -68,7 +68,7 @@ bool Cursor::next() {
   while (!version.is_present()) {
     // If the read throws, the previous row is no longer valid.
     state.current_row = nullptr;
-    state.current_row = read_next_row(*state.rows);
+    state.current_row = read_next_row(*state.rows, state.transaction->client);
     if (state.current_row == nullptr) {
       return false;
     }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include <absl/cleanup/cleanup.h>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <unistd.h>
@@ -16,6 +17,7 @@
 #include "runtime/wait_event.h"
 #include "storage/nonblocking_scope.h"
 #include "transaction/errors.h"
+#include "transaction/interruptible_wait.h"
 
 namespace quorate {
 namespace {
@@ -26,14 +28,19 @@ constexpr std::size_t reader_thread_count = 32;
 // A larger read is that of a wide row.
 constexpr std::size_t max_concurrent_read_size = std::size_t{1} << 20U;
 
+// That of the running fiber's read, or null.
+constinit thread_local TransactionClient* reading_client = nullptr;
+
 // Admits one fiber of a thread at a time, in arrival order. A buffer becomes resident as it is
 // filled, before its statement can be refused, so concurrent wide reads would exceed memory_budget.
 class WideReadLock {
  public:
-  WideReadLock() {
+  explicit WideReadLock(TransactionClient* client) {
     get_queue().push_back(&granted_);
-    if (get_queue().size() > 1) {
-      granted_.wait();
+    if (get_queue().size() > 1 && !wait_unless_interrupted(granted_, client, Duration::zero()) &&
+        get_queue().front() != &granted_) {
+      std::erase(get_queue(), &granted_);
+      client->throw_interruption();
     }
   }
   WideReadLock(const WideReadLock&) = delete;
@@ -56,11 +63,12 @@ class WideReadLock {
 
 void read_files(std::span<FileRead> reads) {
   const WaitScope wait(WaitEvent::disk_read);
+  const absl::Cleanup restore_client = [client = reading_client] { reading_client = client; };
   std::optional<WideReadLock> lock;
   if (std::ranges::any_of(reads, [](const FileRead& read) {
         return read.buffer.size() > max_concurrent_read_size;
       })) {
-    lock.emplace();
+    lock.emplace(reading_client);
   }
   if (try_read_through_ring(reads)) {
     return;
@@ -74,10 +82,11 @@ void read_files(std::span<FileRead> reads) {
   });
 }
 
-auto read_without_blocking(const auto& read) {
+auto read_without_blocking(TransactionClient* client, const auto& read) {
   if (get_current_fiber() == nullptr) {
     return read();
   }
+  reading_client = client;
   const NonblockingScope scope(read_files);
   return read();
 }
@@ -106,15 +115,16 @@ void run_on_reader_thread(absl::FunctionRef<void()> work) {
   }
 }
 
-RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value) {
+RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value,
+                    TransactionClient* client) {
   const absl::StatusOr<RowVersion> version =
-      read_without_blocking([&] { return snapshot.get(key, value); });
+      read_without_blocking(client, [&] { return snapshot.get(key, value); });
   require_success(version.status());
   return *version;
 }
 
-const StoredRow* read_next_row(RowIterator& rows) {
-  const StoredRow* row = read_without_blocking([&] { return rows.read_next(); });
+const StoredRow* read_next_row(RowIterator& rows, TransactionClient* client) {
+  const StoredRow* row = read_without_blocking(client, [&] { return rows.read_next(); });
   if (row == nullptr && absl::IsUnavailable(rows.get_status())) [[unlikely]] {
     run_on_reader_thread([&] { row = rows.read_next(); });
   }

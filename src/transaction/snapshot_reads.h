@@ -10,12 +10,15 @@
 
 #include "common/executor.h"
 #include "storage/snapshot.h"
+#include "transaction/transaction_client.h"
 
 namespace quorate {
 
-// Both throw StorageReadError.
-RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value);
-const StoredRow* read_next_row(RowIterator& rows);
+// Both throw StorageReadError, or the interruption of `client` while they wait for other fibers'
+// reads of wide rows. `rows` is unusable after either.
+RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value,
+                    TransactionClient* client = nullptr);
+const StoredRow* read_next_row(RowIterator& rows, TransactionClient* client = nullptr);
 
 // Runs `work`, which may block, on that pool, or directly outside a fiber. Rethrows its exception.
 void run_on_reader_thread(absl::FunctionRef<void()> work);

@@ -52,7 +52,8 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
   const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
     return KeyRange{range.begin, range.end}.contains(key);
   });
-  const RowVersion version = is_absent ? RowVersion{} : read_row(*state.snapshot, key, value);
+  const RowVersion version =
+      is_absent ? RowVersion{} : read_row(*state.snapshot, key, value, state.client);
   ReadSet* read_set = state.select_read_set(mode.intent);
   if (read_set != nullptr) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
