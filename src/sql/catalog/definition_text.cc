@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
@@ -11,6 +12,7 @@
 #include "sql/catalog/syntax_tree.h"
 #include "sql/parser/parser.h"
 #include "sql/table/row_codec.h"
+#include "sql/types/cast.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
@@ -42,6 +44,39 @@ std::string format_foreign_key(const Relation& table, const Constraint& constrai
   text += constraint.is_deferrable ? " DEFERRABLE" : "";
   text += constraint.is_initially_deferred ? " INITIALLY DEFERRED" : "";
   return text;
+}
+
+// The deparser prints these in lower case, but ORMs recognize them only in PostgreSQL's upper case.
+std::string capitalize_value_functions(std::string_view text) {
+  static const RE2 token_pattern(R"((?s)('[^']*'|"[^"]*"|[\w$]+|[^'"\w$]+))");
+  static const RE2 name_pattern(
+      "current_(catalog|date|role|time|timestamp|user)|localtime(stamp)?|session_user");
+  re2::StringPiece remaining(text.data(), text.size());
+  std::string result;
+  for (std::string token; RE2::Consume(&remaining, token_pattern, &token); result += token) {
+    if (RE2::FullMatch(token, name_pattern)) {
+      absl::AsciiStrToUpper(&token);
+    }
+  }
+  return result.append(remaining.data(), remaining.size());
+}
+
+// ORMs recognize a number with an exponent or a cast only in PostgreSQL's form. Returns nullopt for
+// any other expression.
+std::optional<std::string> format_number_default(const std::string& text,
+                                                 const StatementContext& context) {
+  static const RE2 exponent_pattern(R"(-?[\d.]+[eE][+-]?\d+)");
+  static const RE2 cast_pattern(R"(([\d.]+)(::[a-z][a-z\d ]*(?:\([\d, ]+\))?))");
+  if (RE2::FullMatch(text, exponent_pattern)) {
+    const TypedValue number = parse_number_literal(text);
+    return fmt::format("'{}'::numeric",
+                       format_value(number.value, number.type, *context.evaluation));
+  }
+  std::string number;
+  std::string cast;
+  return RE2::FullMatch(text, cast_pattern, &number, &cast)
+             ? std::optional(fmt::format("({}){}", number, cast))
+             : std::nullopt;
 }
 
 std::string format_table_expression(const Relation& table, std::string_view stored_text,
@@ -103,6 +138,9 @@ std::string format_literal_type(Type type, const StatementContext& context) {
 std::string get_typed_default(const Relation& table, const Column& column,
                               StatementContext& context) {
   static const RE2 literal_pattern("(E?)'((?:[^']|'')*)'(::[a-z ]+)?");
+  if (std::optional<std::string> text = format_number_default(column.default_expression, context)) {
+    return std::move(*text);
+  }
   std::string escape_prefix;
   std::string literal;
   std::string cast;
@@ -146,7 +184,7 @@ std::string format_expression(std::string_view stored_text, const StatementConte
   while (RE2::Consume(&remaining, *regclass_pattern, &prefix, &oid)) {
     text += fmt::format("{}{}::regclass", prefix, quote_literal(format_visible_name(oid, context)));
   }
-  return text.append(remaining.data(), remaining.size());
+  return capitalize_value_functions(text.append(remaining.data(), remaining.size()));
 }
 
 std::string format_index_key(const Relation& table, const IndexKey& key, StatementContext& context,

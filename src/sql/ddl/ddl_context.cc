@@ -7,6 +7,7 @@
 #include <absl/strings/str_join.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/online_change.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -148,6 +149,16 @@ void DdlContext::report_unless_skipped(bool is_skipped, SqlState sqlstate, std::
               message.ends_with("already exists") ? sqlstate : SqlState::successful_completion);
 }
 
+bool DdlContext::skip_existing_class(Oid schema_oid, std::string_view name, bool if_not_exists) {
+  const Oid oid = catalog.find_class_oid(schema_oid, name);
+  if (oid != 0) {
+    report_unless_skipped(if_not_exists, SqlState::duplicate_table,
+                          fmt::format("relation \"{}\" already exists", name));
+    await_pending_index(*this, oid);
+  }
+  return oid != 0;
+}
+
 const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) const {
   const Schema* schema = schema_name.empty() ? nullptr : &catalog.resolve_schema(schema_name);
   for (const std::string& name : context.search_path) {
@@ -174,9 +185,7 @@ std::optional<Relation> DdlContext::make_relation(const PgQuery__RangeVar& range
   }
   const QualifiedName name = get_name(range);
   const Schema& schema = resolve_creation_schema(name.schema);
-  if (catalog.find_class_oid(schema.oid, name.name) != 0) {
-    report_unless_skipped(if_not_exists, SqlState::duplicate_table,
-                          fmt::format("relation \"{}\" already exists", name.name));
+  if (skip_existing_class(schema.oid, name.name, if_not_exists)) {
     return std::nullopt;
   }
   if (catalog.find_enum({schema.name, name.name}, {}) != nullptr) {

@@ -56,6 +56,9 @@ class DdlContext {
   void send_notice(std::string message, SqlState sqlstate = SqlState::successful_completion);
   // Throws `sqlstate`, or only sends a notice if the statement has IF [NOT] EXISTS.
   void report_unless_skipped(bool is_skipped, SqlState sqlstate, std::string message);
+  // Returns whether a relation or an index has the name. That is error 42P07 unless
+  // `if_not_exists`.
+  [[nodiscard]] bool skip_existing_class(Oid schema_oid, std::string_view name, bool if_not_exists);
 
   // The named schema, or the first of the search path. Requires the CREATE privilege.
   [[nodiscard]] const Schema& resolve_creation_schema(std::string_view schema_name) const;

@@ -145,9 +145,7 @@ void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement) {
     bind_immutable(ddl, table, *statement.where_clause, types::boolean, "index predicates");
     index.predicate = make_stored_text(*statement.where_clause, ddl.context);
   }
-  if (ddl.catalog.find_class_oid(table.schema_oid, index.name) != 0) {
-    ddl.report_unless_skipped(statement.if_not_exists != 0, SqlState::duplicate_table,
-                              fmt::format("relation \"{}\" already exists", index.name));
+  if (ddl.skip_existing_class(table.schema_oid, index.name, statement.if_not_exists != 0)) {
     return;
   }
   add_index(ddl, table.oid, std::move(index), std::nullopt);

@@ -146,6 +146,15 @@ class OnlineChange {
     }
   }
 
+  // Leaves the work to others. Returns false if the change was removed.
+  bool wait_for_completion() {
+    constexpr Duration poll_interval = std::chrono::milliseconds(20);
+    while (!try_step([](const Relation&) {}) || state_ == State::pending) {
+      sleep_for(poll_interval);
+    }
+    return state_ == State::complete;
+  }
+
   // Throws CommitOutcomeUnknownError if the change may still be pending.
   void remove_change() {
     const auto remove_from = [&](const Relation& table) {
@@ -437,6 +446,27 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
     // ChangeSupervisor carries out a reclustering that this starts.
     store_completed_change(ddl.editor, table_oid, pending_oid);
   }
+}
+
+void await_pending_index(DdlContext& ddl, Oid class_oid) {
+  const Relation* table = ddl.catalog.find_table_of_index(class_oid);
+  if (table == nullptr || table->find_index(class_oid)->is_ready) {
+    return;
+  }
+  const std::string& name = table->find_index(class_oid)->name;
+  if (!ddl.allows_online_change) {
+    throw SqlError(SqlState::lock_not_available,
+                   fmt::format("could not obtain lock on relation \"{}\"", table->name))
+        .with_detail(fmt::format("Its index \"{}\" is being built.", name));
+  }
+  SchemaSession::from_context(ddl.context)
+      .add_post_commit_task([table_oid = table->oid, class_oid, name](StatementContext& context) {
+        if (!OnlineChange(context, table_oid, class_oid, nullptr).wait_for_completion()) {
+          throw_sql_error(SqlState::serialization_failure,
+                          "index \"{}\" was removed before its concurrent build was complete",
+                          name);
+        }
+      });
 }
 
 void remove_online_change(StatementContext& context, Oid table_oid, Oid pending_oid) {

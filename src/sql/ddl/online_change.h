@@ -13,6 +13,12 @@ class RequestMemory;
 // Completes the change now, in the statement's transaction, or schedules it for after the commit.
 void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid);
 
+// For a statement that succeeds because the relation `class_oid` exists. If that is an index which
+// another statement is still building, and may yet remove, this one waits for it after its commit,
+// and gets 40001 if it is removed. A transaction block gets 55P03, since its locks could stall the
+// build.
+void await_pending_index(DdlContext& ddl, Oid class_oid);
+
 // Schedules an online rewrite after which `column` is at `position`, with the value of the stored
 // text `expression`. `table` replaces the current descriptor meanwhile. Returns false, having
 // changed nothing, if the rewrite must run in the statement's transaction instead.
