@@ -240,3 +240,27 @@ def test_table_description_outlasts_type_lookup(cluster):
     ):
         copy.set_types(["int8"])
         copy.write_row([1500])
+
+
+@pytest.mark.parametrize("is_outdated", [True, pytest.param(False, id="control")])
+def test_executed_table_description_counts_if_already_outdated(cluster, is_outdated):
+    migrator, loader = cluster.open_connection(), cluster.open_connection()
+    loader.execute("BEGIN; SELECT 1")
+    if is_outdated:
+        migrator.execute(MIGRATION)
+    assert describe_statement(loader.pgconn, SELECT).ftype(0) == psycopg.postgres.types["int8"].oid
+    assert not loader.pgconn.exec_prepared(b"", []).error_message
+    loader.execute("COMMIT")
+    if not is_outdated:
+        migrator.execute(MIGRATION)
+
+    def copy_weight(type_name):
+        with loader.cursor().copy("COPY parcels FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types([type_name])
+            copy.write_row([1500])
+
+    if is_outdated:
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            copy_weight("int8")
+    copy_weight("float8")
+    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)]

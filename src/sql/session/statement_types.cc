@@ -269,6 +269,20 @@ void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
   }
 }
 
+// Whether this node has applied a schema change since the transaction's snapshot.
+bool has_outdated_catalog(SessionState& session) {
+  const Transaction* attempt = session.transaction.find_query_attempt();
+  if (attempt == nullptr || !attempt->get_catalog_version()) {
+    return false;
+  }
+  try {
+    return session.transaction.take_snapshot({}).get_catalog_version() !=
+           attempt->get_catalog_version();
+  } catch (const NotSyncedError&) {
+    return true;
+  }
+}
+
 // How a table description relates to the columns of a COPY.
 struct DescriptionMatch {
   // Its query now selects exactly those columns.
@@ -368,7 +382,8 @@ void plan_for_bind(SessionState& session, const BindRequest& request, PreparedSt
   // An execution on an old snapshot does not tell the client that the description is outdated.
   prepared.is_table_description &= prepared.may_have_outdated_types;
   if (name.empty() && session.unnamed_table_description &&
-      session.unnamed_table_description->text == prepared.statement->text) {
+      session.unnamed_table_description->text == prepared.statement->text &&
+      !has_outdated_catalog(session)) {
     session.unnamed_table_description = nullptr;
   }
   if (!prepared.has_fixed_types && !name.empty() && has_inferred_write_types(*prepared.statement)) {
