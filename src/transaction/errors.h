@@ -69,19 +69,14 @@ class CommitOutcomeUnknownError : public TransactionError {
       : TransactionError("08007", cause + " before the commit outcome was known") {}
 };
 
-// A key or the write-set exceeds its documented size limit.
+// A key or the write-set exceeds its documented size limit. It ends only the statement.
 class TransactionLimitError : public TransactionError {
  public:
   explicit TransactionLimitError(const std::string& message, const char* sqlstate = "54000")
       : TransactionError(sqlstate, message) {}
 };
 
-// The write has had no effect, so this error ends only the statement.
-class KeySizeError : public TransactionLimitError {
- public:
-  using TransactionLimitError::TransactionLimitError;
-};
-
+// It ends only the statement.
 class WriteMemoryError : public TransactionError {
  public:
   explicit WriteMemoryError(const std::string& message) : TransactionError("53200", message) {}

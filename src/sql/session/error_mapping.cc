@@ -89,7 +89,9 @@ bool is_current_exception_transaction_error() {
     throw;
   } catch (const LockError&) {
     return false;
-  } catch (const KeySizeError&) {
+  } catch (const TransactionLimitError&) {
+    return false;
+  } catch (const WriteMemoryError&) {
     return false;
   } catch (const TransactionError&) {
     return true;

@@ -96,8 +96,8 @@ void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
 
 void WriteBuffer::add(Mutation mutation) {
   if (!is_valid_key(mutation.key)) {
-    throw KeySizeError(fmt::format("key size {} is outside the range of 1 to {} bytes",
-                                   mutation.key.size(), max_key_size));
+    throw TransactionLimitError(fmt::format("key size {} is outside the range of 1 to {} bytes",
+                                            mutation.key.size(), max_key_size));
   }
   const std::size_t size = get_max_encoded_size(mutation);
   if (encoded_size_ + size > max_mutations_size) {
