@@ -729,7 +729,9 @@ TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
   // This copies one of the two rows with id 1.
   run_sql(client, "UPDATE t SET n = 10 WHERE n = 1");
   EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5)"), "23505");
-  EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5) ON CONFLICT DO NOTHING"), "INSERT 0 0");
+  run_sql(client, "SET lock_timeout = '1ms'");
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5) ON CONFLICT DO NOTHING"), "55P03");
+  run_sql(client, "RESET lock_timeout");
   EXPECT_EQ(query_value("INSERT INTO t VALUES (2, 5) ON CONFLICT ON CONSTRAINT t_pkey DO NOTHING"),
             "42704");
   EXPECT_EQ(query_value("CREATE TABLE c (id int REFERENCES t)"), "42704");
@@ -737,6 +739,7 @@ TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
   run_sql(client, "DELETE FROM t WHERE n = 4");
   EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5)"), "23505");
   session.run_online_scan();
+  EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5) ON CONFLICT DO NOTHING"), "INSERT 0 0");
   EXPECT_EQ(query_value("SELECT count(*), sum(n) FROM t"), "3,15");
 }
 

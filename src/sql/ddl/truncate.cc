@@ -3,6 +3,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/statements.h"
+#include "sql/table/pending_change_wait.h"
 #include "sql/table/sequences.h"
 #include "sql/table/table_lock.h"
 
@@ -23,6 +24,23 @@ bool is_empty_table(Transaction& transaction, const Relation& table, ReadIntent 
              max_empty_table_size &&
          !transaction.scan_prefix(prefix, ScanDirection::forward, {intent, Visibility::latest})
               .next();
+}
+
+// TRUNCATE must not cascade only because of foreign keys that may yet be removed.
+void require_complete_foreign_key(const StatementContext& context, const Relation& child,
+                                  Oid parent_oid) {
+  Oid pending_oid = 0;
+  for (const Constraint& constraint : child.constraints) {
+    if (constraint.referenced_table_oid == parent_oid) {
+      if (constraint.pending_validation != PendingValidation::drop_on_failure) {
+        return;
+      }
+      pending_oid = constraint.oid;
+    }
+  }
+  if (pending_oid != 0) {
+    retry_after_pending_change(context, child, pending_oid);
+  }
 }
 
 }  // namespace
@@ -72,6 +90,7 @@ void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement) {
                 fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
                             child.name));
       }
+      require_complete_foreign_key(ddl.context, child, parent.oid);
       ddl.send_notice(fmt::format("truncate cascades to table \"{}\"", child.name));
       add_table(child);
     }

@@ -9,6 +9,7 @@
 #include "sql/table/column_defaults.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/pending_change_wait.h"
 #include "sql/table/row_writer.h"
 #include "sql/table/violations.h"
 #include "sql/types/comparison.h"
@@ -254,7 +255,11 @@ class ActionRunner {
     // The defaults and checks are the owner's code, which must not get the caller's privileges.
     const ScopedAssignment caller(context_.calling_role_oid, context_.role_oid);
     const ScopedAssignment owner(context_.role_oid, event.foreign_key->child->access.owner);
+    const Constraint& constraint = *event.foreign_key->constraint;
     finder_.visit_children(event.key, context_, [&](const Row& row) {
+      if (constraint.pending_validation == PendingValidation::drop_on_failure) {
+        retry_after_pending_change(context_, *event.foreign_key->child, constraint.oid);
+      }
       if (action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted) {
         writer_.delete_row(row);
       } else {

@@ -8,6 +8,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/violations.h"
@@ -148,11 +149,17 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
   if (has_primary_key && is_arbiter(clustered_index) && read_existing_row(row_key_)) {
     return false;
   }
+  // Of an index that is being built, and has the key.
+  Oid pending_oid = 0;
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     std::string clustered_key;
     if (is_arbiter(index.get_index()) &&
         index.encode_key(entry_key_, row, {}, *context_->evaluation) == EntryKind::unique &&
         transaction.get(entry_key_, clustered_key, constraint_read_mode)) {
+      if (!index.get_index().is_ready) {
+        pending_oid = index.get_index().oid;
+        continue;
+      }
       if (!existing_row.empty() &&
           !read_existing_row(make_storage_prefix(clustered_index.storage_id) + clustered_key)) {
         throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
@@ -164,7 +171,13 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
   // The scan for a pending primary key fills the mirror instead of the key's index.
   if (arbiters.empty() && plan_->mirror != nullptr &&
       plan_->mirror->contains_duplicate(row, transaction)) {
-    return false;
+    if (!plan_->table->has_pending_primary_key()) {
+      return false;
+    }
+    pending_oid = plan_->table->find_primary_key()->index_oid;
+  }
+  if (pending_oid != 0) {
+    retry_after_pending_change(*context_, *plan_->table, pending_oid);
   }
   if (has_primary_key && !is_arbiter(clustered_index)) {
     require_unused_row_key(row);

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "sql/catalog/descriptors.h"
+#include "sql/executor/statement_context.h"
+
+namespace quorate::sql {
+
+// Call before the statement changes or skips a row because of a pending index or constraint, which
+// may yet be removed. Waits until `pending_oid` is complete or removed, and throws ConflictError,
+// so that the next attempt sees the outcome. Throws 55P03 after lock_timeout, and at once if the
+// session holds a lock.
+[[noreturn]] void retry_after_pending_change(const StatementContext& context, const Relation& table,
+                                             Oid pending_oid);
+
+}  // namespace quorate::sql
