@@ -42,6 +42,10 @@ class LockService {
   // Precondition: current_time never decreases.
   void advance_clock(MonotonicTime current_time);
   void set_members(MemberNames members) { members_ = std::move(members); }
+  // For a boot that left before this epoch. Call it before advance_clock().
+  void set_absence_start_time(BootId boot, MonotonicTime time) {
+    absence_start_times_[boot] = time;
+  }
   // A member that lags can neither use its locks nor release them.
   void set_lagging(BootId member, bool is_lagging);
   // Throws DecodeError, without an effect.

@@ -105,6 +105,7 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
   parts_.counters.applied_conflict_count += result->conflict_count;
   for (View& view : result->views) {
     view_ = std::move(view);
+    absences_.record_view(view_, parts_.thread.current_time);
     ++parts_.counters.view_change_count;
     spdlog::info("view applied: view_id={} sequence_number={} sequencer={} reason=\"{}\"",
                  view_.view_id, view_.sequence_number, parts_.group.get_node_name(view_.sequencer),
@@ -138,6 +139,7 @@ void Applier::start_installation() {
         if (status.ok()) {
           state_ = storage.get_applied_state();
           view_ = decode_applied_view(state_);
+          absences_ = {view_, parts_.thread.current_time};
           is_storage_damaged_ = is_storage_lost_ = false;
           resume_applying();
           parts_.group.handle_installed_snapshot(state_.position, view_);

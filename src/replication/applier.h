@@ -5,6 +5,7 @@
 
 #include "group/group_member.h"
 #include "log/log.h"
+#include "replication/absence_tracker.h"
 #include "replication/batch_cache.h"
 #include "replication/batch_replay.h"
 #include "replication/lag_meter.h"
@@ -61,6 +62,7 @@ class Applier {
   [[nodiscard]] std::optional<WallTime> read_entry_timestamp(SequenceNumber sequence_number) const;
   [[nodiscard]] ClusterVersion get_cluster_version() const { return cluster_version_; }
 
+  [[nodiscard]] const AbsenceTracker& get_absences() const { return absences_; }
   [[nodiscard]] const StorageState& get_state() const { return state_; }
   [[nodiscard]] SequenceNumber get_sequence_number() const {
     return state_.position.sequence_number;
@@ -89,6 +91,7 @@ class Applier {
   std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;
   View view_;
+  AbsenceTracker absences_{view_, parts_.thread.current_time};
   std::atomic<ClusterVersion> cluster_version_ = view_.cluster_version;
   bool is_busy_ = false;
   bool is_storage_damaged_ = parts_.storage.get_statistics().is_damaged;

@@ -21,7 +21,8 @@ KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
 
 EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                            SequenceNumber opening_sequence_number, WallTime timestamp,
-                           const StoredLocks& stored_locks, Task request_flush)
+                           const StoredLocks& stored_locks, const AbsenceTracker& absences,
+                           Task request_flush)
     : epoch_(group.get_promised_epoch()),
       target_batch_size_(options.target_batch_size),
       request_flush_(std::move(request_flush)),
@@ -29,7 +30,14 @@ EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& gro
       locks_(stored_locks),
       last_sequence_number_(group.get_log().get_last_position().sequence_number),
       timestamp_(timestamp),
-      discarded_sequence_number_(opening_sequence_number) {}
+      discarded_sequence_number_(opening_sequence_number) {
+  for (const auto& [key, lock] : stored_locks) {
+    if (const auto time =
+            absences.find_absence_start_time(lock.boot, group.get_log().get_latest_view())) {
+      locks_.set_absence_start_time(lock.boot, *time);
+    }
+  }
+}
 
 std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
                                 MonotonicTime current_time) {

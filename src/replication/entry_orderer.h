@@ -9,6 +9,7 @@
 #include "common/executor.h"
 #include "group/group_member.h"
 #include "locking/lock_service.h"
+#include "replication/absence_tracker.h"
 #include "replication/entry.h"
 #include "replication/messages.h"
 #include "replication/options.h"
@@ -32,7 +33,7 @@ class EntryOrderer final : public OrderingService {
   // end of the group's log. `request_flush` is thread-safe.
   EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
                SequenceNumber opening_sequence_number, WallTime timestamp,
-               const StoredLocks& stored_locks, Task request_flush);
+               const StoredLocks& stored_locks, const AbsenceTracker& absences, Task request_flush);
 
   // The protocol thread's calls.
   // Orders `submissions`, none of them a forwarded request, and hands everything ordered to the

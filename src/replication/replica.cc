@@ -211,9 +211,10 @@ void Replica::Implementation::update_sequencer() {
   if (group_.get_role() != Role::sequencer) {
     sequencer_.reset();
   } else if (!sequencer_ || sequencer_->get_epoch() != group_.get_promised_epoch()) {
-    sequencer_.emplace(Sequencer::Dependencies{options_, thread_, group_, environment_.storage,
-                                               environment_.apply_executor, lag_meter_},
-                       handle_forwarded_requests_);
+    sequencer_.emplace(
+        Sequencer::Dependencies{options_, thread_, group_, environment_.storage,
+                                environment_.apply_executor, lag_meter_, applier_.get_absences()},
+        handle_forwarded_requests_);
   }
 }
 

@@ -73,7 +73,8 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     }
     orderer_ = std::make_shared<EntryOrderer>(
         options, group, opening_position_.sequence_number, applied_state.timestamp,
-        stored_locks_->value(), [&thread = parts_.thread] { thread.post_event([] {}); });
+        stored_locks_->value(), parts_.absences,
+        [&thread = parts_.thread] { thread.post_event([] {}); });
   }
   const MonotonicTime current_time = parts_.thread.current_time;
   if (accepted_.empty() && current_time - last_batch_time_ >= options.idle_entry_interval) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "group/group_member.h"
+#include "replication/absence_tracker.h"
 #include "replication/entry_orderer.h"
 #include "replication/lag_meter.h"
 #include "replication/options.h"
@@ -25,6 +26,7 @@ class Sequencer {
     Storage& storage;
     Executor& apply_executor;
     const LagMeter& lag_meter;
+    const AbsenceTracker& absences;
   };
 
   // `handle_forwarded_requests` may be empty, and outlives the sequencer.
