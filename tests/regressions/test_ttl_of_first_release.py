@@ -102,3 +102,16 @@ def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
     connection.execute("SET quorate.read_consistency = 'linearizable'")
 
     assert fetch_value(connection, "SELECT count(*) FROM sessions") == 1
+
+
+@pytest.mark.known_bug("the upgrade shortens no deadline")
+def test_shortened_ttl_expires_row_after_upgrade(start_cluster):
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '1 day')",
+        "INSERT INTO sessions VALUES (1)",
+        "ALTER TABLE sessions SET (ttl = '1 second')",
+    )
+    upgrade_nodes(cluster, [0])
+
+    assert poll_until(lambda: not read_linearizable(cluster, 0, "SELECT id FROM sessions"), 10)
