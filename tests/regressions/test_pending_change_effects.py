@@ -1,4 +1,4 @@
-"""A constraint or index that never takes effect neither changes nor skips another session's rows."""
+"""A constraint or index that never takes effect neither changes nor skips any row."""
 
 from concurrent.futures import ThreadPoolExecutor
 
