@@ -7,6 +7,7 @@
 #include "sql/catalog/schema_service.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/copy_format.h"
+#include "sql/ddl/online_change.h"
 #include "sql/ddl/utility.h"
 #include "sql/table/row_codec.h"
 #include "storage/expiry_history.h"
@@ -741,6 +742,25 @@ TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
   session.run_online_scan();
   EXPECT_EQ(query_value("INSERT INTO t VALUES (1, 5) ON CONFLICT DO NOTHING"), "INSERT 0 0");
   EXPECT_EQ(query_value("SELECT count(*), sum(n) FROM t"), "3,15");
+}
+
+TEST_F(SchemaTest, RewriteThatAnotherNodeCompletedIsNotReportedAsFailedAfterALaterOne) {
+  run_sql(client, "CREATE TABLE t AS SELECT 1 AS n");
+  SchemaService& service = node.engine.get_schema_service();
+  ManualSession session(service);
+  session.run_statement("ALTER TABLE public.t ALTER n TYPE bigint USING n * 100");
+  session.commit_statement();
+  const auto table_oid = static_cast<Oid>(std::stoul(query_value("SELECT 't'::regclass::oid")));
+  Transaction reader = service.get_transaction_manager().begin();
+  const Oid rewrite_oid =
+      service.get_catalog(reader)->get_relation(table_oid).list_pending_oids().at(0);
+  StandaloneContext takeover(service, {});
+  takeover.context.role_oid = administrator_role_oid;
+  run_online_change(takeover.context, table_oid, rewrite_oid);
+  run_sql(client, "ALTER TABLE t ALTER n TYPE numeric USING n + 1");
+
+  EXPECT_THROW(session.run_online_scan(), CommitOutcomeUnknownError);
+  EXPECT_EQ(query_value("SELECT n FROM t"), "101");
 }
 
 TEST_F(SchemaTest, PendingPrimaryKeySurvivesANewIndex) {

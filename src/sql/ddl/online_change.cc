@@ -135,9 +135,12 @@ class OnlineChange {
         throw;
       }
       remove_change();
-      if (state_ != State::complete) {
+      if (state_ != State::complete && state_ != State::unknown) {
         throw;
       }
+    }
+    if (state_ == State::unknown) {
+      throw CommitOutcomeUnknownError("a later rewrite of the table was completed");
     }
     if (state_ == State::removed) {
       throw_sql_error(SqlState::object_not_in_prerequisite_state,
@@ -191,7 +194,7 @@ class OnlineChange {
   }
 
  private:
-  enum class State : std::uint8_t { pending, complete, removed };
+  enum class State : std::uint8_t { pending, complete, removed, unknown };
 
   [[nodiscard]] State get_state(const Relation* table) const {
     if (table == nullptr) {
@@ -207,7 +210,11 @@ class OnlineChange {
                              table->find_index(pending_oid_) != nullptr ||
                              (constraint != nullptr && constraint->is_validated) ||
                              (not_null_column_ && table->columns[*not_null_column_].is_not_null);
-    return is_complete ? State::complete : State::removed;
+    if (is_complete) {
+      return State::complete;
+    }
+    // The descriptor records only the last rewrite that succeeded.
+    return table->completed_rewrite_oid > pending_oid_ ? State::unknown : State::removed;
   }
 
   // Runs `body` and commits, if the change is still pending. Returns false after a conflict.
