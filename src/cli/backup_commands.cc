@@ -1,7 +1,10 @@
 #include "cli/backup_commands.h"
 
+#include <atomic>
+#include <future>
 #include <thread>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/time.h>
 
 #include "cli/backup_directory.h"
@@ -85,7 +88,16 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   LogPosition last_position = log.get_state().last_position;
   const SequenceNumber& last = last_position.sequence_number;
   fmt::print("Archiving from sequence number {}\n", last + 1);
+  // Reading a large archive takes long, and new entries must not wait for it.
+  std::atomic<bool> is_exiting = false;
+  std::future<void> verification = std::async(std::launch::async, [&, last_verified = last] {
+    backup.read_archive(last_verified, [&](const std::vector<Batch>&) { return !is_exiting; });
+  });
+  const absl::Cleanup cancel_verification = [&] { is_exiting = true; };
   do {
+    if (verification.valid() && verification.wait_for(0s) == std::future_status::ready) {
+      verification.get();
+    }
     const std::vector<Batch> batches = fetcher.fetch_batches(last_position);
     if (!batches.empty()) {
       require_ok(log.append(batches));
@@ -106,6 +118,9 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
       std::this_thread::sleep_for(archive_poll_interval);
     }
   } while (last < target);
+  if (verification.valid()) {
+    verification.get();
+  }
   fmt::print("Archived through sequence number {}\n", last);
 }
 

@@ -17,6 +17,7 @@ constexpr std::uint64_t backup_format_version = 1;
 constexpr const char* manifest_name = "manifest";
 constexpr const char* checkpoint_name = "checkpoint";
 constexpr std::size_t chunk_size = std::size_t{4} << 20U;
+constexpr std::size_t archive_read_size = std::size_t{16} << 20U;
 constexpr std::size_t max_manifest_size = std::size_t{64} << 20U;
 
 class StreamChecksum {
@@ -160,6 +161,22 @@ std::optional<std::string> BackupDirectory::find_log_damage() const {
                        log_->get_base_position(), expected);
   }
   return std::nullopt;
+}
+
+void BackupDirectory::read_archive(
+    SequenceNumber last, absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) const {
+  SequenceNumber position = description_.manifest.state.position.sequence_number;
+  for (bool continues = true; continues && position < last;) {
+    absl::StatusOr<SharedBytes> bytes = log_->read(position + 1, archive_read_size);
+    if (absl::IsDataLoss(bytes.status())) {
+      throw OperationError(
+          "the archived log is damaged ({}); a restore can reach --sequence-number={}",
+          get_message(bytes.status()), position);
+    }
+    std::vector<Batch> batches = parse_batches(require_value(std::move(bytes)));
+    position = batches.back().get_last_position().sequence_number;
+    continues = handle_batches(batches);
+  }
 }
 
 void BackupDirectory::read_checkpoint(

@@ -30,6 +30,11 @@ class BackupDirectory {
       absl::FunctionRef<void(std::uint64_t offset, std::string_view chunk)> handle_chunk) const;
   // Starts at the checkpoint's position unless it is damaged, and ends before the first gap.
   Log& get_log() { return *log_; }
+  // Calls `handle_batches` with consecutive parts of the log, until it returns false or has
+  // received entry `last`. Another thread may append meanwhile.
+  void read_archive(SequenceNumber last,
+                    absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) const;
+  // Damage within a closed segment is found only by read_archive().
   // With read_write, the constructor refuses such a log.
   [[nodiscard]] std::optional<std::string> find_log_damage() const;
 

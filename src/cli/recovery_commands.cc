@@ -21,8 +21,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t replay_byte_count = std::size_t{16} << 20U;
-
 struct ReplayLimit {
   SequenceNumber sequence_number;
   WallTime time = WallTime::max();
@@ -41,18 +39,6 @@ WallTime parse_time(const std::string& text) {
                          text);
   }
   return WallTime(Duration(absl::ToUnixMicros(time)));
-}
-
-// Calls `handle_batches` with consecutive parts of the archive after `position`, until it returns
-// false or has received entry `last`.
-void read_archive(const Log& log, SequenceNumber position, SequenceNumber last,
-                  absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) {
-  for (bool continues = true; continues && position < last;) {
-    std::vector<Batch> batches =
-        parse_batches(require_value(log.read(position + 1, replay_byte_count)));
-    position = batches.back().get_last_position().sequence_number;
-    continues = handle_batches(batches);
-  }
 }
 
 // Fails unless the backup can reach the target, so that a bad target changes nothing.
@@ -75,7 +61,7 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
   if (target.time) {
     limit.time = parse_time(*target.time);
     WallTime reached_time = base.timestamp;
-    read_archive(log, first, last, [&](const std::vector<Batch>& batches) {
+    backup.read_archive(last, [&](const std::vector<Batch>& batches) {
       for (const Batch& batch : batches) {
         if (!limit.excludes_batch(batch) && read_latest_time(batch) > limit.time) {
           throw OperationError(
@@ -173,16 +159,15 @@ void restore_backup(const Configuration& configuration, const std::string& node_
     require_ok(storage.stage_chunk(offset, chunk));
   });
   require_ok(storage.install_staged_checkpoint());
-  read_archive(backup.get_log(), manifest.state.position.sequence_number, limit.sequence_number,
-               [&](std::vector<Batch>& batches) {
-                 const auto end = std::ranges::find_if(
-                     batches, [&](const Batch& batch) { return limit.excludes_batch(batch); });
-                 if (end != batches.begin()) {
-                   *std::prev(end) = remove_later_entries(*std::prev(end), limit.sequence_number);
-                   require_ok(replay_batches({batches.begin(), end}, storage));
-                 }
-                 return end == batches.end();
-               });
+  backup.read_archive(limit.sequence_number, [&](std::vector<Batch>& batches) {
+    const auto end = std::ranges::find_if(
+        batches, [&](const Batch& batch) { return limit.excludes_batch(batch); });
+    if (end != batches.begin()) {
+      *std::prev(end) = remove_later_entries(*std::prev(end), limit.sequence_number);
+      require_ok(replay_batches({batches.begin(), end}, storage));
+    }
+    return end == batches.end();
+  });
   std::string mutations;
   sql::append_change_cancellations(mutations, *storage.get_snapshot());
   append_mutation(mutations, {.kind = MutationKind::put, .key = expiry_pause_key});

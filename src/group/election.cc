@@ -129,7 +129,23 @@ bool Election::has_peer_promised_later_epoch() const {
   });
 }
 
+void Election::report_missing_voters() {
+  const View& view = get_view();
+  const bool lacks_voters =
+      !requires_unanimous_election() && view.is_quorum([&](const ViewNode& node) {
+        return context_.nodes.observe_node(node.id).has_value();
+      }) &&
+      !context_.nodes.has_voter_quorum(view, [](const MemberStatus&) { return true; });
+  if (!std::exchange(has_reported_missing_voters_, lacks_voters) && lacks_voters) {
+    context_.add_notice(
+        "the reachable nodes are no quorum without those that have a new data directory, which "
+        "cannot vote yet; start the absent nodes, or put back the original directories, or if "
+        "those are lost for good, run `quorate recover`");
+  }
+}
+
 bool Election::should_start_candidacy(bool had_sequencer) {
+  report_missing_voters();
   if (requires_unanimous_election() && may_be_outdated_copy() &&
       !std::exchange(has_reported_outdated_copy_, true)) {
     context_.add_notice(

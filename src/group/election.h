@@ -61,12 +61,14 @@ class Election {
   [[nodiscard]] bool may_be_outdated_copy() const;
   [[nodiscard]] bool has_better_candidate() const;
   [[nodiscard]] bool has_peer_promised_later_epoch() const;
+  void report_missing_voters();
   [[nodiscard]] View make_elected_view(bool is_unanimous);
 
   GroupContext& context_;
   std::optional<View> seed_view_;
   View file_view_;
   bool has_reported_outdated_copy_ = false;
+  bool has_reported_missing_voters_ = false;
   // A restarted node supports only candidates that hold what it found the cluster had committed.
   std::optional<SequenceNumber> vote_floor_;
   MonotonicTime deadline_;

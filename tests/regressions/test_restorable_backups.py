@@ -1,5 +1,6 @@
 """A backup or archive that succeeds can be restored."""
 
+import re
 import shutil
 import signal
 import time
@@ -187,3 +188,22 @@ def test_archiver_passes_over_a_paused_node(cluster, tmp_path):
         assert wait_until_archived(time.time(), 60)
         paused_node.send_signal(signal.SIGSTOP)
         assert wait_until_archived(time.time() + 2, 20)
+
+
+def test_archive_reports_damage_in_a_closed_segment(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    backup_directory = tmp_path / "backup"
+    run_command(cluster, "backup", "--directory", backup_directory)
+    load_keyed_rows(cluster, 70)
+    arguments = ["archive", "--directory", backup_directory]
+    for _ in range(2):
+        run_command(cluster, *arguments, "--once")
+    first_segment, _ = sorted(backup_directory.glob("log/*.segment"))
+    flip_bit(first_segment, first_segment.stat().st_size // 2)
+
+    for options in (["--once"], []):
+        result = run_command(cluster, *arguments, *options, check=False)
+        assert result.returncode == 1 and first_segment.name in result.stderr, result
+
+    restore_backup(cluster, backup_directory, re.search(r"--sequence-number=\d+", result.stderr)[0])
+    assert 0 < fetch_value(cluster.open_connection(), "SELECT count(*) FROM bulk") < 70 * 16

@@ -218,3 +218,13 @@ def test_lost_storage_is_replaced_by_one_slow_snapshot(start_cluster):
     earlier_text, _, later_text = log_path.read_text().partition("snapshot installed")
     assert "replacing the lost storage" in earlier_text
     assert "taking a snapshot" not in later_text
+
+
+def test_survivor_names_the_remedy_if_a_needed_disk_is_replaced(start_cluster):
+    cluster = start_cluster(node_count=2, memory_budget_mib=256)
+    signal_until_exit(cluster, 0)
+    shutil.rmtree(get_data_directory(cluster, 0))
+    log_path = get_log_path(cluster, 1)
+    assert "quorate recover" not in log_path.read_text()
+    start_node(cluster, 0)
+    assert poll_until(lambda: "quorate recover" in log_path.read_text(), 30)
