@@ -4,10 +4,12 @@ import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
 from outcomes import (
+    SUCCESS,
     try_execute,
 )
 from sql_workloads import (
@@ -80,3 +82,23 @@ def test_copy_expressions_stay_within_memory_budget(start_cluster, definition, s
         else:
             connection.execute(statement)
     cluster.assert_memory_within_budget()
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "quote_literal(v)",
+        "to_json(v)",
+        "to_jsonb(v)",
+        "encode(v::bytea, 'base64')",
+        "v::bytea::text",
+    ],
+)
+def test_large_argument_stays_within_memory_budget(start_cluster, call):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    source = "SELECT repeat(repeat('a', 1024), 64 * 1024) AS v OFFSET 0"
+    outcome = cluster.try_execute(0, f"SELECT {call} IS NULL FROM ({source}) s")
+    assert outcome.sqlstate in (SUCCESS, OUT_OF_MEMORY), outcome
+    status = Path(f"/proc/{cluster.get_pid(0)}/status").read_text()
+    peak_rss_kib = int(status.partition("VmHWM:")[2].split()[0])
+    assert peak_rss_kib <= 256 * 1024

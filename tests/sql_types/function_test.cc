@@ -129,6 +129,20 @@ TEST(Limits, LoopOverALargeValueChecksItsLimitsRepeatedly) {
   }
 }
 
+TEST(Limits, LibraryPassOverALargeValueChecksForInterrupts) {
+  const std::string text(8'000'000, 'a');
+  const std::vector<std::pair<std::string, std::vector<std::string>>> calls = {
+      {"md5", {text}}, {"sha512", {text}}, {"encode", {text, "hex"}}};
+  for (const auto& [name, literals] : calls) {
+    int check_count = 0;
+    EvaluationContext context;
+    context.check_interrupts = [&] { ++check_count; };
+    const EvaluationScope scope(context);
+    call_function(name, literals);
+    EXPECT_GT(check_count, 100) << name;
+  }
+}
+
 TEST(Refusals, MissingFeaturesAreNamedNotApproximated) {
   EXPECT_EQ(convert_input("{{1},{2}}", types::int4_array), "0A000");
   EXPECT_EQ(call_function("regexp_like", {"aa", "(a)\\1"}), "0A000");

@@ -1,5 +1,7 @@
 // Hashes, encodings and byte access.
 
+#include <memory>
+
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <openssl/evp.h>
@@ -17,7 +19,13 @@ constexpr std::size_t base64_bytes_per_line = 57;
 std::string compute_digest(std::string_view bytes, const EVP_MD* algorithm) {
   unsigned char digest[EVP_MAX_MD_SIZE];
   unsigned digest_size = 0;
-  if (EVP_Digest(bytes.data(), bytes.size(), digest, &digest_size, algorithm, nullptr) != 1) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> state(EVP_MD_CTX_new(),
+                                                                      EVP_MD_CTX_free);
+  bool is_valid = state != nullptr && EVP_DigestInit_ex(state.get(), algorithm, nullptr) == 1;
+  EvaluationScope::visit_chunks(bytes, [&](std::string_view chunk) {
+    is_valid = is_valid && EVP_DigestUpdate(state.get(), chunk.data(), chunk.size()) == 1;
+  });
+  if (!is_valid || EVP_DigestFinal_ex(state.get(), digest, &digest_size) != 1) {
     throw_sql_error(SqlState::internal_error, "could not compute the digest");
   }
   return {reinterpret_cast<const char*>(digest), digest_size};
@@ -47,7 +55,9 @@ Value encode_bytes(const FunctionCall& call) {
   if (encoding == "hex") {
     append_hex(text, bytes);
   } else if (encoding == "base64") {
+    StepCounter steps;
     for (std::size_t offset = 0; offset < bytes.size(); offset += base64_bytes_per_line) {
+      steps.count_step(text.size());
       const std::string line(bytes.substr(offset, base64_bytes_per_line));
       text.append(absl::Base64Escape(line))
           .append(line.size() == base64_bytes_per_line ? "\n" : "");

@@ -31,9 +31,13 @@ std::optional<char> consume_byte(std::string_view& input, std::size_t digit_coun
 }  // namespace
 
 void append_hex(std::string& output, std::string_view bytes) {
-  const std::size_t start_offset = output.size();
-  output.resize(start_offset + 2 * bytes.size());
-  boost::algorithm::hex_lower(bytes.begin(), bytes.end(), output.data() + start_offset);
+  std::size_t offset = output.size();
+  EvaluationScope::check_allocation(2 * bytes.size());
+  output.resize(offset + 2 * bytes.size());
+  EvaluationScope::visit_chunks(bytes, [&](std::string_view chunk) {
+    boost::algorithm::hex_lower(chunk.begin(), chunk.end(), output.data() + offset);
+    offset += 2 * chunk.size();
+  });
 }
 
 std::string decode_hex(std::string_view text) {

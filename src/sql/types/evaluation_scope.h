@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 #include <utility>
 
 #include "runtime/fiber.h"
@@ -39,6 +40,20 @@ class EvaluationScope {
         context != nullptr && context->check_memory) {
       context->check_memory(upcoming_size);
     }
+  }
+  // As check_limits(), but only for a large allocation.
+  static void check_allocation(std::size_t upcoming_size) {
+    if (upcoming_size >= large_value_size) [[unlikely]] {
+      check_limits(upcoming_size);
+    }
+  }
+  // Passes `bytes` to `visit` in consecutive parts, and checks for interrupts between them.
+  static void visit_chunks(std::string_view bytes, const auto& visit) {
+    for (; bytes.size() > large_value_size; bytes.remove_prefix(large_value_size)) {
+      visit(bytes.substr(0, large_value_size));
+      check_interrupts();
+    }
+    visit(bytes);
   }
 
  private:

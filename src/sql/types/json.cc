@@ -31,9 +31,7 @@ struct TokenHandler {
 
   bool add_part(StringPart part) {
     // A string with escapes arrives in many parts.
-    if (token.size() >= EvaluationScope::large_value_size) [[unlikely]] {
-      EvaluationScope::check_limits(token.size());
-    }
+    EvaluationScope::check_allocation(token.size() + part.size());
     token.append(part.data(), part.size());
     return true;
   }
@@ -264,6 +262,11 @@ Value parse_jsonb(std::string_view text) {
 void append_json_string(std::string& output, std::string_view text) {
   static constexpr std::string_view escaped_characters = "\"\\\b\f\n\r\t";
   static constexpr std::string_view escape_letters = "\"\\bfnrt";
+  // Otherwise the closing quote could reallocate a large text.
+  if (text.size() >= EvaluationScope::large_value_size) [[unlikely]] {
+    EvaluationScope::check_limits(output.size() + text.size());
+    output.reserve(output.size() + text.size() + 2);
+  }
   output += '"';
   for (StepCounter steps;; steps.count_step(output.size())) {
     output += consume_while(text, [](char character) {

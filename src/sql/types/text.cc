@@ -65,6 +65,24 @@ std::string consume_quoted_identifier(std::string_view& input) {
   }
 }
 
+// Returns `prefix`, then `text` with `quote` and `escape` doubled, then `quote`.
+std::string quote_text(std::string_view text, std::string_view prefix, char quote, char escape) {
+  const auto is_doubled = [&](char character) { return character == quote || character == escape; };
+  const std::size_t size = prefix.size() + text.size() +
+                           static_cast<std::size_t>(std::ranges::count_if(text, is_doubled)) + 1;
+  EvaluationScope::check_allocation(size);
+  std::string result(size, quote);
+  std::size_t offset = prefix.copy(result.data(), prefix.size());
+  for (StepCounter steps; const char character : text) {
+    steps.count_step();
+    result[offset++] = character;
+    if (is_doubled(character)) {
+      result[offset++] = character;
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 void validate_utf8(std::string_view text) {
@@ -147,21 +165,11 @@ std::string quote_identifier(std::string_view identifier) {
       (identifier.size() > max_name_size || !is_reserved_word(identifier))) {
     return std::string(identifier);
   }
-  std::string result = "\"";
-  for (StepCounter steps; const char character : identifier) {
-    steps.count_step(result.size());
-    result.append(character == '"' ? 2 : 1, character);
-  }
-  return result + '"';
+  return quote_text(identifier, "\"", '"', '"');
 }
 
 std::string quote_literal(std::string_view text) {
-  std::string result = text.find('\\') == std::string_view::npos ? "'" : "E'";
-  for (StepCounter steps; const char character : text) {
-    steps.count_step(result.size());
-    result.append(character == '\'' || character == '\\' ? 2 : 1, character);
-  }
-  return result + '\'';
+  return quote_text(text, text.find('\\') == std::string_view::npos ? "'" : "E'", '\'', '\\');
 }
 
 std::vector<std::string> split_identifiers(std::string_view text, char separator) {

@@ -7,6 +7,7 @@
 #include "sql/types/catalog_types.h"
 #include "sql/types/composite_text.h"
 #include "sql/types/datetime.h"
+#include "sql/types/evaluation_scope.h"
 #include "sql/types/floating_point.h"
 #include "sql/types/integer.h"
 #include "sql/types/interval.h"
@@ -160,6 +161,7 @@ std::string format_value(const Value& value, Type type, const EvaluationContext&
   if (value.is_null()) {
     return "null";
   }
+  EvaluationScope::check_allocation(value.get_heap_size());
   std::string text;
   append_text_value(text, value, type, context);
   return text;

@@ -24,9 +24,7 @@ void check_value_size(std::size_t byte_count) {
                     "value of {} bytes exceeds the maximum of {} bytes", byte_count,
                     max_value_size);
   }
-  if (byte_count >= EvaluationScope::large_value_size) [[unlikely]] {
-    EvaluationScope::check_limits(byte_count);
-  }
+  EvaluationScope::check_allocation(byte_count);
 }
 
 void Value::set_heap_header(HeapHeader* header) {
