@@ -7,12 +7,6 @@
 namespace quorate::sql {
 namespace {
 
-// Whether the definition causes `error`, and not a limit or a cancellation of this statement.
-bool is_definition_error(const SqlError& error) {
-  const std::string error_class(format_sqlstate(error.sqlstate), 0, 2);
-  return error_class == "42" || error_class == "22" || error_class == "3F" || error_class == "0A";
-}
-
 void bind_tree(BoundDefinition& bound, std::optional<Type> target_type, StatementContext& context) {
   PlanBody body;
   Binder binder(context, {.allows_parameters = false}, body, &bound.bindings);
@@ -109,6 +103,11 @@ void remove_unstored_casts(BoundDefinition& bound) {
 }
 
 }  // namespace
+
+bool is_definition_error(const SqlError& error) {
+  const std::string error_class(format_sqlstate(error.sqlstate), 0, 2);
+  return error_class == "42" || error_class == "22" || error_class == "3F" || error_class == "0A";
+}
 
 std::unique_ptr<BoundDefinition> try_bind_definition(const StoredDefinition& definition,
                                                      StatementContext& context) {

@@ -35,6 +35,9 @@ struct BoundDefinition {
   std::vector<ScopeColumn> results;
 };
 
+// Whether the definition causes `error`, and not a limit or a cancellation of this statement.
+[[nodiscard]] bool is_definition_error(const SqlError& error);
+
 // Both use context.catalog. They return null if the definition is invalid in it, as an earlier
 // release may have left it.
 [[nodiscard]] std::unique_ptr<BoundDefinition> try_bind_definition(

@@ -99,6 +99,11 @@ class NameQualifier {
     }
     if (const Relation* relation = catalog_.find_relation(get_name(range), context_.search_path)) {
       range.schemaname = tree_.copy_string(catalog_.get_schema(relation->schema_oid).name);
+      // No cluster version shows that every node has it.
+      if (relation->kind == RelationKind::virtual_table &&
+          relation->name == "pg_statio_all_tables") {
+        throw_unsupported("a view of pg_statio_all_tables");
+      }
       if (relation->kind == RelationKind::virtual_table &&
           std::ranges::count(version_2_names, relation->name) > 0) {
         require_cluster_version_2(relation->name);

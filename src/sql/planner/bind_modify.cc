@@ -205,6 +205,16 @@ Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
   return target;
 }
 
+std::vector<bool> Binder::list_updatable_columns(const Relation& view) {
+  const ModifyTarget target = bind_target_view(view, view.name, CommandKind::update);
+  std::vector<bool> flags;
+  flags.reserve(target.table_columns.size());
+  for (const std::optional<ColumnIndex>& column : target.table_columns) {
+    flags.push_back(column.has_value());
+  }
+  return flags;
+}
+
 Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_view alias,
                                               CommandKind command) {
   if (command == CommandKind::merge) {

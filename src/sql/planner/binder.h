@@ -46,6 +46,8 @@ class Binder {
   BoundQuery bind_statement(const Node& statement);
   // `query` is a copy of the view's query, or of a part of it.
   BoundQuery bind_view_query(const Relation& view, const PgQuery__SelectStmt& query);
+  // Whether UPDATE can assign each column of the view. Throws 55000 if it can write no row.
+  std::vector<bool> list_updatable_columns(const Relation& view);
   ExpressionPtr bind_standalone(const Node& expression, const ExpressionOptions& options);
   // Throws 42P18 if a type could not be inferred.
   std::vector<Type> take_parameter_types();

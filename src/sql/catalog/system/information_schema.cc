@@ -2,9 +2,11 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/bound_definition.h"
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/system/system_tables.h"
+#include "sql/planner/binder.h"
 #include "sql/table/row_codec.h"
 
 namespace quorate::sql {
@@ -61,10 +63,33 @@ TypeDimensions get_type_dimensions(Type type) {
   }
 }
 
+// By column index.
+std::vector<bool> list_updatable_columns(SystemScan& scan, const Relation& relation) {
+  if (relation.kind == RelationKind::view) {
+    try {
+      PlanBody body;
+      return Binder(scan.context, {.allows_parameters = false}, body)
+          .list_updatable_columns(relation);
+    } catch (const SqlError& error) {
+      // Any other error is a limit or a cancellation of this statement.
+      if (error.sqlstate != SqlState::object_not_in_prerequisite_state &&
+          !is_definition_error(error)) {
+        throw;
+      }
+    }
+  }
+  return std::vector(relation.columns.size(), relation.kind == RelationKind::table);
+}
+
+bool is_updatable(SystemScan& scan, const Relation& relation) {
+  return std::ranges::count(list_updatable_columns(scan, relation), true) > 0;
+}
+
 void scan_columns(SystemScan& scan, const Relation& relation) {
   if (!is_shown(scan, relation)) {
     return;
   }
+  const std::vector<bool> updatable_columns = list_updatable_columns(scan, relation);
   int position = 0;
   for (const Column& column : relation.columns) {
     position += column.is_row_id ? 0 : 1;
@@ -96,7 +121,7 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
          format_yes_no(column.is_identity()),
          make_nullable_text(column.is_identity() ? identity : ""),
          is_generated ? "ALWAYS" : "NEVER", is_generated ? expression : Value(),
-         format_yes_no(relation.kind == RelationKind::table)});
+         format_yes_no(updatable_columns[&column - relation.columns.data()])});
   }
 }
 
@@ -112,14 +137,16 @@ void scan_tables(SystemScan& scan, const Relation& relation) {
   if (is_shown(scan, relation)) {
     const bool is_table = relation.kind == RelationKind::table;
     scan.emit_row({scan.get_schema_name(relation), relation.name, is_table ? "BASE TABLE" : "VIEW",
-                   format_yes_no(is_table)});
+                   format_yes_no(is_table || is_updatable(scan, relation))});
   }
 }
 
 void scan_views(SystemScan& scan, const Relation& relation) {
   if (relation.kind == RelationKind::view && is_shown(scan, relation)) {
+    const bool accepts_writes = is_updatable(scan, relation);
     scan.emit_row({scan.get_schema_name(relation), relation.name,
-                   format_view_definition(relation, scan.context)});
+                   format_view_definition(relation, scan.context), format_yes_no(accepts_writes),
+                   format_yes_no(accepts_writes)});
   }
 }
 
@@ -260,7 +287,7 @@ std::vector<SystemTable> list_information_schema_tables() {
        nullptr, scan_columns},
       {0, "views",
        "table_catalog name=quorate, table_schema name, table_name name, view_definition varchar, "
-       "check_option varchar=NONE, is_updatable varchar=NO, is_insertable_into varchar=NO",
+       "check_option varchar=NONE, is_updatable varchar, is_insertable_into varchar",
        nullptr, scan_views},
       {0, "sequences",
        "sequence_catalog name=quorate, sequence_schema name, sequence_name name, "

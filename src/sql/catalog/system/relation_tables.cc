@@ -318,6 +318,15 @@ void scan_sequence_summaries(SystemScan& scan, const Relation& relation) {
 
 }  // namespace
 
+SystemTable get_table_io_view() {
+  return {0, "pg_statio_all_tables", "relid oid, schemaname name, relname name", nullptr,
+          [](SystemScan& scan, const Relation& relation) {
+            if (get_kind_code(relation) == 'r') {
+              scan.emit_row({relation.oid, scan.get_schema_name(relation), relation.name});
+            }
+          }};
+}
+
 std::vector<SystemTable> list_relation_tables() {
   return {
       {pg_class_oid, "pg_class",

@@ -83,6 +83,8 @@ void add_system_tables(std::vector<Relation>& tables) {
   for (const SystemTable& definition : list_information_schema_tables()) {
     tables.push_back(make_system_table(information_schema_oid, definition));
   }
+  // The order decides the OIDs, which stored definitions contain. Add further tables at the end.
+  tables.push_back(make_system_table(pg_catalog_schema_oid, get_table_io_view()));
 }
 
 std::string format_access_item(const Catalog& catalog, Oid grantee, Oid owner,

@@ -88,6 +88,8 @@ struct SystemTable {
 };
 
 [[nodiscard]] std::vector<SystemTable> list_relation_tables();
+// pg_statio_all_tables, without its counters. Sequelize finds column comments through it.
+[[nodiscard]] SystemTable get_table_io_view();
 [[nodiscard]] std::vector<SystemTable> list_object_tables();
 [[nodiscard]] std::vector<SystemTable> list_empty_tables();
 [[nodiscard]] std::vector<SystemTable> list_information_schema_tables();
