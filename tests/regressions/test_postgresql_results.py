@@ -131,6 +131,21 @@ POSTGRESQL_RESULTS = {
            INSERT INTO t VALUES (2); SELECT count(DISTINCT day) FROM t""",
         [(1,)],
     ),
+    "update_view_to_default": (
+        """CREATE TABLE t (a text DEFAULT 'table'); CREATE VIEW v AS TABLE t;
+           INSERT INTO v VALUES ('old'); UPDATE v SET a = DEFAULT RETURNING a""",
+        [(None,)],
+    ),
+    "rename_table_as_view": ("CREATE TABLE t (); ALTER VIEW t RENAME TO u", "42809"),
+    "rename_index_as_sequence": (
+        "CREATE TABLE t (id int PRIMARY KEY); ALTER SEQUENCE t_pkey RENAME TO u",
+        "42809",
+    ),
+    "move_table_as_view": (
+        "CREATE SCHEMA s; CREATE TABLE t (); ALTER VIEW t SET SCHEMA s",
+        "42809",
+    ),
+    "rename_to_system_column": ("CREATE TABLE t (a int); ALTER TABLE t RENAME a TO ctid", "42701"),
     "pseudo_type_operand": ("SELECT null::anyarray = '{}'", "42804"),
     "json_interval_field": (
         """SELECT a::text FROM jsonb_to_record('{"a": "5"}') r(a interval minute)""",

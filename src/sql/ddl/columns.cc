@@ -155,16 +155,20 @@ Type resolve_column_type(const PgQuery__ColumnDef& definition, const StatementCo
   return serial_type ? *serial_type : resolve_type_name(*definition.type_name, context);
 }
 
-ColumnIndex append_column(Relation& relation, Column column) {
+void reject_system_column_name(const Relation& relation, std::string_view name) {
   constexpr std::array system_names = {"tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"};
+  if (relation.kind == RelationKind::table && std::ranges::count(system_names, name) != 0) {
+    throw_sql_error(SqlState::duplicate_column,
+                    "column name \"{}\" conflicts with a system column name", name);
+  }
+}
+
+ColumnIndex append_column(Relation& relation, Column column) {
   if (relation.find_column(column.name)) {
     throw_sql_error(SqlState::duplicate_column, "column \"{}\" specified more than once",
                     column.name);
   }
-  if (relation.kind == RelationKind::table && std::ranges::count(system_names, column.name) != 0) {
-    throw_sql_error(SqlState::duplicate_column,
-                    "column name \"{}\" conflicts with a system column name", column.name);
-  }
+  reject_system_column_name(relation, column.name);
   const TypeCategory category = get_type_category(column.type);
   if (category == TypeCategory::pseudo || category == TypeCategory::unknown) {
     throw_sql_error(SqlState::invalid_table_definition, "column \"{}\" has pseudo-type {}",

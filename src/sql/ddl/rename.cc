@@ -67,6 +67,7 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
     throw_sql_error(SqlState::duplicate_column, R"(column "{}" of relation "{}" already exists)",
                     name, relation.name);
   }
+  reject_system_column_name(relation, name);
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.columns[column].name = name;
     if (edited.expiry && edited.expiry->column == column) {
@@ -95,6 +96,15 @@ bool is_relation_type(PgQuery__ObjectType type) {
          type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
 }
 
+// ALTER TABLE and ALTER INDEX accept a relation of any kind.
+void require_named_kind(const Relation& relation, PgQuery__ObjectType type) {
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW) {
+    require_relation_kind(relation, RelationKind::view);
+  } else if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
+    require_relation_kind(relation, RelationKind::sequence);
+  }
+}
+
 }  // namespace
 
 void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
@@ -119,6 +129,7 @@ void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
   if (const Relation* table = ddl.catalog.find_table_of_index(class_oid);
       table != nullptr && is_relation_type(type)) {
     ddl.require_owner(*table);
+    require_named_kind({.name = std::string(name.name)}, type);
     return rename_index(ddl, *table, class_oid, statement.newname);
   }
   const Relation* relation = ddl.find_owned_relation(name, statement.missing_ok != 0);
@@ -130,6 +141,7 @@ void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
   } else if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
     rename_constraint(ddl, *relation, statement.subname, statement.newname);
   } else {
+    require_named_kind(*relation, type);
     relocate_relation(
         ddl, *relation,
         ddl.resolve_creation_schema(ddl.catalog.get_schema(relation->schema_oid).name),
@@ -155,6 +167,7 @@ void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statemen
   if (relation == nullptr) {
     return;
   }
+  require_named_kind(*relation, statement.object_type);
   const Schema& schema = ddl.resolve_creation_schema(statement.newschema);
   if (relation->sequence && relation->sequence->owning_table_oid != 0) {
     throw_sql_error(SqlState::feature_not_supported,

@@ -26,6 +26,8 @@ struct ConstraintClause {
 // columns.cc
 [[nodiscard]] Type resolve_column_type(const PgQuery__ColumnDef& definition,
                                        const StatementContext& context);
+// Throws 42701.
+void reject_system_column_name(const Relation& relation, std::string_view name);
 // Throws for a duplicate or reserved name, a pseudo-type, or too many columns.
 ColumnIndex append_column(Relation& relation, Column column);
 // Applies NOT NULL, the default, identity and generation to columns that the stored table has.
