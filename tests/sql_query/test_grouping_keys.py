@@ -25,7 +25,12 @@ FAMILIES = [
     (
         ["d"],
         ["", "::timestamp"],
-        ["{}", "{} < timestamp '2020-01-02'", "coalesce({}, timestamp 'epoch')"],
+        [
+            "{}",
+            "{} < timestamp '2020-01-02'",
+            "{} IN (timestamp 'epoch', timestamp '2020-01-02')",
+            "coalesce({}, timestamp 'epoch')",
+        ],
     ),
 ]
 

@@ -200,9 +200,10 @@ ExpressionPtr Binder::make_array_comparison(std::string_view name, const Express
     return make_negation(make_array_comparison("=", left, array, true));
   }
   const Type right_type = function.argument_types[1].drop_typmod();
-  ExpressionList operands = {
-      coerce(left, function.argument_types[0].drop_typmod()),
-      right_type.is(element_type) ? array : coerce(array, get_array_type(right_type))};
+  ExpressionList operands = {left};
+  coerce_arguments(operands, function);
+  operands.push_back(right_type.is(element_type) ? array
+                                                 : coerce(array, get_array_type(right_type)));
   return finish_expression(
       {.kind = is_any ? ExpressionKind::any_element : ExpressionKind::all_elements,
        .type = types::boolean,
