@@ -85,7 +85,8 @@ NodeStatus ClusterClient::fetch_status(const std::string& node_name) {
   return {{"name", node_name},
           {"site", configuration_.get_node(node_name).site},
           {"state", "unreachable"},
-          {"error", get_message(document.status())}};
+          {"error", get_message(document.status())},
+          {"is_refusing", is_refusal_of_running_node(document.status())}};
 }
 
 std::vector<NodeStatus> ClusterClient::fetch_all_statuses() {

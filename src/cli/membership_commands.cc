@@ -23,6 +23,17 @@ void require_cluster_node(const NodeStatus& status, const std::string& node_name
   }
 }
 
+// The other nodes would ignore such a node for ever.
+void require_supported_release(const NodeStatus& status, const NodeStatus& cluster_status) {
+  // Release 0.2 reports itself as 0.1.0, but also has the field cluster_version.
+  const int supported_version = status.contains("cluster_version") ? 2 : 1;
+  if (const int cluster_version = cluster_status.value("cluster_version", 1);
+      status["version"] == "0.1.0" && supported_version < cluster_version) {
+    throw OperationError("the release of node {} does not support cluster_version={}; upgrade it",
+                         status.value("name", ""), cluster_version);
+  }
+}
+
 // A change that leaves the synced nodes without a quorum would stop all writes, and could not be
 // undone until more nodes return.
 void require_quorum_after_change(const NodeStatus& status, const ChangeNodeRequest& request) {
@@ -72,9 +83,11 @@ void add_node(const Configuration& configuration, const std::string& node_name) 
     throw OperationError("--node={} is already part of the cluster; use `quorate node update`",
                          node_name);
   }
-  if (const NodeStatus status = client.fetch_status(node_name); status.contains("error")) {
-    throw OperationError("start the new node first: {}", status.value("error", ""));
+  const NodeStatus new_status = client.fetch_status(node_name);
+  if (new_status.contains("error")) {
+    throw OperationError("start the new node first: {}", new_status.value("error", ""));
   }
+  require_supported_release(new_status, cluster_status);
   NodeDescriptor learner = descriptor;
   learner.weight = 0;
   apply_change(client, {.node = learner});

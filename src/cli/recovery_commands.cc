@@ -110,6 +110,12 @@ NodeResources compute_offline_resources(const Configuration& configuration,
 // With a cluster_id, nodes of other clusters do not count.
 void require_no_primary_component(const Configuration& configuration, ClusterId cluster_id = {}) {
   for (const NodeStatus& status : ClusterClient(configuration).fetch_all_statuses()) {
+    if (status.value("is_refusing", false)) {
+      throw OperationError(
+          "a running node may have a quorum, but cannot be asked; stop it, or correct the "
+          "credentials: {}",
+          status.value("error", ""));
+    }
     if ((status["state"] == "synced" || status["state"] == "catching_up") &&
         (!cluster_id || status["cluster_id"] == fmt::to_string(cluster_id.value))) {
       throw OperationError("node {} is {}, so the cluster has a quorum and needs no recovery",

@@ -113,8 +113,8 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
     return status;
   }
   const NodeLoad load = compute_node_load(storage, *space);
-  // They may hold the last copy of a commit, so they give way only where statements are refused.
-  if (space->free_bytes < DiskReserve(space->total_bytes).new_data_limit) {
+  // They may hold the last copy of a commit, so they give way only to keep the node in the cluster.
+  if (space->free_bytes < DiskReserve(space->total_bytes).log_write_limit) {
     log.evict_saved_entries().IgnoreError();
   }
   const bool is_log_too_long =

@@ -12,6 +12,8 @@ namespace {
 
 namespace asio = boost::asio;
 
+constexpr const char* running_node_payload_name = "quorate/running-node";
+
 class TlsAdminClient final : public AdminClient {
  public:
   TlsAdminClient(const TlsCredentials& credentials, std::string_view node_name,
@@ -22,8 +24,13 @@ class TlsAdminClient final : public AdminClient {
             std::make_shared<TlsConnection>(asio::ip::tcp::socket(io_context_), credentials)) {}
 
   absl::Status open_connection(Duration timeout) {
-    return run_operation(connection_->connect(node_name_, address_, Hello{}, &resolver_), timeout)
-        .status();
+    absl::Status status =
+        run_operation(connection_->connect(node_name_, address_, Hello{}, &resolver_), timeout)
+            .status();
+    if (connection_->get_claimed_name() == node_name_) {
+      status.SetPayload(running_node_payload_name, {});
+    }
+    return status;
   }
 
   absl::StatusOr<std::string> call(std::string_view request, Duration timeout) override {
@@ -68,6 +75,10 @@ class TlsAdminClient final : public AdminClient {
 };
 
 }  // namespace
+
+bool is_refusal_of_running_node(const absl::Status& status) {
+  return status.GetPayload(running_node_payload_name).has_value();
+}
 
 absl::StatusOr<std::unique_ptr<AdminClient>> AdminClient::connect(const TlsCredentials& credentials,
                                                                   std::string_view node_name,

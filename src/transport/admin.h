@@ -26,6 +26,10 @@ using AdminConnectionToken = std::weak_ptr<const void>;
 using AdminHandler = absl::AnyInvocable<void(std::string request, AdminConnectionToken connection,
                                              AdminResponder responder)>;
 
+// True if AdminClient::connect() failed with `status` after the expected node had presented its
+// certificate, trusted or not.
+[[nodiscard]] bool is_refusal_of_running_node(const absl::Status& status);
+
 // One blocking connection, with one call at a time. Not thread-safe.
 class AdminClient {
  public:

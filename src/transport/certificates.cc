@@ -180,6 +180,15 @@ absl::StatusOr<std::vector<fs::path>> create_missing_certificates(const fs::path
                                                                   const std::string& cluster_name,
                                                                   std::vector<LeafRequest> leaves) {
   const CredentialFiles authority_files = get_credential_files(directory, "ca");
+  for (const LeafRequest& leaf : leaves) {
+    // An interrupted run, or one on a full disk, leaves an incomplete file.
+    if (const fs::path& path = leaf.files.certificate;
+        fs::exists(path) && !read_certificate(path).ok()) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} holds no readable certificate; delete it and {}, and repeat the command",
+                      path.string(), leaf.files.private_key.string()));
+    }
+  }
   const std::size_t existing_leaf_count = std::erase_if(
       leaves, [](const LeafRequest& leaf) { return fs::exists(leaf.files.certificate); });
   std::vector<fs::path> created_paths;

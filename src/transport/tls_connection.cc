@@ -151,6 +151,7 @@ bool TlsConnection::verify_certificate(bool is_trusted, X509_STORE_CTX& context)
                     absl::CEscape(cluster_name), cluster_name_)));
     return false;
   }
+  claimed_name_ = get_subject_attribute(*X509_STORE_CTX_get0_cert(&context), NID_commonName);
   if (!is_trusted) {
     failure_.Update(absl::PermissionDeniedError(
         fmt::format("the remote certificate is not trusted: {}",

@@ -69,6 +69,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] PacketKey export_packet_key();
   // The latest version that the releases of both ends support.
   [[nodiscard]] ClusterVersion get_common_cluster_version();
+  // The name in the remote certificate, even an untrusted one. Empty for another cluster's.
+  [[nodiscard]] const std::string& get_claimed_name() const { return claimed_name_; }
   [[nodiscard]] const boost::asio::ip::tcp::endpoint& get_remote_endpoint() const {
     return remote_endpoint_;
   }
@@ -90,6 +92,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   boost::asio::ip::tcp::endpoint remote_endpoint_;
   int address_family_ = AF_UNSPEC;
   absl::Status failure_;
+  std::string claimed_name_;
 };
 
 }  // namespace quorate

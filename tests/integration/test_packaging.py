@@ -35,7 +35,11 @@ def root():
 def test_installed_programs_run_the_benchmark_without_root(root, install):
     install(root)
     root.chmod(0o755)
-    for path in ["lib/systemd/system/quorate@.service", "share/doc/quorate/examples/quorate.toml"]:
+    for path in [
+        "lib/systemd/system/quorate@.service",
+        "share/doc/quorate/examples/quorate.toml",
+        "share/doc/quorate/CHANGELOG.md",
+    ]:
         assert (root / "usr" / path).is_file()
     [manual] = root.glob("usr/share/man/man1/quorate.1*")
     page = subprocess.run(["man", "--warnings", "-l", manual], capture_output=True, text=True)

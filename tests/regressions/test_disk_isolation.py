@@ -161,20 +161,23 @@ def test_node_whose_flush_has_no_space_stops_cleanly(start_cluster):
 
 
 def test_large_copies_of_truncated_entries_give_way_on_a_full_disk(start_cluster):
-    """On a disk of 512 MiB, statements that add data need 128 MiB of free space."""
+    """On a disk of 512 MiB, the log needs 43 MiB of free space, and new rows need 128 MiB."""
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
     cluster.limit_disk_size(512)
-    connection = cluster.execute_setup("CREATE TABLE t (id serial)")
+    connection = cluster.execute_setup("CREATE TABLE t (id int)")
+    insert = "INSERT INTO t VALUES (1)"
     data_directory = get_data_directory(cluster, 0)
     paths = [data_directory / f"log/truncated-{epoch:020}-{1:020}" for epoch in (1, 2, 3)]
-    for path, size in zip(paths, (1000, 100 * MEBIBYTE, 30 * MEBIBYTE), strict=True):
+    for path, size in zip(paths, (1000, 150 * MEBIBYTE, 30 * MEBIBYTE), strict=True):
         path.write_bytes(bytes(size))
 
     with open(data_directory / "other-program", "wb") as file:
         free_size = shutil.disk_usage(data_directory).free
         os.posix_fallocate(file.fileno(), 0, free_size - 100 * MEBIBYTE)
+        assert poll_until(lambda: try_execute(connection, insert).sqlstate == "53100", 30)
+        assert all(path.exists() for path in paths)
+        os.posix_fallocate(file.fileno(), 0, free_size - 30 * MEBIBYTE)
 
     assert poll_until(lambda: paths[1].name in get_log_path(cluster, 0).read_text(), 30)
-    insert = "INSERT INTO t DEFAULT VALUES"
     assert poll_until(lambda: try_execute(connection, insert).sqlstate == SUCCESS, 30)
     assert [path.exists() for path in paths] == [True, False, True]

@@ -1,11 +1,22 @@
 """Administrative commands succeed beside schema changes, and after interrupted attempts."""
 
+import shutil
 import subprocess
 import urllib.request
 
-from cluster import BINARY_DIRECTORY
+import pytest
+from cluster import BINARY_DIRECTORY, get_release_directory
 from disk_damage import invert_table_file_byte
-from node_operations import get_log_path, run_command, stop_node, wait_until_synced
+from node_operations import (
+    get_data_directory,
+    get_log_path,
+    run_command,
+    signal_until_exit,
+    start_node,
+    stop_node,
+    wait_for_state,
+    wait_until_synced,
+)
 from outcomes import poll_until, try_execute
 from sql_workloads import load_keyed_rows
 
@@ -60,3 +71,53 @@ def test_read_error_of_verify_is_no_checksum_mismatch(start_cluster):
     assert poll_until(lambda: any(read_metric(cluster, 0, name) for name in names), 30)
     assert [read_metric(cluster, 0, name) for name in names] == [1, 0]
     assert "checksums differ" not in get_log_path(cluster, 0).read_text()
+
+
+@pytest.mark.parametrize("trusts_nodes", [False, True], ids=["untrusted_nodes", "untrusted_admin"])
+def test_recover_fails_while_running_nodes_cannot_be_asked(start_cluster, trusts_nodes):
+    """Nodes 1 and 2 keep their quorum. The command has the credentials of a new authority."""
+    cluster = start_cluster(memory_budget_mib=256)
+    signal_until_exit(cluster, 0)
+    directory = cluster.directory / "credentials"
+    old_authority = (directory / "ca.crt").read_text()
+    shutil.rmtree(directory)
+    run_command(cluster, "certs", "create")
+    if trusts_nodes:
+        with (directory / "ca.crt").open("a") as file:
+            file.write(old_authority)
+    arguments = ["recover", "--node", cluster.nodes[0]["name"], "--confirm", "dev"]
+
+    result = run_command(cluster, *arguments, check=False)
+
+    assert result.returncode == 1 and "cannot be asked" in result.stderr, result
+    for node in (1, 2):
+        signal_until_exit(cluster, node)
+    run_command(cluster, *arguments)
+
+
+def test_certs_create_reports_an_incomplete_certificate(start_cluster):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    path = cluster.directory / "credentials/admin.crt"
+    path.write_text("")
+    result = run_command(cluster, "certs", "create", check=False)
+    assert result.returncode == 1 and path.name in result.stderr, result
+    for suffix in (".crt", ".key"):
+        path.with_suffix(suffix).unlink()
+    run_command(cluster, "certs", "create")
+    run_command(cluster, "status")
+
+
+@pytest.mark.parametrize("release", [1, 2])
+def test_node_add_refuses_an_outdated_release(start_cluster, release):
+    binary_directory = get_release_directory(release)
+    cluster = start_cluster(memory_budget_mib=256)
+    arguments = ["--node", cluster.nodes[2]["name"]]
+    signal_until_exit(cluster, 2)
+    run_command(cluster, "node", "remove", *arguments)
+    shutil.rmtree(get_data_directory(cluster, 2))
+    start_node(cluster, 2, binary_directory)
+    assert wait_for_state(cluster, 2, "uninitialized")
+
+    result = run_command(cluster, "node", "add", *arguments, check=False)
+
+    assert result.returncode == 1 and "upgrade it" in result.stderr, result

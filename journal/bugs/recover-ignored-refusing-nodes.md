@@ -1,0 +1,8 @@
+# `recover` took nodes that refused its credentials for lost ones
+
+- **Found by** independent testing of the operator's tools (a model), by reading, and then reproduced.
+- **Symptom:** with the credentials of another authority, `recover` created a second cluster while two of three nodes kept their quorum.
+- **Cause:** every failed connection counted as an unreachable node.
+- **Fix:** if the connection fails after a certificate with the expected cluster and node name has arrived, trusted or not, `recover` fails. Any other program at a lost node's address still counts as unreachable, so that it cannot prevent a recovery.
+- **Cost:** such a node must be stopped first. `status --json` has the field `is_refusing` for unreachable nodes.
+- **Test:** `test_recover_fails_while_running_nodes_cannot_be_asked`.
