@@ -50,6 +50,18 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
         group.get_log().get_latest_view().cluster_version >= ClusterVersion::v3;
     encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
   };
+  std::size_t byte_count = 0;
+  const auto order_open_batches = [&] {
+    for (const OpenBatch& batch : open_batches_) {
+      group.order_batch(batch.entry_count, timestamp_, batch.payload);
+      byte_count += batch.payload.size();
+    }
+    open_batches_.clear();
+  };
+  // The timestamp of the open batches may precede the statements of `submissions`.
+  if (!submissions.empty()) {
+    order_open_batches();
+  }
   if (open_batches_.empty()) {
     advance_timestamp();
   }
@@ -57,12 +69,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
   for (const AcceptedSubmission& accepted : submissions) {
     order_submission(accepted);
   }
-  std::size_t byte_count = 0;
-  for (const OpenBatch& batch : open_batches_) {
-    group.order_batch(batch.entry_count, timestamp_, batch.payload);
-    byte_count += batch.payload.size();
-  }
-  open_batches_.clear();
+  order_open_batches();
   is_flush_requested_ = false;
   const SequenceNumber logged_sequence_number = group.get_log().get_last_position().sequence_number;
   QUORATE_ASSERT(logged_sequence_number == last_sequence_number_,

@@ -170,6 +170,8 @@ void Replica::Implementation::run_step() {
   }
   send_submissions();
   if (sequencer_) {
+    // The inbox may have held submissions that followed the previous reading.
+    read_clock();
     if (const auto step_time = sequencer_->order_submissions(applier_.get_state())) {
       schedule_step_at(*step_time);
     }

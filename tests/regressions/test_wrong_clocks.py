@@ -1,5 +1,6 @@
 """A slow clock or a long block shortens no row's life, and misdates no commit."""
 
+import re
 import shutil
 import struct
 import time
@@ -253,3 +254,48 @@ def test_restore_to_time_omits_later_commit_after_links_slow_down(start_cluster)
         restart_node(cluster, node)
     assert wait_for_state(cluster, 0)
     assert select_ids(cluster, 0) == [1]
+
+
+def read_archived_batches(backup_directory):
+    """Yields the timestamp in microseconds and the bytes of each batch of the only segment."""
+    (path,) = backup_directory.glob("log/*.segment")
+    contents = path.read_bytes()
+
+    def read_header(offset):
+        return struct.unpack_from("<8xI22xq", contents, offset)
+
+    # The segment's header, which holds no time, has a variable size.
+    offset = next(
+        offset
+        for offset in range(512, 8192)
+        if abs(read_header(offset)[1] / 1e6 - time.time()) < 600
+    )
+    while offset < len(contents):
+        size, timestamp_us = read_header(offset)
+        yield timestamp_us, contents[offset : offset + size]
+        offset += size
+
+
+def test_no_commit_is_dated_before_its_statement(start_cluster, tmp_path):
+    """restore --time selects by these timestamps. The updates conflict, and are replayed."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    cluster.execute_setup(
+        "CREATE TABLE counters AS SELECT 0 AS total", "CREATE TABLE events (label text)"
+    )
+    run_command(cluster, "backup", "--directory", tmp_path / "backup")
+    update = "UPDATE counters SET total = total + 1"
+    insert = "INSERT INTO events VALUES ('sent' || (extract(epoch FROM now()) * 1000000)::bigint)"
+    with (
+        cluster.run_loops(lambda connection: try_execute(connection, update), [0] * 6),
+        cluster.run_loops(lambda connection: connection.execute(insert), [0] * 4) as inserts,
+    ):
+        assert poll_until(lambda: len(inserts) >= 1000, 120)
+    run_command(cluster, "archive", "--once", "--directory", tmp_path / "backup")
+
+    leads_us = [
+        timestamp_us - int(sent_time_us)
+        for timestamp_us, batch in read_archived_batches(tmp_path / "backup")
+        for sent_time_us in re.findall(rb"sent(\d{16})", batch)
+    ]
+    assert len(leads_us) == len(inserts)
+    assert min(leads_us) >= 0
