@@ -43,14 +43,18 @@ PreparedStatement& PreparedStatementSet::resolve_statement(std::string_view name
   throw SqlError(std::move(error));
 }
 
-void PreparedStatementSet::check_new_statement(std::string_view name, std::string_view text) const {
+void PreparedStatementSet::check_pool_capacity(std::size_t size, std::size_t excluded_size) const {
   const QueryMemoryPool& pool = memory_.prepared_statements;
-  if ((name.empty() ? 0 : memory_size_) + name.size() + text.size() > uncharged_memory_size &&
-      pool.used_byte_count > pool.capacity + (name.empty() ? memory_size_ : 0)) {
+  if (size > uncharged_memory_size && pool.used_byte_count > pool.capacity + excluded_size) {
     throw SqlError(SqlState::out_of_memory, "out of memory for prepared statements")
         .with_detail(fmt::format("Those of all sessions may take {} bytes.", pool.capacity))
         .with_hint("Deallocate some, or use parameters instead of literals.");
   }
+}
+
+void PreparedStatementSet::check_new_statement(std::string_view name, std::string_view text) const {
+  check_pool_capacity((name.empty() ? 0 : memory_size_) + name.size() + text.size(),
+                      name.empty() ? memory_size_ : 0);
   if (name.empty()) {
     return;
   }

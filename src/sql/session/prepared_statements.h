@@ -52,6 +52,9 @@ class PreparedStatementSet {
   }
   // The caller may plan it anew, until it resolves another. Throws 26000.
   [[nodiscard]] PreparedStatement& resolve_statement(std::string_view name);
+  // Throws 53200 if `size` exceeds a session's allowance, and the node's pool is full without
+  // excluded_size bytes.
+  void check_pool_capacity(std::size_t size, std::size_t excluded_size = 0) const;
   // Throws 42P05 if a named statement exists, 54000 or 53200.
   void check_new_statement(std::string_view name, std::string_view text) const;
   // Nullopt removes the statement. Returns the previous one.

@@ -35,6 +35,10 @@ auto find_unnamed_description(SessionState& session, const CompiledStatement& st
 
 StatementPointer copy_statement_types(const CompiledStatement& statement) {
   const Plan& plan = *statement.plan;
+  std::size_t column_name_size = 0;
+  for (const ResultColumn& column : plan.columns) {
+    column_name_size += column.name.size();
+  }
   return std::make_shared<CompiledStatement>(CompiledStatement{
       .kind = statement.kind,
       .is_writing = statement.is_writing,
@@ -44,28 +48,51 @@ StatementPointer copy_statement_types(const CompiledStatement& statement) {
       .search_path_key = statement.search_path_key,
       .uncommitted_parameter_enums = statement.uncommitted_parameter_enums,
       .memory_size = sizeof(CompiledStatement) + sizeof(Plan) + statement.search_path_key.size() +
-                     std::span(plan.columns).size_bytes() +
+                     std::span(plan.columns).size_bytes() + column_name_size +
                      std::span(plan.parameter_types).size_bytes(),
       .query_id = statement.query_id});
 }
 
+std::size_t sum_description_sizes(const SessionState& session) {
+  std::size_t memory_size = 0;
+  for (const auto& description : session.unnamed_descriptions) {
+    memory_size += description.statement->memory_size;
+  }
+  return memory_size;
+}
+
+// Throws 53200, and then changes nothing.
 void record_unnamed_description(SessionState& session, const StatementPointer& statement) {
   auto& descriptions = session.unnamed_descriptions;
   // A Bind without such a description infers the same types.
   const auto is_redundant = [&statement](const auto& description) {
     return description.is_bound && description.catalog_version == statement->catalog_version;
   };
-  if (const auto previous = find_unnamed_description(session, *statement);
-      previous != descriptions.end()) {
-    descriptions.erase(previous);
-  } else if (std::cmp_greater_equal(std::ranges::count_if(descriptions, is_redundant),
-                                    recent_description_count)) {
-    descriptions.erase(std::ranges::find_if(descriptions, is_redundant));
-  } else if (descriptions.size() == max_unnamed_description_count) {
-    descriptions.erase(descriptions.begin());
+  auto replaced = find_unnamed_description(session, *statement);
+  if (replaced == descriptions.end()) {
+    if (std::cmp_greater_equal(std::ranges::count_if(descriptions, is_redundant),
+                               recent_description_count)) {
+      replaced = std::ranges::find_if(descriptions, is_redundant);
+    } else if (descriptions.size() == max_unnamed_description_count) {
+      replaced = descriptions.begin();
+    }
   }
-  descriptions.push_back({compute_statement_digest(*statement), statement->catalog_version,
-                          copy_statement_types(*statement)});
+  StatementPointer types = copy_statement_types(*statement);
+  const std::size_t replaced_size =
+      replaced == descriptions.end() ? 0 : replaced->statement->memory_size;
+  const std::size_t total_size =
+      sum_description_sizes(session) - replaced_size + types->memory_size;
+  if (types->memory_size > replaced_size) {
+    // The product admits a session's only description, and a small one beside a few large ones.
+    session.prepared_statements.check_pool_capacity(
+        std::min(total_size, descriptions.size() * types->memory_size));
+  }
+  if (replaced != descriptions.end()) {
+    descriptions.erase(replaced);
+  }
+  descriptions.push_back(
+      {compute_statement_digest(*statement), statement->catalog_version, std::move(types)});
+  session.prepared_statements.set_description_size(total_size);
 }
 
 [[noreturn]] void throw_schema_conflict(SessionState& session) {
@@ -359,7 +386,10 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
                       has_inferred_write_types(*prepared.statement) ||
                           session.environment.get_settings().is_linearizable);
     if (name.empty()) {
+      // After an error, the next Describe must record the types.
+      prepared.has_fixed_types = false;
       record_or_restore_description(session, prepared.statement);
+      prepared.has_fixed_types = true;
     }
   }
   if (!std::exchange(prepared.is_used, true) && selects_only_table_columns(*prepared.statement)) {
@@ -450,13 +480,11 @@ void release_unnamed_descriptions(SessionState& session) {
       descriptions.shrink_to_fit();
     }
   }
-  std::size_t memory_size = 0;
   for (auto& description : descriptions) {
     description.is_from_earlier_request = true;
     description.is_expired |= has_transaction_ended;
-    memory_size += description.statement->memory_size;
   }
-  session.prepared_statements.set_description_size(memory_size);
+  session.prepared_statements.set_description_size(sum_description_sizes(session));
 }
 
 void revalidate_portal(SessionState& session, Portal& portal) {
