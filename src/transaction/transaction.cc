@@ -79,21 +79,10 @@ void require_primary(const Transaction::State& state) {
   }
 }
 
-void add_write(Transaction::State& state, const Mutation& mutation) {
-  QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
-  require_primary(state);
-  if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
-    state.services.admission->require_disk_space(
-        state.writes.get_encoded_size() + mutation.key.size() + mutation.value.size(),
-        /*adds_rows=*/true);
-    state.adds_rows = true;
-  }
-  state.writes.add(mutation);
-  state.trace.record_access(CommandTrace::AccessKind::write, {.key = mutation.key});
-  if (mutation.kind != MutationKind::discard_range) {
-    state.reads.drop_last_read(mutation.key);
-  }
-  // Last, because the caller's bytes need not survive a wait. commit() holds an encoded copy too.
+// May wait for memory, or spill the writes.
+void charge_writes(Transaction::State& state) {
+  state.has_uncharged_writes = true;
+  // commit() holds an encoded copy too.
   WriteBuffer& writes = state.writes;
   state.write_memory.grow_to(
       writes.get_memory_size() + std::min(writes.get_encoded_size(), staging_threshold) +
@@ -105,6 +94,34 @@ void add_write(Transaction::State& state, const Mutation& mutation) {
       writes.is_spill_due(max_tree_size)) [[unlikely]] {
     run_on_reader_thread([&] { spill_writes(state, max_tree_size); });
   }
+  state.has_uncharged_writes = false;
+}
+
+void add_write(Transaction::State& state, Mutation mutation) {
+  QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
+  require_primary(state);
+  if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
+    state.services.admission->require_disk_space(
+        state.writes.get_encoded_size() + mutation.key.size() + mutation.value.size(),
+        /*adds_rows=*/true);
+    state.adds_rows = true;
+  }
+  // A rollback to a savepoint frees no memory, so the buffer must not grow while it is over a
+  // limit.
+  std::string key_copy;
+  std::string value_copy;
+  if (state.has_uncharged_writes) [[unlikely]] {
+    mutation.key = key_copy.assign(mutation.key);
+    mutation.value = value_copy.assign(mutation.value);
+    charge_writes(state);
+  }
+  state.writes.add(mutation);
+  state.trace.record_access(CommandTrace::AccessKind::write, {.key = mutation.key});
+  if (mutation.kind != MutationKind::discard_range) {
+    state.reads.drop_last_read(mutation.key);
+  }
+  // Last, because the caller's bytes need not survive a wait.
+  charge_writes(state);
 }
 
 void validate_after_barrier(Transaction::State& state,

@@ -74,6 +74,8 @@ struct Transaction::State final : RunningTransaction {
   // The current command may have read a write, which depends on the reads of other commands.
   bool has_command_read_writes = false;
   bool is_command_writing = false;
+  // The last charge of `writes` to write_memory, or their spill, has failed.
+  bool has_uncharged_writes = false;
   // The current command has added to query_reads.
   bool has_command_queried = false;
   bool is_finished = false;
