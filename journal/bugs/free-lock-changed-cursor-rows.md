@@ -18,7 +18,7 @@
   cursors and finished look-ups, whose blocks would get 40001 for nothing. So does a portal that is only bound,
   unless a write or `LOCK TABLE` has started it.
 - **Cost:** Beside a cursor whose tables have changed or exceed 1 MiB, a read under a free lock can
-  be stale, and the commit then gets 40001, as in release 0.2.0. At `SERIALIZABLE`, so does a block whose
+  be stale, and the commit then gets 40001, as in release 0.2.0. At `SERIALIZABLE`, so does a block that is [not `READ ONLY`](read-only-cursor-block-starved.md), if its
   cursor's rows changed between `DECLARE` and the lock.
 - **Tests:** `CursorTest.FreeLockDoesNotChangeTheRemainingRows`, `SnapshotAdvancesAfterTheCursorIsClosed`
   and `tests/regressions/test_cursor_snapshots.py`.

@@ -519,7 +519,9 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   add_fiber_working_set(&state.reads, sizeof(state.reads));
   state.record_cursor_ranges();
   // A migration's queries decide which rows it converts before it drops their old form.
-  if (state.writes.has_catalog_writes()) {
+  // A serializable transaction has such reads from TransactionLocks::read_before_grants().
+  if (state.writes.has_catalog_writes() ||
+      (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);
   }
   return drive_commit(state, state.locks, options);

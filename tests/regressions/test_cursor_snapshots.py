@@ -1,7 +1,7 @@
 """A lock that needs no wait does not change the rows of a cursor."""
 
 import pytest
-from outcomes import fetch_value, try_execute
+from outcomes import SUCCESS, fetch_value, try_execute
 from sql_workloads import format_connection_string
 from wire_client import SYNC, WireClient, make_bind, make_execute, make_parse, make_query
 
@@ -72,3 +72,38 @@ def test_free_lock_keeps_rows_of_cursor_between_scans(start_cluster):
     reader.execute("SELECT pg_advisory_xact_lock(1)")
 
     assert reader.execute("FETCH ALL c").fetchall() == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("lock", ["SELECT pg_advisory_xact_lock(1)", "LOCK depots IN SHARE MODE"])
+@pytest.mark.parametrize(("is_depot_added", "sqlstate"), [(False, SUCCESS), (True, "40001")])
+def test_read_only_block_certifies_only_reads_under_lock(
+    start_cluster, lock, is_depot_added, sqlstate
+):
+    cluster = start_cluster(node_count=1)
+    writer = cluster.execute_setup(f"{JOBS_TABLE}; CREATE TABLE depots (id int PRIMARY KEY)")
+    reader = cluster.execute_setup("BEGIN READ ONLY; DECLARE c CURSOR FOR TABLE jobs")
+    writer.execute("DELETE FROM jobs" + "; INSERT INTO depots VALUES (1)" * is_depot_added)
+    reader.execute(lock)
+
+    assert reader.execute("FETCH c").fetchall() == [(1,)]
+    assert reader.execute("TABLE depots").fetchall() == []
+    assert reader.execute("FETCH ALL c").fetchall() == [(2,)]
+    assert try_execute(reader, "COMMIT").sqlstate == sqlstate
+
+
+@pytest.mark.parametrize("has_failed_write", [False, True])
+def test_write_certifies_rows_fetched_in_read_only_savepoint(start_cluster, has_failed_write):
+    cluster = start_cluster(node_count=1)
+    writer = cluster.execute_setup(
+        f"{JOBS_TABLE}; CREATE TABLE depots (id int PRIMARY KEY); INSERT INTO depots VALUES (0)"
+    )
+    client = cluster.execute_setup(
+        "BEGIN; DECLARE c CURSOR FOR TABLE jobs",
+        "SAVEPOINT a; SET TRANSACTION READ ONLY; FETCH ALL c; ROLLBACK TO a",
+    )
+    writer.execute("DELETE FROM jobs")
+    if has_failed_write:
+        try_execute(client, "INSERT INTO depots VALUES (0)")
+        client.execute("ROLLBACK TO a")
+
+    assert try_execute(client, "INSERT INTO depots VALUES (1); COMMIT").sqlstate == "40001"

@@ -120,7 +120,8 @@ void start_cursor_query(SessionState& session, Portal& cursor) {
 void read_cursor_rows(SessionState& session, const Portal& cursor,
                       absl::FunctionRef<void()> read_rows) {
   if (cursor.is_unread_cursor() && cursor.started_past_grants) {
-    session.environment.get_context().transaction->get_locks().read_before_grants(read_rows);
+    const StatementContext& context = session.environment.get_context();
+    context.transaction->get_locks().read_before_grants(context.is_read_only, read_rows);
   } else {
     read_rows();
   }

@@ -10,7 +10,6 @@
 #include <utility>
 #include <vector>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
@@ -81,13 +80,7 @@ class TransactionLocks {
   [[nodiscard]] bool is_snapshot_past_grants() const { return !transaction_.certifies_queries; }
   // Calls `read_rows` for a query that began while that was true. The locks since then do not
   // cover its reads, so they do not make them certified.
-  void read_before_grants(absl::FunctionRef<void()> read_rows) {
-    const absl::Cleanup restore = [this, previous =
-                                             std::exchange(transaction_.certifies_queries, false)] {
-      transaction_.certifies_queries |= previous;
-    };
-    read_rows();
-  }
+  void read_before_grants(bool is_read_only, absl::FunctionRef<void()> read_rows);
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
