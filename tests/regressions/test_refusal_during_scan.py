@@ -44,8 +44,18 @@ SETVAL_QUERY = f"SELECT setval('ids', id) FROM scans WHERE {SLOW_CONDITION}"
         (None, f"COPY ({SETVAL_QUERY}) TO STDOUT"),
         (f"SELECT FROM scans WHERE {SLOW_CONDITION} FOR UPDATE", "FETCH c"),
         (SETVAL_QUERY, "FETCH c"),
+        (None, f"SELECT nextval('ids') FROM scans WHERE {SLOW_CONDITION}"),
+        (None, f"EXPLAIN ANALYZE {SETVAL_QUERY}"),
     ],
-    ids=["copy_delete", "setval", "copy_setval", "locking_cursor", "setval_cursor"],
+    ids=[
+        "copy_delete",
+        "setval",
+        "copy_setval",
+        "locking_cursor",
+        "setval_cursor",
+        "nextval",
+        "explain_setval",
+    ],
 )
 def test_indirect_write_is_refused_within_5_seconds(start_cluster, query, statement):
     cluster = start_cluster()

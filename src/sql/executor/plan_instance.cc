@@ -115,9 +115,12 @@ void PlanInstance::start(std::span<const Value> parameters, StatementContext& co
 
 bool PlanInstance::next() {
   const bool may_set_sequence = body_.has_setval_call && !body_.explain && !context_->is_read_only;
+  const bool may_write_sequence = (body_.has_setval_call || body_.has_nextval_call) &&
+                                  (!body_.explain || body_.explain->is_analyzing) &&
+                                  !context_->is_read_only;
   context_->requires_primary |= state_ == State::not_started
-                                    ? is_writing_ || may_set_sequence
-                                    : state_ == State::streaming && may_set_sequence;
+                                    ? is_writing_ || may_write_sequence
+                                    : state_ == State::streaming && may_write_sequence;
   if (state_ == State::not_started && (is_writing_ || may_set_sequence)) {
     // A cursor runs in a later command than start(), and must not undo the statements in between.
     context_->transaction->begin_statement();

@@ -191,6 +191,7 @@ ResolvedFunction Binder::resolve_call(std::string_view name, ExpressionList& arg
 
 ExpressionPtr Binder::make_call(ResolvedFunction function, ExpressionList arguments) {
   body_.has_setval_call |= function.definition->name == "setval";
+  body_.has_nextval_call |= function.definition->name == "nextval";
   const std::optional<Comparison> comparison = function.definition->comparison;
   const Type type = function.result_type;
   return finish_expression(

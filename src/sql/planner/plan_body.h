@@ -53,6 +53,7 @@ struct PlanBody {
   CommandKind command = CommandKind::select;
   // It contains setval(), so it is a write even if its rows never lead to that call.
   bool has_setval_call = false;
+  bool has_nextval_call = false;
   // GROUP BY or DISTINCT may match two subqueries by their syntax.
   bool has_shared_subquery = false;
   // A grouping set has only one of two keys that differ just by identity casts.
