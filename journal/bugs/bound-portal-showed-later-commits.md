@@ -1,0 +1,11 @@
+# A bound portal, or a cursor beside the lock of a changed row, shows later commits (open)
+
+- **Found by:** Independent testing of portals (a model). Release 0.3.0 has the bug too.
+- **Symptom:** Without any wait, asyncpg's cursor returns a row that was committed after it was opened.
+- **Causes:** A portal that is only bound does not count as an [open cursor](free-lock-changed-cursor-rows.md) until a write
+  or utility statement starts it, so an advisory lock advances its snapshot. After `LOCK TABLE` or `SET CONSTRAINTS`, Bind
+  is not the block's first query, so Execute advances again. `FOR UPDATE` of a changed row runs its statement
+  again on a new snapshot, which every cursor follows.
+- **Not attempted:** Starting bound portals before every query would disable replay for those blocks. Refusing the
+  advance for a changed row would give 40001 to the usual loop that fetches keys and locks their rows.
+- **Test:** `test_asyncpg_cursor_keeps_rows`, with expected failures.
