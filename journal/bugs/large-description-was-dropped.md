@@ -13,6 +13,8 @@
   is a busy node's normal state.
 - **Rejected:** A digest of the types too. It cannot restore them, so a valid block would get an error.
 - **Left:** A transaction drops the oldest of more than 256 descriptions that are unbound or from another catalog.
+  It also drops a bound one after four others, so a Bind without a new Describe, after its own type change, is read as
+  the new type, as in PostgreSQL. Independent testing (a model) showed it: `test_block_keeps_bound_description`, an expected failure.
 - **Cost:** 8 bytes per described parameter in the pool for prepared statements.
 - **Tests:** `test_large_description_outlasts_type_lookup`, `test_large_insert_beside_prepared_statements` and
   `test_block_keeps_types_beside_other_descriptions`.

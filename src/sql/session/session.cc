@@ -275,7 +275,8 @@ void Session::bind_portal(const BindRequest& request) {
     if (portal.statement->kind == StatementKind::query) {
       static_cast<void>(make_row_format(*portal.statement->plan, portal.result_formats));
       portal.has_outdated_description =
-          infers_types && has_outdated_result_description(session, request, *portal.statement);
+          request.statement_name.empty() &&
+          has_outdated_result_description(session, request, *portal.statement);
     }
     portal.has_failed = false;
   }

@@ -57,6 +57,7 @@ struct Session::State {
   ReplayLog replay_log{environment, channel};
   // The unnamed statement, if that was a table description. It outlasts a Query message.
   StatementPointer unnamed_table_description;
+  bool is_unnamed_table_description_bound = false;
   // The latest unnamed statements that the client has described.
   struct UnnamedDescription {
     // Of the text and the type hints.

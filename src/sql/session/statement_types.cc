@@ -395,6 +395,7 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
   if (!std::exchange(prepared.is_used, true) && selects_only_table_columns(*prepared.statement)) {
     if (name.empty()) {
       session.unnamed_table_description = prepared.statement;
+      session.is_unnamed_table_description_bound = false;
     } else {
       prepared.is_table_description = true;
     }
@@ -412,9 +413,11 @@ void plan_for_bind(SessionState& session, const BindRequest& request, PreparedSt
   // An execution on an old snapshot does not tell the client that the description is outdated.
   prepared.is_table_description &= prepared.may_have_outdated_types;
   if (name.empty() && session.unnamed_table_description &&
-      session.unnamed_table_description->text == prepared.statement->text &&
-      !has_outdated_catalog(session)) {
-    session.unnamed_table_description = nullptr;
+      session.unnamed_table_description->text == prepared.statement->text) {
+    session.is_unnamed_table_description_bound = true;
+    if (!has_outdated_catalog(session)) {
+      session.unnamed_table_description = nullptr;
+    }
   }
   if (!prepared.has_fixed_types && !name.empty() && has_inferred_write_types(*prepared.statement)) {
     fix_current_types(session, name, prepared, /*must_be_current=*/true);
@@ -506,17 +509,20 @@ void revalidate_portal(SessionState& session, Portal& portal) {
 void check_table_descriptions(SessionState& session, const Relation& table,
                               std::span<const ColumnIndex> columns) {
   std::vector<std::pair<std::string_view, DescriptionMatch>> matches;
+  const auto is_exact = [](const auto& entry) { return entry.second.is_exact; };
   for (const auto& [name, prepared] : session.prepared_statements.get_statements()) {
     if (prepared.is_table_description) {
       matches.emplace_back(name, match_description(session, prepared.statement, table, columns));
     }
   }
-  if (const StatementPointer unnamed = std::move(session.unnamed_table_description)) {
+  // A named description of exactly these columns supersedes that of an executed unnamed query.
+  if (const StatementPointer unnamed = std::move(session.unnamed_table_description);
+      unnamed &&
+      !(session.is_unnamed_table_description_bound && std::ranges::any_of(matches, is_exact))) {
     matches.emplace_back("", match_description(session, unnamed, table, columns));
   }
   // A driver that has described exactly these columns uses no other description.
-  const bool has_exact_match =
-      std::ranges::any_of(matches, [](const auto& entry) { return entry.second.is_exact; });
+  const bool has_exact_match = std::ranges::any_of(matches, is_exact);
   for (const auto& [name, match] : matches) {
     if (!match.is_outdated || (has_exact_match && !match.is_exact)) {
       continue;
