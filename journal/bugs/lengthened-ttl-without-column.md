@@ -8,7 +8,7 @@
   is an ordinary commit, so nodes agree although their logs differ. Cached bisection keeps the log reads
   for correct rows to a few thousand per table.
 - **Wrong guess:** That no repair was worth trying because the log is trimmed. It keeps 64 GiB by default.
-- **Left:** Rows whose commit has left the log of the node that runs the step, rows that expire before the
+- **Left:** Rows whose commit has left [every node's log](short-log-ended-ttl-repair.md), rows that expire before the
   pass reaches them, a `ttl` lengthened by less than 0.1%, and clusters whose pass is already complete.
 - **Cost:** One scan of each table with a `ttl` whose last schema change is in the log. A repaired row counts
   from its commit or online rewrite instead of its statement, even if that change was not one of `ttl`.

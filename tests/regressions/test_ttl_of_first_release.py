@@ -1,12 +1,21 @@
 """A ttl that the first release lengthened applies to existing rows after the upgrade."""
 
+import shutil
 import time
 
 import pytest
-from node_operations import run_command
+from node_operations import (
+    get_data_directory,
+    get_log_path,
+    run_command,
+    signal_until_exit,
+    start_node,
+    wait_until_synced,
+)
 from outcomes import fetch_value, poll_until
 from release_upgrades import start_old_cluster, upgrade_nodes
-from sql_workloads import read_linearizable
+from second_release import start_second_release, upgrade_to_version_3
+from sql_workloads import load_keyed_rows, read_linearizable
 
 INITIAL_TTL_S = 25
 
@@ -59,6 +68,96 @@ def test_upgrade_gives_each_row_the_deadline_of_its_current_ttl(start_cluster):
     assert count_rows_at(INITIAL_TTL_S + 1, "one_block") == 1
     run_command(cluster, "verify")
     assert count_rows_at(new_ttl_s + 2, "lengthened") == 0
+
+
+def wait_until_repaired(cluster):
+    """Returns the running processes' concatenated logs once their repair threads have ended."""
+
+    def read_logs():
+        paths = [get_log_path(cluster, node) for node in range(len(cluster.nodes))]
+        return [path.read_text().rpartition("starting: version=")[2] for path in paths]
+
+    assert poll_until(lambda: all("no table is left" in log for log in read_logs()), 120)
+    return "".join(read_logs())
+
+
+def evict_first_segment(cluster):
+    load_keyed_rows(cluster, 100)
+    assert poll_until(
+        lambda: all(
+            cluster.get_status(node)["first_retained_sequence_number"] > 1
+            for node in range(len(cluster.nodes))
+        ),
+        90,
+    )
+
+
+def test_node_without_commits_leaves_ttl_repair_to_its_peers(start_cluster):
+    row_count = 100_000
+    cluster = start_old_cluster(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")
+    evict_first_segment(cluster)
+    cluster.execute_setup(
+        "CREATE TABLE sessions (id int PRIMARY KEY, token text) WITH (ttl = '1 hour')",
+        f"INSERT INTO sessions SELECT i, repeat('x', 100) FROM generate_series(1, {row_count}) i",
+        "ALTER TABLE sessions SET (ttl = '1 day')",
+    )
+    signal_until_exit(cluster, 0)
+    shutil.rmtree(get_data_directory(cluster, 0))
+    start_node(cluster, 0)
+    assert wait_until_synced(cluster, range(3), 120), cluster.get_states()
+    upgrade_nodes(cluster, [1])
+    upgrade_nodes(cluster, [2])
+    wait_until_repaired(cluster)
+
+    # Subtracts 22 hours from each deadline, which expires the rows that were not repaired.
+    cluster.execute_setup("ALTER TABLE sessions SET (ttl = '2 hours')")
+
+    assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(row_count,)]
+
+
+def test_ttl_repair_ends_and_names_table_whose_commits_no_node_has(start_cluster):
+    cluster = start_old_cluster(
+        start_cluster, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
+    )
+    tables = ("early_change", "late_change")
+    for table in tables:
+        cluster.execute_setup(
+            f"CREATE TABLE {table} (id int PRIMARY KEY) WITH (ttl = '1 hour')",
+            f"INSERT INTO {table} VALUES (1)",
+        )
+    cluster.execute_setup("ALTER TABLE early_change SET (ttl = '1 day')")
+    evict_first_segment(cluster)
+    cluster.execute_setup("ALTER TABLE late_change SET (ttl = '1 day')")
+    upgrade_nodes(cluster, [0])
+
+    log = wait_until_repaired(cluster)
+
+    for table in tables:
+        assert log.count(f'release 0.1 lengthened: table="{table}"') == 1
+    assert "has checked the remaining deadlines" not in log
+
+
+@pytest.mark.known_bug(
+    "a late commit leaves the same data as a ttl that release 0.1 lengthened", strict=False
+)
+def test_upgrade_keeps_deadline_of_row_from_long_block(start_cluster):
+    cluster = start_second_release(start_cluster, node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE sessions (id int PRIMARY KEY, owner int) WITH (ttl = '100 s')"
+    )
+    connection.execute("BEGIN; INSERT INTO sessions VALUES (1, 1)")
+    write_time = time.monotonic()
+    time.sleep(15)
+    connection.execute("COMMIT")
+    connection.execute("CREATE INDEX ON sessions (owner)")
+    upgrade_to_version_3(cluster)
+    wait_until_repaired(cluster)
+
+    # The row's age exceeds this ttl if it counts from the statement, but not from the commit.
+    ttl_s = int(time.monotonic() - write_time) - 4
+    cluster.execute_setup(f"ALTER TABLE sessions SET (ttl = '{ttl_s} s')")
+
+    assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(0,)]
 
 
 @pytest.mark.known_bug("only the log has the time at which a row was written")

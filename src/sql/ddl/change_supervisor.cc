@@ -116,6 +116,7 @@ void ChangeSupervisor::repair_upgraded_tables() {
     const MonotonicTime start_time = SystemClock().get_monotonic_time();
     try {
       if (!run_upgrade_repair_step(service_, commit_times, [&] { throw_if_stopping(); })) {
+        spdlog::info("no table is left for this node to repair after an upgrade");
         return;
       }
       pause = SystemClock().get_monotonic_time() - start_time;

@@ -15,11 +15,14 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::string_view position_key = "\001u";
+constexpr std::string_view rescan_key_prefix = "\001v";
 constexpr Oid end_oid = UINT32_MAX;
 constexpr Duration max_step_duration = std::chrono::milliseconds(100);
 // A step loses to a writer of any row that it repairs.
 constexpr std::size_t max_step_write_size = std::size_t{64} << 10U;
 constexpr ReadMode probe_mode{ReadIntent::uncertified, Visibility::latest};
+// A step reads the RescanRequest that it has just written or removed.
+constexpr ReadMode request_mode{ReadIntent::certified, Visibility::latest};
 
 // Tables and their indexes are visited by OID. A table's rows come last, because a stale entry must
 // be gone before another row can have its key.
@@ -34,6 +37,22 @@ struct RepairPosition {
   void serialize(auto& archive) { archive(table_oid, table_storage_id, index_oid, next_key); }
 };
 
+// Nodes' logs begin at different commits. A step that lacks a row's commit stores this, and nodes
+// that have the commit scan the table again. The pass does not wait for them.
+struct RescanRequest {
+  // The latest commit that the previous scan lacked. Only a node that has it runs a step.
+  SequenceNumber required_commit;
+  // The latest commit that this scan has lacked. Zero if none.
+  SequenceNumber missing_commit;
+  RepairPosition position;
+
+  void serialize(auto& archive) { archive(required_commit, missing_commit, position); }
+};
+
+std::string make_rescan_key(Oid table_oid) {
+  return std::string(rescan_key_prefix) + encode(table_oid);
+}
+
 bool depends_on_settings(const Relation& table, const Index& index, StatementContext& context) {
   const auto is_dependent = [&](const std::string& text) {
     return !text.empty() &&
@@ -46,11 +65,13 @@ bool depends_on_settings(const Relation& table, const Index& index, StatementCon
 
 class TableRepair {
  public:
-  TableRepair(StatementContext& context, const Relation& table, CommitTimeCache& commit_times)
+  TableRepair(StatementContext& context, const Relation& table, CommitTimeCache& commit_times,
+              SequenceNumber& missing_commit)
       : context_(context),
         transaction_(*context.transaction),
         table_(table),
         commit_times_(commit_times),
+        missing_commit_(missing_commit),
         descriptor_version_(transaction_.read_committed_version(make_descriptor_key(table.oid))),
         decoder_(table, list_all_columns(table)),
         row_(table.columns.size()) {
@@ -80,6 +101,9 @@ class TableRepair {
     }
     if (std::exchange(position.index_oid, 0) != 0) {
       position.next_key.clear();
+    }
+    if (table_.expiry && !has_ttl_column() && !has_logged_start_times()) {
+      missing_commit_ = std::max(missing_commit_, descriptor_version_);
     }
     return (has_ttl_column() || has_logged_start_times() || !dependent_oids_.empty()) &&
            scan_index(table_.get_clustered_index(), position.next_key,
@@ -169,7 +193,7 @@ class TableRepair {
   }
 
   // Returns the deadline of row_, or a later one if the current ttl requires that.
-  [[nodiscard]] WallTime correct_deadline(const Cursor& cursor) const {
+  [[nodiscard]] WallTime correct_deadline(const Cursor& cursor) {
     const WallTime deadline = cursor.get_expiry();
     if (has_ttl_column()) {
       return is_early_deadline(deadline) ? compute_row_deadline(table_.expiry, row_, context_)
@@ -184,7 +208,11 @@ class TableRepair {
     const Duration resolution = ttl / 1000;
     const std::optional<WallTime> estimate =
         commit_times_.estimate_time(commit, descriptor_version_, resolution);
-    if (!estimate || deadline - ttl >= *estimate) {
+    if (!estimate) {
+      missing_commit_ = std::max(missing_commit_, commit);
+      return deadline;
+    }
+    if (deadline - ttl >= *estimate) {
       return deadline;
     }
     return compute_stored_deadline(commit_times_.read_time(commit).value_or(*estimate + resolution),
@@ -203,6 +231,7 @@ class TableRepair {
   Transaction& transaction_;
   const Relation& table_;
   CommitTimeCache& commit_times_;
+  SequenceNumber& missing_commit_;
   // Later rows were written under the current ttl.
   const SequenceNumber descriptor_version_;
   const RowDecoder decoder_;
@@ -214,9 +243,12 @@ class TableRepair {
   std::string entry_key_;
 };
 
-// Returns false once the table is complete.
+// Returns false once the table is complete. Raises `missing_commit` to the latest commit that the
+// step needed and this node's log lacks.
 bool repair_table(StatementContext& context, const Relation& table, CommitTimeCache& commit_times,
-                  RepairPosition& position) {
+                  RepairPosition& position, SequenceNumber& missing_commit) try {
+  context.transaction->certify_key(make_descriptor_key(table.oid));
+  context.role_oid = table.access.owner;
   if (!table.list_pending_oids().empty()) {
     // A copy or a pending index would miss the repairs.
     throw ConflictError({}, {}, {});
@@ -232,7 +264,80 @@ bool repair_table(StatementContext& context, const Relation& table, CommitTimeCa
       pin_constant_zones(context, table, index, index.storage_id);
     }
   }
-  return TableRepair(context, table, commit_times).advance_position(position);
+  return TableRepair(context, table, commit_times, missing_commit).advance_position(position);
+} catch (const SqlError& error) {
+  spdlog::warn("the upgrade cannot repair table={:?} error={:?}", table.name, error.message);
+  context.transaction->roll_back_to({});
+  return false;
+}
+
+void request_rescan(Transaction& transaction, const Relation& table,
+                    SequenceNumber missing_commit) {
+  const std::string key = make_rescan_key(table.oid);
+  std::string value;
+  if (transaction.get(key, value, request_mode) &&
+      decode<RescanRequest>(value).required_commit >= missing_commit) {
+    return;
+  }
+  const RepairPosition position{.table_oid = table.oid,
+                                .table_storage_id = table.get_clustered_index().storage_id};
+  transaction.put(key,
+                  encode(RescanRequest{.required_commit = missing_commit, .position = position}));
+}
+
+void warn_of_unchecked_rows(const Relation& table) {
+  spdlog::warn(
+      "the upgrade cannot check the deadlines of rows whose commits this node's log lacks; unless "
+      "a node logs that it has checked them, RESET and SET a ttl that release 0.1 lengthened: "
+      "table={:?}",
+      table.name);
+}
+
+// Returns a request that this node can serve, for a table that precedes `end_table_oid`.
+std::optional<RescanRequest> find_rescan_request(Transaction& transaction, Oid end_table_oid,
+                                                 CommitTimeCache& commit_times) {
+  const std::string prefix(rescan_key_prefix);
+  Cursor cursor =
+      transaction.scan({prefix, get_prefix_end(prefix)}, ScanDirection::forward, probe_mode);
+  while (cursor.next()) {
+    auto request = decode<RescanRequest>(cursor.get_value());
+    if (request.position.table_oid < end_table_oid &&
+        commit_times.read_time(request.required_commit)) {
+      return request;
+    }
+  }
+  return std::nullopt;
+}
+
+// `table` is null if it has been dropped.
+void commit_rescan_step(StatementContext& context, const Relation* table,
+                        CommitTimeCache& commit_times, RescanRequest request) {
+  Transaction& transaction = *context.transaction;
+  const std::string key = make_rescan_key(request.position.table_oid);
+  const bool is_complete =
+      table == nullptr ||
+      !repair_table(context, *table, commit_times, request.position, request.missing_commit);
+  const bool has_unchecked_rows = request.missing_commit != SequenceNumber{};
+  transaction.certify_key(key);
+  if (is_complete) {
+    transaction.remove(key);
+  } else {
+    transaction.put(key, encode(request));
+  }
+  if (!is_complete || table == nullptr) {
+    transaction.commit();
+    return;
+  }
+  // Each rescan requires an earlier commit than the previous one, so they end.
+  if (has_unchecked_rows && request.missing_commit < request.required_commit) {
+    request_rescan(transaction, *table, request.missing_commit);
+  }
+  transaction.commit();
+  if (has_unchecked_rows) {
+    warn_of_unchecked_rows(*table);
+  } else {
+    spdlog::info("the upgrade has checked the remaining deadlines: table={:?}", table->name);
+  }
 }
 
 }  // namespace
@@ -247,7 +352,9 @@ bool run_upgrade_repair_step(SchemaService& service, CommitTimeCache& commit_tim
   std::string value;
   auto position =
       transaction.get(position_key, value) ? decode<RepairPosition>(value) : RepairPosition{};
-  if (position.table_oid == end_oid) {
+  const std::optional<RescanRequest> request =
+      find_rescan_request(transaction, position.table_oid, commit_times);
+  if (position.table_oid == end_oid && !request) {
     return false;
   }
   if (transaction.get_cluster_version() < ClusterVersion::v3 || !read_catalog_header(transaction)) {
@@ -256,31 +363,39 @@ bool run_upgrade_repair_step(SchemaService& service, CommitTimeCache& commit_tim
   StandaloneContext standalone(service, std::move(check_interrupts));
   standalone.context.transaction = &transaction;
   standalone.session.refresh_catalog();
+  const auto catalog = standalone.session.get_uncertified_catalog();
+  if (request) {
+    commit_rescan_step(standalone.context, catalog->find_relation(request->position.table_oid),
+                       commit_times, *request);
+    return true;
+  }
   const Relation* table = nullptr;
-  for (const auto& [oid, relation] :
-       standalone.session.get_uncertified_catalog()->get_relations()) {
+  for (const auto& [oid, relation] : catalog->get_relations()) {
     if (oid >= position.table_oid && (table == nullptr || oid < table->oid) &&
         (relation->expiry || std::ranges::any_of(relation->indexes, &Index::has_expressions))) {
       table = relation.get();
     }
   }
+  bool has_unchecked_rows = false;
   if (table == nullptr) {
     position = {.table_oid = end_oid};
   } else {
-    transaction.certify_key(make_descriptor_key(table->oid));
-    standalone.context.role_oid = table->access.owner;
-    try {
-      if (!repair_table(standalone.context, *table, commit_times, position)) {
-        position = {.table_oid = table->oid + 1};
-      }
-    } catch (const SqlError& error) {
-      spdlog::warn("the upgrade cannot repair table={:?} error={:?}", table->name, error.message);
-      transaction.roll_back_to({});
+    SequenceNumber missing_commit;
+    const bool is_complete =
+        !repair_table(standalone.context, *table, commit_times, position, missing_commit);
+    if (missing_commit != SequenceNumber{}) {
+      request_rescan(transaction, *table, missing_commit);
+    }
+    if (is_complete) {
       position = {.table_oid = table->oid + 1};
+      has_unchecked_rows = transaction.get(make_rescan_key(table->oid), value, request_mode);
     }
   }
   transaction.put(position_key, encode(position));
   transaction.commit();
+  if (has_unchecked_rows) {
+    warn_of_unchecked_rows(*table);
+  }
   return true;
 }
 
