@@ -156,3 +156,38 @@ def test_no_bulk_insert_of_children_commits_under_a_short_lock(start_cluster):
         count_pairs = [pair for result in results for pair in result]
     assert count_pairs
     assert [(first, second) for first, second in count_pairs if first != second] == []
+
+
+@pytest.mark.parametrize(
+    ("token_length", "row_count", "id_key", "token_key"),
+    [
+        pytest.param(200, 6000, "PRIMARY KEY", "UNIQUE", id="long_keys"),
+        pytest.param(36, 40_000, "PRIMARY KEY", "UNIQUE", id="keys_of_36_bytes"),
+        pytest.param(200, 1000, "PRIMARY KEY", "UNIQUE", id="control_small_load"),
+        pytest.param(200, 6000, "UNIQUE", "PRIMARY KEY", id="control_primary_key"),
+    ],
+)
+@pytest.mark.parametrize("customer_id", ["NULL", "i % 6000 + 1"], ids=["one_key", "both_keys"])
+def test_for_update_excludes_children_that_also_reference_long_unique_keys(
+    start_cluster, token_length, row_count, id_key, token_key, customer_id
+):
+    cluster = start_cluster()
+    # The ids of 12,000 customers take less than 256 KiB, and their tokens take more.
+    token = f"rpad(md5((i % 12000)::text), {token_length}, 'x')"
+    cluster.execute_setup(
+        "CREATE TABLE trailers (id text PRIMARY KEY)",
+        f"CREATE TABLE customers (id int {id_key}, token text {token_key})",
+        "CREATE TABLE loads (trailer_id text REFERENCES trailers,"
+        " customer_id int REFERENCES customers (id), token text REFERENCES customers (token))",
+        "INSERT INTO trailers SELECT 'TRAILER-' || generate_series(0, 1000)",
+        f"INSERT INTO customers SELECT i, {token} FROM generate_series(1, 12000) i",
+        "BEGIN; SELECT FROM trailers WHERE id = 'TRAILER-5' FOR UPDATE",
+    )
+
+    outcome = try_execute(
+        cluster.open_connection(1),
+        f"SET lock_timeout = '500ms'; INSERT INTO loads SELECT 'TRAILER-' || i / 100,"
+        f" {customer_id}, {token} FROM generate_series(1, {row_count}) i",
+    )
+
+    assert outcome.sqlstate == "55P03", outcome

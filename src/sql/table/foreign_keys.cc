@@ -62,9 +62,13 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   // A written row waits for every lock that a referenced one does.
   if (!is_clustered || !transaction.has_written_key(key)) {
     const std::string prefix = make_storage_prefix(row_storage_id);
+    ReferencedRows& references = transaction.get_locks().get_implicit_locks().get_referenced_rows();
+    if (!is_clustered) {
+      references.add_index_entry(key);
+    }
     // A lock on the parent names its row, not an entry of a secondary index.
-    transaction.get_locks().get_implicit_locks().get_referenced_rows().add_row(
-        is_clustered ? std::move(key) : prefix + clustered_key, prefix.size(), is_clustered);
+    references.add_row(is_clustered ? std::move(key) : prefix + clustered_key, prefix.size(),
+                       is_clustered);
   }
   return true;
 }

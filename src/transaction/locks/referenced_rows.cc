@@ -35,6 +35,12 @@ void ReferencedRows::add_row(std::string_view key, std::size_t prefix_size, bool
   }
 }
 
+void ReferencedRows::add_index_entry(std::string_view key) {
+  if (!is_large() && index_entry_hashes_.insert(KeyHash(key).get_bits()).second) {
+    encoded_size_ += max_tag_and_length_size + key.size();
+  }
+}
+
 bool ReferencedRows::is_large() const {
   return encoded_size_ > max_listed_size;
 }

@@ -20,6 +20,8 @@ class ReferencedRows {
   // The first `prefix_size` bytes of `key` identify its table. `is_certified` is true if the
   // read-set has this key, and false if it has the entry of a secondary index instead.
   void add_row(std::string_view key, std::size_t prefix_size, bool is_certified);
+  // Call it before add_row() for such an entry, which takes room in the read-set too.
+  void add_index_entry(std::string_view key);
 
   // Whether the read-set and get_uncertified_keys() may omit some of the keys.
   [[nodiscard]] bool is_large() const;
@@ -32,7 +34,7 @@ class ReferencedRows {
   // 900,000 rows, is compared only with list_spans().
   [[nodiscard]] bool may_intersect(const KeyInterval& interval) const;
   [[nodiscard]] std::size_t get_memory_size() const {
-    return key_hashes_.capacity() * (sizeof(std::uint64_t) + 1);
+    return (key_hashes_.capacity() + index_entry_hashes_.capacity()) * (sizeof(std::uint64_t) + 1);
   }
 
  private:
@@ -43,8 +45,10 @@ class ReferencedRows {
 
   absl::InlinedVector<Span, 2> spans_;
   absl::flat_hash_set<std::uint64_t> key_hashes_;
+  // Incomplete once is_large() is true.
+  absl::flat_hash_set<std::uint64_t> index_entry_hashes_;
   std::set<std::string> uncertified_keys_;
-  // Of the distinct keys, as reads.
+  // Of the distinct keys of rows and index entries, as reads.
   std::size_t encoded_size_ = 0;
 };
 
