@@ -39,7 +39,11 @@ NodeState NodeStateTracker::compute_state() {
   const View& view = parts_.applier.get_view();
   const bool is_member = view.has_member(identity.node, identity.boot);
   was_member_ |= is_member;
-  if (!group.is_primary() || (was_member_ && view.find_node(identity.node) == nullptr)) {
+  const bool is_removed = was_member_ && view.find_node(identity.node) == nullptr;
+  if (is_removed) {
+    has_served_prefix_ = false;
+  }
+  if (!group.is_primary() || is_removed) {
     return !group.get_log().get_last_position().sequence_number && !group.has_live_sequencer()
                ? NodeState::uninitialized
                : NodeState::non_primary;
@@ -100,8 +104,8 @@ void NodeStateTracker::set_state(NodeState state) {
   if (state == previous_state) {
     return;
   }
-  has_served_prefix_ = state == NodeState::synced ||
-                       (previous_state == NodeState::synced && state == NodeState::non_primary);
+  has_served_prefix_ =
+      state == NodeState::synced || (has_served_prefix_ && state == NodeState::non_primary);
   state_ = state;
   state_change_time_ = parts_.thread.current_time;
   spdlog::info("state changed: state={} previous_state={} applied_sequence_number={} lag={}",

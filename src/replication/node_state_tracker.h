@@ -63,7 +63,7 @@ class NodeStateTracker {
   std::atomic<NodeState> state_{NodeState::uninitialized};
   // When the storage's data will be max_lag old, unless the node makes progress.
   std::atomic<MonotonicTime> synced_deadline_;
-  // The node is synced, or was until it became non_primary.
+  // The node is synced, or was until it became non_primary, and has not applied its own removal.
   std::atomic<bool> has_served_prefix_{false};
   MonotonicTime state_change_time_;
   bool has_abandoned_waits_ = false;
