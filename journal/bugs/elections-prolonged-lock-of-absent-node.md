@@ -5,6 +5,6 @@
 - **Cause:** The lock is stored, but each sequencer counted its node's absence from its own start.
 - **Fix:** Every node records when it applied the view that removed a process, and a new sequencer continues
   from that time. A node that has restarted or installed a snapshot since counts from then.
-- **Left:** The 60 s of a lagging member still restart with each sequencer (by reading; no test).
+- **The same mistake:** [The 60 s of a lagging member](elections-prolonged-lock-of-lagging-node.md).
 - **Cost:** None.
 - **Test:** `tests/regressions/test_lock_of_absent_node.py`.

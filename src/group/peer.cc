@@ -8,6 +8,8 @@ namespace {
 // The sequencer's own queues lengthen all of its round trips for as long as an overload lasts. With
 // a window of seconds, every other node then looked closer, and the role moved back and forth.
 constexpr Duration round_trip_window = std::chrono::minutes(5);
+// A node that has become synced takes longer than this to lag again.
+constexpr Duration max_lag_report_interval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -32,6 +34,7 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   if (boot != boot_ || heartbeat.status.incarnation != status_.incarnation) {
     acknowledgement_ = {.incarnation = heartbeat.status.incarnation};
   }
+  record_lag(boot, heartbeat, current_time);
   boot_ = boot;
   counter_ = heartbeat.counter;
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
@@ -45,6 +48,19 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   handle_acknowledgement({status_.incarnation, status_.acknowledged_position});
   record_round_trip(round_trip_time, current_time);
   return true;
+}
+
+void Peer::record_lag(BootId boot, const Heartbeat& heartbeat, MonotonicTime current_time) {
+  const auto& service = heartbeat.status.service;
+  const bool may_have_been_synced =
+      heartbeat.send_time - status_send_time_ > max_lag_report_interval &&
+      service.applied_sequence_number != status_.service.applied_sequence_number;
+  status_send_time_ = heartbeat.send_time;
+  if (!service.is_lagging) {
+    lag_start_time_.reset();
+  } else if (!lag_start_time_ || boot != boot_ || may_have_been_synced) {
+    lag_start_time_ = current_time;
+  }
 }
 
 void Peer::record_supported_version(const Heartbeat& heartbeat) {

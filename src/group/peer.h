@@ -45,8 +45,14 @@ class Peer {
   [[nodiscard]] bool was_lost_after(MonotonicTime time) const {
     return loss_time_ && *loss_time_ > time;
   }
+  // Since when the peer has reported a lag without a break. Nullopt if it is unreachable.
+  [[nodiscard]] std::optional<MonotonicTime> get_lag_start_time() const {
+    return is_reachable_ ? lag_start_time_ : std::nullopt;
+  }
 
  private:
+  // Call it before the accepted heartbeat replaces the status.
+  void record_lag(BootId boot, const Heartbeat& heartbeat, MonotonicTime current_time);
   void record_round_trip(Duration round_trip_time, MonotonicTime current_time);
 
   // The latest heartbeat, accepted or not.
@@ -60,6 +66,9 @@ class Peer {
   std::uint64_t counter_ = 0;
   std::optional<MonotonicTime> echoed_time_;
   MemberStatus status_;
+  // On the peer's clock.
+  MonotonicTime status_send_time_;
+  std::optional<MonotonicTime> lag_start_time_;
   Acknowledgement acknowledgement_;
   PeerRecord record_;
   // The peer's wall time minus the own monotonic time, as if the latest heartbeat had no transit.

@@ -46,6 +46,8 @@ class LockService {
   void set_absence_start_time(BootId boot, MonotonicTime time) {
     absence_start_times_[boot] = time;
   }
+  // For a member that began to lag before this epoch.
+  void set_lag_start_time(BootId member, MonotonicTime time) { lag_start_times_[member] = time; }
   // A member that lags can neither use its locks nor release them.
   void set_lagging(BootId member, bool is_lagging);
   // Throws DecodeError, without an effect.

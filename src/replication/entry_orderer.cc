@@ -37,6 +37,11 @@ EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& gro
       locks_.set_absence_start_time(lock.boot, *time);
     }
   }
+  for (const auto& [node, peer] : group.get_peers()) {
+    if (const auto time = peer.get_lag_start_time()) {
+      locks_.set_lag_start_time(peer.get_boot(), *time);
+    }
+  }
 }
 
 std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,

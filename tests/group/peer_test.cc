@@ -24,6 +24,31 @@ TEST(PeerTest, RecordOfOneIncarnationSurvivesARestartThatForgetsStability) {
   EXPECT_EQ(peer.get_record().held_sequence_number, SequenceNumber{16});
 }
 
+TEST(PeerTest, LagRestartsIfThePeerMayHaveBeenSynced) {
+  using namespace std::chrono_literals;
+  const BootId own_boot{1};
+  Peer peer({});
+  std::uint64_t counter = 0;
+  const auto report_lag = [&](Duration send_time, std::uint64_t applied_count, bool is_lagging) {
+    const MonotonicTime time(send_time);
+    Heartbeat heartbeat{.counter = ++counter, .send_time = time};
+    heartbeat.echo = {.boot = own_boot, .send_time = time};
+    heartbeat.status.service = {.applied_sequence_number = SequenceNumber{applied_count},
+                                .is_lagging = is_lagging};
+    EXPECT_TRUE(peer.handle_heartbeat(BootId{2}, heartbeat, own_boot, time));
+    peer.update_reachability(time - 500ms, time);
+    return peer.get_lag_start_time();
+  };
+  EXPECT_EQ(report_lag(1000ms, 1, true), MonotonicTime(1000ms));
+  EXPECT_EQ(report_lag(1100ms, 2, false), std::nullopt);
+  EXPECT_EQ(report_lag(1200ms, 2, true), MonotonicTime(1200ms));
+  EXPECT_EQ(report_lag(1300ms, 3, true), MonotonicTime(1200ms));
+  EXPECT_EQ(report_lag(5s, 3, true), MonotonicTime(1200ms));
+  EXPECT_EQ(report_lag(9s, 4, true), MonotonicTime(9s));
+  peer.update_reachability(MonotonicTime(10s), MonotonicTime(11s));
+  EXPECT_EQ(peer.get_lag_start_time(), std::nullopt);
+}
+
 TEST(PeerTest, WallTimeIncludesTheTransitThatTheOwnClockConfirms) {
   using namespace std::chrono_literals;
   const BootId own_boot{1};
