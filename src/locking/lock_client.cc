@@ -14,9 +14,11 @@ std::shared_ptr<const LockTicket> LockClient::acquire_lock(LockAcquisition acqui
   {
     const std::scoped_lock lock(mutex_);
     requests_[ticket->number] = {acquisition, ticket, std::move(callback)};
-    // The applier waits for mutex_, and the sequencer may refuse a request that copies many slots.
+    // The applier waits for mutex_, and the sequencer may refuse a request that adds many slots.
     constexpr std::size_t max_copied_slot_count = 16'384;
+    constexpr std::size_t max_segment_count = 256;
     if (acquisition.policy == LockWaitPolicy::wait &&
+        !table_copy_.exceeds_segment_count(acquisition.request, max_segment_count) &&
         table_copy_.count_copied_slots(acquisition.request) <= max_copied_slot_count) {
       table_copy_.insert_lock(acquisition.request, back_rank);
     }

@@ -97,6 +97,19 @@ std::size_t LockQueues::count_copied_slots(const LockRequest& request) const {
   return slot_count;
 }
 
+bool LockQueues::exceeds_segment_count(const LockRequest& request, std::size_t max_count) const {
+  std::size_t segment_count = 0;
+  for (const KeyInterval& interval : request.intervals) {
+    for (auto segment = segments_.upper_bound(interval.begin);
+         segment != segments_.end() && segment->first < interval.end; ++segment) {
+      if (++segment_count > max_count) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 // Without a bound, a segment's queue equals its predecessor's.
 void LockQueues::remove_bound(const std::string& key) {
   if (const auto segment = segments_.find(key); --segment->second.bound_count == 0) {

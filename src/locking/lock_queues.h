@@ -76,6 +76,9 @@ class LockQueues {
   // An upper bound on the slots that insert_lock() copies, to divide the segments that contain
   // the bounds of `request`.
   [[nodiscard]] std::size_t count_copied_slots(const LockRequest& request) const;
+  // Whether over `max_count` segments begin inside the intervals of `request`. insert_lock() adds
+  // a slot to each.
+  [[nodiscard]] bool exceeds_segment_count(const LockRequest& request, std::size_t max_count) const;
 
  private:
   using QueuePosition = std::pair<LockRank, std::uint64_t>;

@@ -127,6 +127,19 @@ TEST_F(LockServiceTest, EarlierLagDoesNotCountAgainstANewLock) {
   EXPECT_EQ(row->state, LockState::granted);
 }
 
+TEST_F(LockServiceTest, RangeOverManyLockedKeysEntersTheCopyOnlyOnceItIsQueued) {
+  LockAcquisition rows;
+  for (int index = 1000; index < 2000; ++index) {
+    const std::string key = std::to_string(index);
+    rows.request.intervals.push_back(KeyInterval::from_keys(key, key));
+  }
+  acquire_keys(east, "", std::move(rows));
+  const Ticket range = west.acquire_lock({{.intervals = {{"1", "2"}}}}, [](LockState) {});
+  EXPECT_EQ(west.list_locks().size(), 1U);
+  order_commands();
+  EXPECT_EQ(west.list_locks().size(), 2U);
+}
+
 TEST_F(LockServiceTest, LostReleaseIsRepeatedAfterAListing) {
   east.release_lock(acquire_keys(east, "a", {{.kind = LockKind::advisory}})->number);
   commands.clear();

@@ -1,5 +1,7 @@
 """Sessions that wait for a table lock do not make its holder exceed the limit on locks."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 
@@ -38,3 +40,31 @@ def test_one_request_cannot_exceed_limit_on_locks(start_cluster):
 
     assert cluster.try_execute(1, "SELECT pg_advisory_xact_lock(1)").sqlstate == SUCCESS
     assert outcome.sqlstate == "53200", outcome
+
+
+@pytest.mark.exclusive
+def test_table_locks_after_many_row_locks_do_not_pause_commits(start_cluster):
+    cluster = start_cluster(memory_budget_mib=1024)
+    holder = cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY)",
+        "INSERT INTO parcels SELECT generate_series(1, 20000)",
+    )
+    observer = cluster.open_connection(1)
+    with ThreadPoolExecutor(4) as executor:
+        waiters = [
+            connection.pgconn for connection in executor.map(cluster.open_connection, [1] * 600)
+        ]
+    for waiter in waiters:
+        waiter.exec_(b"BEGIN")
+    holder.execute("BEGIN; SELECT FROM parcels LIMIT 16000 FOR UPDATE")
+
+    def is_every_request_queued_or_refused():
+        for waiter in waiters:
+            waiter.consume_input()
+        queued_count = fetch_value(observer, "SELECT count(*) FROM pg_locks WHERE NOT granted")
+        return queued_count == sum(waiter.is_busy() for waiter in waiters) < len(waiters)
+
+    with cluster.check_small_writes(latency_limit_s=2):
+        for waiter in waiters:
+            waiter.send_query(b"LOCK TABLE parcels")
+        assert poll_until(is_every_request_queued_or_refused, 60)
