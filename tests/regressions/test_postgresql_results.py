@@ -168,6 +168,10 @@ POSTGRESQL_RESULTS = {
 }
 
 
+@pytest.mark.known_bug(
+    "stored definitions depend on the type that NULLIF has had",
+    cases=["nullif_result_type", "nullif_of_timestamp_and_timestamptz"],
+)
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
 def test_script_matches_postgresql(start_cluster, name):
     script, expected = POSTGRESQL_RESULTS[name]

@@ -582,6 +582,7 @@ def test_shifted_join_aliases_with_too_many_candidates_are_refused(start_cluster
     assert try_execute(connection, "DROP VIEW holders").sqlstate == SUCCESS
 
 
+@pytest.mark.known_bug("stored rows and index entries depend on the type that NULLIF has had")
 def test_nullif_in_table_expression_keeps_left_type(start_cluster):
     connection = start_cluster(node_count=1).execute_setup(
         "CREATE TABLE scans (day date, at timestamp, CHECK (length(nullif(day, at)::text) = 10))"

@@ -28,46 +28,6 @@ void bind_tree(BoundDefinition& bound, std::optional<Type> target_type, Statemen
   });
 }
 
-bool try_bind_tree(BoundDefinition& bound, std::optional<Type> target_type,
-                   StatementContext& context) {
-  try {
-    bind_tree(bound, target_type, context);
-  } catch (const SqlError& error) {
-    if (!is_definition_error(error)) {
-      throw;
-    }
-    return false;
-  }
-  return true;
-}
-
-// Also returns null, without parsing it, for text that has no NULLIF.
-std::unique_ptr<BoundDefinition> try_bind_null_ifs(const StoredDefinition& definition,
-                                                   StatementContext& context) {
-  return definition.text.find("NULLIF(") != std::string_view::npos
-             ? try_bind_definition(definition, context)
-             : nullptr;
-}
-
-const DefinitionBindings::NullIf* find_null_if(const BoundDefinition& bound, const Node& node) {
-  const auto& null_ifs = bound.bindings.null_ifs;
-  const auto found =
-      node.node_case == PG_QUERY__NODE__NODE_A_EXPR ? null_ifs.find(node.a_expr) : null_ifs.end();
-  return found != null_ifs.end() ? &found->second : nullptr;
-}
-
-// Casts the left operand of each NULLIF that has the common type. Returns whether there is one.
-bool add_common_type_casts(BoundDefinition& bound) {
-  bool is_changed = false;
-  visit_all_nodes(bound.tree.get_root(), [&](Node& node) {
-    if (const auto* null_if = find_null_if(bound, node); null_if != nullptr && !null_if->has_cast) {
-      bound.tree.add_cast(*node.a_expr->lexpr, format_type(null_if->common_type));
-      is_changed = true;
-    }
-  });
-  return is_changed;
-}
-
 // PostgreSQL has operators for operands of different types of one family, so it stores no cast.
 bool are_in_one_family(Type left, Type right) {
   const auto is_float = [](Type type) { return type.is(types::float4) || type.is(types::float8); };
@@ -126,47 +86,15 @@ std::unique_ptr<BoundDefinition> try_bind_definition(const Relation& relation, c
                                                      std::optional<Type> target_type,
                                                      StatementContext& context) {
   auto bound = std::make_unique<BoundDefinition>(relation, root);
-  return try_bind_tree(*bound, target_type, context) ? std::move(bound) : nullptr;
-}
-
-std::string make_null_if_portable(const StoredDefinition& definition, StatementContext& context) {
-  const std::unique_ptr<BoundDefinition> bound = try_bind_null_ifs(definition, context);
-  return bound != nullptr && add_common_type_casts(*bound) ? bound->tree.print_text()
-                                                           : std::string(definition.text);
-}
-
-std::string retype_null_ifs(const StoredDefinition& definition, const Relation& new_table,
-                            StatementContext& context) {
-  const std::unique_ptr<BoundDefinition> bound = try_bind_null_ifs(definition, context);
-  if (bound == nullptr) {
-    return std::string(definition.text);
+  try {
+    bind_tree(*bound, target_type, context);
+  } catch (const SqlError& error) {
+    if (!is_definition_error(error)) {
+      throw;
+    }
+    return nullptr;
   }
-  add_common_type_casts(*bound);
-  visit_all_nodes(bound->tree.get_root(), [&](Node& node) {
-    if (node.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) {
-      return;
-    }
-    const auto* null_if = find_null_if(*bound, *node.type_cast->arg);
-    if (null_if != nullptr && null_if->has_cast &&
-        resolve_type_name(*node.type_cast->type_name, context) == null_if->left_type) {
-      // An enclosing cast stays.
-      bound->bindings.null_ifs.erase(node.type_cast->arg->a_expr);
-      node = *node.type_cast->arg;
-    }
-  });
-  BoundDefinition retyped(new_table, bound->tree.get_root());
-  retyped.bindings.has_client_null_if_types = true;
-  if (!try_bind_tree(retyped, std::nullopt, context)) {
-    // The caller reports the error when it binds this text.
-    return retyped.tree.print_text();
-  }
-  visit_all_nodes(retyped.tree.get_root(), [&](Node& node) {
-    if (const auto* null_if = find_null_if(retyped, node);
-        null_if != nullptr && !null_if->has_cast) {
-      retyped.tree.add_cast(node, format_type(null_if->left_type));
-    }
-  });
-  return retyped.tree.print_text();
+  return bound;
 }
 
 std::set<Oid> list_required_oids(const StoredDefinition& definition, StatementContext& context) {
@@ -205,7 +133,10 @@ std::string make_casts_explicit(const StoredDefinition& definition, StatementCon
   visit_all_nodes(bound->tree.get_root(), [&](Node& node) {
     const auto found = bound->bindings.implicit_casts.find(&node);
     if (found != bound->bindings.implicit_casts.end()) {
-      bound->tree.add_cast(node, format_literal_type(found->second.target_type, context));
+      Node& cast = *bound->tree.make_expression(
+          "0::" + format_literal_type(found->second.target_type, context));
+      *cast.type_cast->arg = node;
+      node = cast;
     }
   });
   return bound->tree.print_text();

@@ -47,14 +47,6 @@ struct BoundDefinition {
                                                                    std::optional<Type> target_type,
                                                                    StatementContext& context);
 
-// Returns text in which each NULLIF has the same type, whether it is stored or a client sends it.
-[[nodiscard]] std::string make_null_if_portable(const StoredDefinition& definition,
-                                                StatementContext& context);
-// Returns the expression for the column types of `new_table`. Each NULLIF that has the type of its
-// left operand keeps that property.
-[[nodiscard]] std::string retype_null_ifs(const StoredDefinition& definition,
-                                          const Relation& new_table, StatementContext& context);
-
 // The objects that the definition needs besides the relations of its FROM clauses: enums, whatever
 // its constants name, and the indexes of the primary keys that it groups by.
 [[nodiscard]] std::set<Oid> list_required_oids(const StoredDefinition& definition,

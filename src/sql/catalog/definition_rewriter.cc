@@ -282,9 +282,7 @@ std::string translate_definition(const StoredDefinition& definition, const Catal
 }
 
 std::string make_portable_view_query(const Relation& view, StatementContext& context) {
-  const std::string stored_query =
-      repair_join_aliases(view, view.view_query, context).value_or(view.view_query);
-  std::string query = make_null_if_portable({&view, stored_query}, context);
+  std::string query = repair_join_aliases(view, view.view_query, context).value_or(view.view_query);
   const ParsedStatement parsed = parse_statements(query).at(0);
   const Node& inner_query = *unwrap_view_query(parsed.node);
   if (&inner_query != parsed.node && is_projection(*inner_query.select_stmt)) {

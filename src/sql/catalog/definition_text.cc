@@ -79,12 +79,6 @@ std::optional<std::string> format_number_default(const std::string& text,
              : std::nullopt;
 }
 
-std::string format_table_expression(const Relation& table, std::string_view stored_text,
-                                    StatementContext& context, bool is_pretty) {
-  return format_expression(make_null_if_portable({&table, stored_text}, context), context,
-                           is_pretty);
-}
-
 }  // namespace
 
 std::string format_stored_regclass(Oid oid) {
@@ -146,7 +140,7 @@ std::string get_typed_default(const Relation& table, const Column& column,
   std::string cast;
   if (!RE2::FullMatch(column.default_expression, literal_pattern, &escape_prefix, &literal,
                       &cast)) {
-    return make_null_if_portable({&table, column.default_expression}, context);
+    return column.default_expression;
   }
   // An earlier release may have stored the name without its schema.
   if (column.type.is(types::regclass) && cast == "::regclass") {
@@ -187,18 +181,18 @@ std::string format_expression(std::string_view stored_text, const StatementConte
   return capitalize_value_functions(text.append(remaining.data(), remaining.size()));
 }
 
-std::string format_index_key(const Relation& table, const IndexKey& key, StatementContext& context,
-                             bool is_pretty) {
+std::string format_index_key(const Relation& table, const IndexKey& key,
+                             const StatementContext& context, bool is_pretty) {
   static const RE2 call_pattern(R"([a-z_0-9]+\([^:]*\))");
   if (key.column) {
     return quote_identifier(table.columns[*key.column].name);
   }
-  const std::string text = format_table_expression(table, key.expression, context, is_pretty);
+  const std::string text = format_expression(key.expression, context, is_pretty);
   return RE2::FullMatch(key.expression, call_pattern) ? text : fmt::format("({})", text);
 }
 
 std::string format_index_definition(const Relation& table, const Index& index,
-                                    StatementContext& context, bool is_pretty) {
+                                    const StatementContext& context, bool is_pretty) {
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
     const std::string_view nulls_order = key.order.nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -213,11 +207,11 @@ std::string format_index_definition(const Relation& table, const Index& index,
                                : quote_relation_name(*context.catalog, table),
                      fmt::join(keys, ", "), index.has_distinct_nulls ? "" : " NULLS NOT DISTINCT",
                      index.predicate.empty() ? "" : " WHERE ",
-                     format_table_expression(table, index.predicate, context, is_pretty));
+                     format_expression(index.predicate, context, is_pretty));
 }
 
 std::string format_constraint_definition(const Relation& table, const Constraint& constraint,
-                                         StatementContext& context, bool is_pretty) {
+                                         const StatementContext& context, bool is_pretty) {
   const std::string_view suffix = constraint.is_validated ? "" : " NOT VALID";
   switch (constraint.kind) {
     case ConstraintKind::primary_key:
@@ -230,9 +224,9 @@ std::string format_constraint_definition(const Relation& table, const Constraint
     case ConstraintKind::foreign_key:
       return fmt::format("{}{}", format_foreign_key(table, constraint, context), suffix);
     default:
-      return fmt::format(
-          "CHECK ({}){}",
-          format_table_expression(table, constraint.check_expression, context, is_pretty), suffix);
+      return fmt::format("CHECK ({}){}",
+                         format_expression(constraint.check_expression, context, is_pretty),
+                         suffix);
   }
 }
 

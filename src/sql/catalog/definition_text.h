@@ -42,12 +42,13 @@ namespace quorate::sql {
                                             const StatementContext& context,
                                             bool is_pretty = false);
 [[nodiscard]] std::string format_index_key(const Relation& table, const IndexKey& key,
-                                           StatementContext& context, bool is_pretty);
+                                           const StatementContext& context, bool is_pretty);
 [[nodiscard]] std::string format_index_definition(const Relation& table, const Index& index,
-                                                  StatementContext& context, bool is_pretty);
+                                                  const StatementContext& context, bool is_pretty);
 [[nodiscard]] std::string format_constraint_definition(const Relation& table,
                                                        const Constraint& constraint,
-                                                       StatementContext& context, bool is_pretty);
+                                                       const StatementContext& context,
+                                                       bool is_pretty);
 [[nodiscard]] std::string format_view_definition(const Relation& view, StatementContext& context);
 [[nodiscard]] std::string_view get_action_keywords(ReferentialAction action);
 

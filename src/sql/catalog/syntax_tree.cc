@@ -191,12 +191,6 @@ Node* SyntaxTree::make_expression(std::string_view text) {
   return copy_node(*parse_expression(text).node);
 }
 
-void SyntaxTree::add_cast(Node& node, std::string_view type_name) {
-  Node& cast = *make_expression(fmt::format("0::{}", type_name));
-  *cast.type_cast->arg = node;
-  node = cast;
-}
-
 void SyntaxTree::assign_strings(Node**& nodes, std::size_t& node_count,
                                 const std::vector<std::string>& values) {
   std::vector<Node*> list;

@@ -42,8 +42,6 @@ class SyntaxTree {
   [[nodiscard]] char* copy_string(std::string_view text);
   [[nodiscard]] Node* copy_node(const Node& node);
   [[nodiscard]] Node* make_expression(std::string_view text);
-  // Replaces `node` by a cast of it.
-  void add_cast(Node& node, std::string_view type_name);
   // Points a repeated Node field to String nodes with `values`.
   void assign_strings(Node**& nodes, std::size_t& node_count,
                       const std::vector<std::string>& values);

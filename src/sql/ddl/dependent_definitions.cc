@@ -214,11 +214,7 @@ const Relation& pin_expression_types(DdlContext& ddl, const Relation& table,
                               {&table, explicit_text, site.target_type}, ddl.context) &&
         !are_definitions_equal({&new_table, text, new_target_type},
                                {&new_table, explicit_text, new_target_type}, ddl.context);
-    const std::string& pinned_text = is_needed ? explicit_text : text;
-    std::string new_text = retype_null_ifs({&table, pinned_text}, new_table, ddl.context);
-    // An online rewrite would evaluate the new text with the old column types.
-    ddl.allows_online_change &= new_text == pinned_text;
-    return new_text;
+    return is_needed ? explicit_text : text;
   });
 }
 

@@ -59,7 +59,6 @@ class NameQualifier {
       }
     } else if (auto* node = cast_message<Node>(message, pg_query__node__descriptor)) {
       resolve_literal(*node);
-      add_null_if_cast(*node);
     }
   }
 
@@ -135,16 +134,6 @@ class NameQualifier {
       }
     } else if (is_regclass_cast(node) && is_regclass_cast(*node.type_cast->arg)) {
       node = *node.type_cast->arg;
-    }
-  }
-
-  void add_null_if_cast(Node& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR &&
-        node.a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF) {
-      const auto found = context_.resolved_literals->find({node.a_expr->location, "NULLIF"});
-      if (found != context_.resolved_literals->end()) {
-        tree_.add_cast(node, found->second);
-      }
     }
   }
 

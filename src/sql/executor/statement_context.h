@@ -29,8 +29,7 @@ struct QueryMemoryPool {
 };
 
 // For each literal whose value depends on the session, by its location and text: an expression
-// that has the same value in every session. By the location of a NULLIF and "NULLIF": the type of
-// the cast that its stored text needs.
+// that has the same value in every session.
 using ResolvedLiterals = std::map<std::pair<int, std::string>, std::string>;
 
 // What planning and running a statement use. The session owns everything that it points to, keeps

@@ -323,11 +323,6 @@ std::vector<const Index*> Binder::infer_arbiters(const PgQuery__InferClause& cla
       arbiters.push_back(index.index);
     }
   }
-  if (arbiters.empty() && !uses_stored_null_if_types_) {
-    // An index of an earlier release can have this text with another type.
-    const ScopedAssignment stored_types(uses_stored_null_if_types_, true);
-    return infer_arbiters(clause, target);
-  }
   if (arbiters.empty()) {
     throw SqlError(SqlState::invalid_column_reference,
                    "there is no unique or exclusion constraint matching the ON CONFLICT "

@@ -89,11 +89,12 @@ std::optional<Oid> resolve_unqualified_relation(std::string_view text, const Cat
   return oids[0];
 }
 
-}  // namespace
-
+// PostgreSQL compares these with each other, and with timestamptz, without a cast.
 bool is_local_datetime_type(Type type) {
   return type.is(types::date) || type.is(types::timestamp);
 }
+
+}  // namespace
 
 Type get_scalar_type(Type type) {
   return is_array_type(type) ? get_element_type(type) : type;

@@ -203,7 +203,6 @@ ExpressionPtr Binder::bind_type_cast(const PgQuery__TypeCast& cast) {
     set_error_position(error, cast.type_name->location);
     throw;
   }
-  const ScopedAssignment enclosing_cast(enclosing_cast_, {cast.arg, type});
   const ExpressionPtr operand =
       cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type)
           ? bind_array(*cast.arg->a_array_expr, get_element_type(type))

@@ -310,44 +310,16 @@ ExpressionPtr Binder::bind_null_if(const PgQuery__AExpr& operation) {
   const ResolvedFunction function =
       resolve_predicate_operator("=", operands[0]->type, operands[1]->type);
   const Type left_type = operands[0]->type;
-  const Type common_type = function.argument_types[0].drop_typmod();
-  if (!is_local_datetime_type(left_type) || left_type.is(common_type) ||
-      !decide_null_if_type(operation, left_type, common_type)) {
-    coerce_arguments(operands, function);
-  }
+  coerce_arguments(operands, function);
   // PostgreSQL has equality operators between different integer types, so it keeps the left type.
   const Type type = is_integer_type(left_type) && is_integer_type(operands[0]->type)
                         ? left_type
                         : operands[0]->type;
   return make_let(operands[0], [&](const ExpressionPtr& value) {
-    ExpressionList compared = {value, operands[1]};
-    coerce_arguments(compared, function);
     return finish_expression(ExpressionKind::case_when, type,
-                             {make_call(function, std::move(compared)), make_constant({}, type),
+                             {make_call(function, {value, operands[1]}), make_constant({}, type),
                               relabel_expression(value, type)});
   });
-}
-
-// As in PostgreSQL, the result has the left type. But rows and index entries depend on the text of
-// earlier releases, in which it has the common type. Stored text therefore keeps that meaning,
-// except directly under a cast to the left type, which every release reads as that type.
-bool Binder::decide_null_if_type(const PgQuery__AExpr& operation, Type left_type,
-                                 Type common_type) {
-  const auto& [cast_operand, cast_type] = enclosing_cast_;
-  const bool has_cast = cast_operand != nullptr &&
-                        cast_operand->node_case == PG_QUERY__NODE__NODE_A_EXPR &&
-                        cast_operand->a_expr == &operation && cast_type.is(left_type);
-  if (bindings_ != nullptr) {
-    bindings_->null_ifs[&operation] = {left_type, common_type, has_cast};
-    return has_cast || bindings_->has_client_null_if_types;
-  }
-  if (has_cast || is_in_stored_definition() || uses_stored_null_if_types_) {
-    return has_cast;
-  }
-  if (context_.resolved_literals != nullptr) {
-    (*context_.resolved_literals)[{operation.location, "NULLIF"}] = format_type(left_type);
-  }
-  return true;
 }
 
 BoundQuery Binder::bind_subquery_body(const Node& select, bool is_rescanned) {

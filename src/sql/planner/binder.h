@@ -224,9 +224,6 @@ class Binder {
   ExpressionPtr bind_in_list(const PgQuery__AExpr& operation, std::string_view name);
   ExpressionPtr bind_between(const PgQuery__AExpr& operation);
   ExpressionPtr bind_null_if(const PgQuery__AExpr& operation);
-  // For a NULLIF whose comparison converts the left operand from `left_type` to `common_type`.
-  // Returns whether its result has `left_type`, and records what a definition needs to say so.
-  bool decide_null_if_type(const PgQuery__AExpr& operation, Type left_type, Type common_type);
   ExpressionPtr bind_subquery(const PgQuery__SubLink& link);
   BoundQuery bind_subquery_body(const Node& select, bool is_rescanned = true);
   ExpressionPtr make_subquery(Subquery subquery, Type type, ExpressionList operands = {});
@@ -383,10 +380,6 @@ class Binder {
   // Those whose recursive term is being bound.
   std::vector<const CommonTableBinding*> open_recursive_tables_;
   bool is_in_stored_expression_ = false;
-  // NULLIF has the type that it has in stored text, although a client wrote it.
-  bool uses_stored_null_if_types_ = false;
-  // The operand of the innermost cast that is being bound, and its target type.
-  std::pair<const Node*, Type> enclosing_cast_;
   std::size_t subquery_depth_ = 0;
 };
 
@@ -397,8 +390,6 @@ class Binder {
 // Renames the leading columns.
 void apply_column_aliases(std::vector<ScopeColumn>& columns, NodeList aliases,
                           std::string_view object_description);
-// PostgreSQL compares these with each other, and with timestamptz, without a cast.
-[[nodiscard]] bool is_local_datetime_type(Type type);
 [[nodiscard]] std::vector<Type> get_types(const ExpressionList& expressions);
 
 }  // namespace quorate::sql

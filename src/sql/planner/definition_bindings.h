@@ -18,16 +18,6 @@ struct DefinitionBindings {
     Type target_type;
   };
 
-  struct NullIf {
-    Type left_type;
-    Type common_type;
-    // It is the operand of a cast to left_type.
-    bool has_cast = false;
-  };
-
-  // An input: NULLIF has the type that it has in a client's text.
-  bool has_client_null_if_types = false;
-
   // By FROM item.
   std::map<const Node*, RangeEntry> from_items;
   // The columns of USING or NATURAL.
@@ -42,8 +32,6 @@ struct DefinitionBindings {
   std::map<const Node*, std::vector<ScopeColumn>> selected_fields;
   // By location: the string literals that name an enum label or a catalog object.
   std::map<int, ExpressionPtr> catalog_literals;
-  // Each NULLIF of a date or timestamp whose comparison converts the left operand.
-  std::map<const PgQuery__AExpr*, NullIf> null_ifs;
   // Stored expressions only.
   std::map<const Node*, ImplicitCast> implicit_casts;
   // The relation and index of each column that is read, in the order of binding.
