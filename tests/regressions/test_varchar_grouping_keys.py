@@ -51,3 +51,23 @@ def test_simplified_cast_matches_key_as_in_postgres(start_cluster, column, keys,
     )
     rows = connection.execute(f"SELECT {column} FROM days GROUP BY {keys}").fetchall()
     assert {value for (value,) in rows} == expected_values
+
+
+@pytest.mark.parametrize(
+    ("operand", "key", "expected_values"),
+    [
+        ("code::varchar", "code::varchar", [1, None]),
+        ("code", "CASE code::text WHEN 'a' THEN 1 END", [1, 1]),
+        ("code", "code", [1, 1]),
+    ],
+    ids=["cast_key", "case_key", "control"],
+)
+def test_simple_case_has_subtotal_rows_of_postgres(start_cluster, operand, key, expected_values):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE labels AS SELECT 'a'::varchar(9) AS code"
+    )
+    query = (
+        f"SELECT CASE {operand} WHEN 'a' THEN 1 END FROM labels"
+        f" GROUP BY code, ROLLUP ({key}) ORDER BY 1"
+    )
+    assert [value for (value,) in connection.execute(query)] == expected_values

@@ -78,6 +78,8 @@ def test_view_with_keys_that_differ_by_cast_is_refused_during_upgrade(start_clus
         "DISTINCT ON (code, code::varchar) code FROM labels GROUP BY CUBE (code) ORDER BY 1, 1 + 1",
         "count(*) FROM (SELECT n AS x, n::bigint AS x FROM labels GROUP BY ROLLUP (x)) s",
         "nullif(n, 1::bigint) FROM labels GROUP BY ROLLUP (nullif(n::bigint, 1::bigint))",
+        "CASE n WHEN 1::bigint THEN 1 END FROM labels"
+        " GROUP BY ROLLUP (CASE n::bigint WHEN 1::bigint THEN 1 END)",
         "array_agg(DISTINCT day < now() ORDER BY day::timestamptz < now()) FROM labels"
         " GROUP BY ROLLUP (n)",
     ],
@@ -88,6 +90,7 @@ def test_view_with_keys_that_differ_by_cast_is_refused_during_upgrade(start_clus
         "distinct_on_two_keys",
         "output_name",
         "nullif",
+        "simple_case",
         "aggregate_order",
     ],
 )

@@ -457,13 +457,7 @@ ExpressionPtr Binder::make_junction(ExpressionKind kind, ExpressionList conditio
 
 ExpressionPtr Binder::make_let(const ExpressionPtr& value,
                                absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body) {
-  constexpr std::uint32_t max_repeated_size = 4;
-  // Grouping keys that differ only by identity casts must have the same structure.
-  const Expression* operand = value.get();
-  while (operand->is_identity_cast()) {
-    operand = operand->arguments[0].get();
-  }
-  if (operand->is_leaf() || (operand->is_invariant && operand->size <= max_repeated_size)) {
+  if (is_inlinable(*value)) {
     return make_body(value);
   }
   const ExpressionPtr body = make_body(make_expression({.kind = ExpressionKind::let_value,

@@ -59,6 +59,16 @@ bool is_null_propagating(const Expression& expression, const SlotSet& slots) {
   }
 }
 
+ExpressionPtr inline_let_value(const ExpressionPtr& body, const ExpressionPtr& value) {
+  return rewrite_expression(body, [&](const ExpressionPtr& part) {
+    if (part->kind == ExpressionKind::let_value) {
+      return value;
+    }
+    // A nested `let` reads only its own value.
+    return part->kind == ExpressionKind::let ? part : nullptr;
+  });
+}
+
 }  // namespace
 
 std::shared_ptr<Subquery> register_subquery(Subquery subquery,
@@ -136,8 +146,16 @@ ExpressionPtr remove_identity_casts(const ExpressionPtr& expression) {
   });
 }
 
+bool is_inlinable(const Expression& value) {
+  constexpr std::uint32_t max_repeated_size = 4;
+  return value.is_leaf() || (value.is_invariant && value.size <= max_repeated_size);
+}
+
 ExpressionPtr normalize_casts(const ExpressionPtr& expression) {
   return rewrite_expression(remove_identity_casts(expression), [](const ExpressionPtr& part) {
+    if (part->kind == ExpressionKind::let && is_inlinable(*part->arguments[0])) {
+      return normalize_casts(inline_let_value(part->arguments[1], part->arguments[0]));
+    }
     if (part->kind != ExpressionKind::cast || part->index == 0) {
       return ExpressionPtr();
     }

@@ -130,6 +130,8 @@ struct Expression {
 [[nodiscard]] ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type);
 // Replaces each cast that keeps the representation by its relabeled operand.
 [[nodiscard]] ExpressionPtr remove_identity_casts(const ExpressionPtr& expression);
+// Whether `value` is repeated at each use, instead of being evaluated once by a `let`.
+[[nodiscard]] bool is_inlinable(const Expression& value);
 // Returns `expression` as a query without grouping sets binds it.
 [[nodiscard]] ExpressionPtr normalize_casts(const ExpressionPtr& expression);
 
