@@ -179,6 +179,10 @@ ModifyAction Binder::bind_update_action(const ModifyTarget& target, NodeList ass
       const ColumnIndex index = target.resolve_table_column(assignment.name);
       const Column& column = table.columns[index];
       ExpressionPtr& column_value = action.values[index];
+      // DEFAULT means that of the view's column, which has none.
+      if (value == nullptr && target.old_row.relation != &table && assignment.n_indirection == 0) {
+        value = make_constant({}, column.type);
+      }
       if (value != nullptr && (column.generation == ColumnGeneration::stored ||
                                column.generation == ColumnGeneration::identity_always)) {
         throw SqlError(SqlState::generated_always,
@@ -202,11 +206,6 @@ ModifyAction Binder::bind_update_action(const ModifyTarget& target, NodeList ass
         throw_sql_error(SqlState::syntax_error, "multiple assignments to same column \"{}\"",
                         column.name);
       } else {
-        // DEFAULT means that of the view's column, which has none.
-        if (value == nullptr && target.old_row.relation != &table &&
-            column.generation == ColumnGeneration::none) {
-          value = make_constant({}, column.type);
-        }
         column_value =
             value != nullptr ? coerce_to_column(value, column) : bind_default_value(table, index);
         record_constant_parts(column_value);
