@@ -282,7 +282,15 @@ std::string translate_definition(const StoredDefinition& definition, const Catal
 }
 
 std::string make_portable_view_query(const Relation& view, StatementContext& context) {
-  std::string query = repair_join_aliases(view, view.view_query, context).value_or(view.view_query);
+  const std::optional<std::string> repaired = repair_join_aliases(view, view.view_query, context);
+  if (!repaired) {
+    // A restore of the stored text would read other columns, and an error here would fail the whole
+    // dump. The undefined column makes only this view's restore fail.
+    return fmt::format(
+        R"(SELECT "remove the join aliases of dropped columns" FROM ({}) stored_query)",
+        view.view_query);
+  }
+  std::string query = *repaired;
   const ParsedStatement parsed = parse_statements(query).at(0);
   const Node& inner_query = *unwrap_view_query(parsed.node);
   if (&inner_query != parsed.node && is_projection(*inner_query.select_stmt)) {

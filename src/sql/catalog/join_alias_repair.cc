@@ -60,7 +60,8 @@ struct ColumnComparison {
   bool is_match = false;
 };
 
-// Compares the columns of user relations that `query` reads with the view's dependencies.
+// Compares the columns of user relations that `query` reads with the view's dependencies, and its
+// result types with the view's columns.
 ColumnComparison compare_read_columns(const Relation& view, const Node& query,
                                       StatementContext& context) {
   const auto bound = try_bind_definition(view, query, std::nullopt, context);
@@ -87,8 +88,14 @@ ColumnComparison compare_read_columns(const Relation& view, const Node& query,
                  return std::ranges::count(columns, std::pair(oid, column)) > 0;
                });
   };
+  // An alias can also shift between two columns that the view reads anyway.
+  const bool has_view_types = std::ranges::equal(
+      bound->results, view.columns, [](const ScopeColumn& result, const Column& column) {
+        return result.expression->type.is(column.type);
+      });
   return {columns, reads_other_column,
-          !reads_other_column && std::ranges::all_of(view.view_dependencies, is_covered)};
+          !reads_other_column && has_view_types &&
+              std::ranges::all_of(view.view_dependencies, is_covered)};
 }
 
 }  // namespace
