@@ -13,7 +13,7 @@
 - A repeat with a backlog of 25 million was abandoned while it built the backlog, at about 25,000 writes a second on a busy machine.
 - 36 cycles in 27 minutes on three nodes of 5d5bebd, each with a killed node, saturation, mass expiry, 5,000 new connections and the node's return under load: no hang. They had 16 million commits in all, on a busy machine.
 - Two processes with only the storage, the allocator's hooks and five event loops, with hot keys, a 2 s `ttl`, scans and a timed flush every 0.7 s: no hang in 20 minutes and 330 million commits.
-- The full run twice more on a busy machine, once on 5d5bebd and once on release 0.3.0: no hang. Each caught up 48.6 million entries in under 2 minutes and passed its data check.
+- The full run twice more on a busy machine, once on 5d5bebd and once on release 0.3.0: no hang. Each caught up 48.6 million entries in under 2 minutes and passed its data check. So did a third run, on c4b01cd, with 47.5 million.
 - A second reading. An interval whose end precedes its beginning would make `LockQueues` loop under `LockClient::mutex_`, with exactly these symptoms, but the read-set drops empty ranges and no other source of one was found.
 
 ## Not excluded
