@@ -24,6 +24,12 @@ std::shared_ptr<TlsCredentials> load_admin_credentials(const Configuration& conf
     throw OperationError("this command needs the administrator's certificate: {}",
                          get_message(credentials.status()));
   }
+  // Otherwise every node would appear to be unreachable.
+  if (const auto& identity = (*credentials)->get_identity();
+      identity.role != CertificateRole::admin) {
+    throw OperationError("this command needs the administrator's certificate, not that of node {}",
+                         identity.name);
+  }
   return *std::move(credentials);
 }
 

@@ -95,6 +95,20 @@ def test_recover_fails_while_running_nodes_cannot_be_asked(start_cluster, trusts
     run_command(cluster, *arguments)
 
 
+def test_recover_fails_with_a_node_certificate(start_cluster):
+    """Nodes 1 and 2 keep their quorum, and the command cannot ask them."""
+    cluster = start_cluster(memory_budget_mib=256)
+    signal_until_exit(cluster, 0)
+    name = cluster.nodes[0]["name"]
+    directory = cluster.directory / "credentials"
+    for suffix in ("crt", "key"):
+        shutil.copy(directory / f"node-{name}.{suffix}", directory / f"admin.{suffix}")
+
+    result = run_command(cluster, "recover", "--node", name, "--confirm", "dev", check=False)
+
+    assert result.returncode == 1 and "administrator's certificate" in result.stderr, result
+
+
 def test_certs_create_reports_an_incomplete_certificate(start_cluster):
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
     path = cluster.directory / "credentials/admin.crt"

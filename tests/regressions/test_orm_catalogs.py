@@ -32,3 +32,20 @@ def test_catalog_matches_postgres(start_cluster, name):
         expected_rows = postgres.execute(SCHEMA).execute(query).fetchall()
     connection = start_cluster(node_count=1).execute_setup(SCHEMA)
     assert connection.execute(query).fetchall() == expected_rows
+
+
+@pytest.mark.parametrize("name", ["tables", "columns"])
+def test_complex_view_does_not_fail_queries_about_other_tables(start_cluster, name):
+    """An UPDATE of the last view exceeds the limit on a statement's columns."""
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE parcels (a int, b text, c text, d int, e int)",
+        "CREATE SCHEMA layers",
+        "CREATE VIEW layers.v0 AS SELECT a FROM parcels",
+        *(
+            f"CREATE VIEW layers.v{layer + 1} AS "
+            f"SELECT a, (SELECT max(a) FROM layers.v{layer}) m FROM layers.v{layer}"
+            for layer in range(13)
+        ),
+    )
+    query = f"SELECT DISTINCT table_name FROM information_schema.{name} WHERE table_schema = %s"
+    assert connection.execute(query, ["public"]).fetchall() == [("parcels",)]

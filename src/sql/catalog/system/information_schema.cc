@@ -71,9 +71,9 @@ std::vector<bool> list_updatable_columns(SystemScan& scan, const Relation& relat
       return Binder(scan.context, {.allows_parameters = false}, body)
           .list_updatable_columns(relation);
     } catch (const SqlError& error) {
-      // Any other error is a limit or a cancellation of this statement.
+      // An UPDATE of the view gets these errors too. Any other concerns only this statement.
       if (error.sqlstate != SqlState::object_not_in_prerequisite_state &&
-          !is_definition_error(error)) {
+          error.sqlstate != SqlState::statement_too_complex && !is_definition_error(error)) {
         throw;
       }
     }
