@@ -14,6 +14,8 @@
 
 **Wrong guess.** The first fix assumed that a node cannot vote without knowing the configuration. A first version of the second also applied at cluster version 3, where the simulator, altered to erase the recorded view, showed a false divergence. With that check excluded, 6,000 seeds of `storage-loss` passed.
 
+**Left.** Independent testing of this fix (a model) killed such a node within 200 ms of the rise to cluster version 3. Its metadata then has that version but no view yet, so it gives up its vote as before. No fix was attempted; `test_crash_after_version_change_keeps_incarnation` is an expected failure.
+
 **Cost.** That one start reads the whole retained log. Until the node has a view, it knows no `cluster_id`, and would join another cluster at its peers' addresses, as it did before.
 
 **Test.** `tests/regressions/test_storage_loss_during_upgrade.py`.

@@ -11,6 +11,8 @@ namespace {
 // Frequent small flushes hurt the storage, so the log may exceed a small retention by this much.
 constexpr std::uint64_t max_unflushed_log_size = std::uint64_t{256} << 20U;
 constexpr Duration min_flush_interval = std::chrono::seconds(2);
+// Time for a flush and the eviction that it allows to free a full disk.
+constexpr Duration saved_entries_eviction_delay = std::chrono::seconds(5);
 // From DiskReserve::log_retention_limit to new_data_limit. Eviction and merges then keep up.
 constexpr double min_disk_pressure = 0.3;
 constexpr double max_disk_pressure = 0.65;
@@ -81,10 +83,14 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
       std::min({flushed_sequence_number, parts_.group.get_last_evictable_sequence_number(),
                 log_writer_.get_pending_truncation().value_or(flushed_sequence_number)}) +
       1;
+  const bool may_evict_saved_entries =
+      is_disk_full_ &&
+      parts_.thread.current_time >= disk_state_change_time_ + saved_entries_eviction_delay;
   parts_.thread.run_async(
       parts_.maintenance_executor,
       [=, this, yielding_pin = yielding_pin_] {
-        return run_pass(first_unflushed_sequence_number, pinned_sequence_number, yielding_pin);
+        return run_pass(first_unflushed_sequence_number, pinned_sequence_number, yielding_pin,
+                        may_evict_saved_entries);
       },
       [this](const absl::StatusOr<PassResult>& result) {
         if (result.ok()) {
@@ -97,7 +103,8 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
 
 absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
     SequenceNumber first_unflushed_sequence_number,
-    std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin) const {
+    std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin,
+    bool may_evict_saved_entries) const {
   Log& log = parts_.log;
   const absl::StatusOr<DiskSpace> space = log.get_disk_space();
   if (!space.ok()) {
@@ -113,8 +120,9 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
     return status;
   }
   const NodeLoad load = compute_node_load(storage, *space);
-  // They may hold the last copy of a commit, so they give way only to keep the node in the cluster.
-  if (space->free_bytes < DiskReserve(space->total_bytes).log_write_limit) {
+  // They may hold the last copy of a commit, so they give way only if nothing else frees the disk.
+  if (may_evict_saved_entries &&
+      space->free_bytes < DiskReserve(space->total_bytes).log_write_limit) {
     log.evict_saved_entries().IgnoreError();
   }
   const bool is_log_too_long =
@@ -141,6 +149,7 @@ void DiskMaintenance::complete_pass(const PassResult& result) {
   const std::uint64_t reserved_size = DiskReserve(result.space.total_bytes).log_write_limit;
   const bool is_disk_full = result.space.free_bytes < reserved_size;
   if (std::exchange(is_disk_full_, is_disk_full) != is_disk_full) {
+    disk_state_change_time_ = parts_.thread.current_time;
     spdlog::warn("log writes {}: free_bytes={} reserved_bytes={}",
                  is_disk_full ? "suspended" : "resumed", result.space.free_bytes, reserved_size);
     log_writer_.set_suspended(is_disk_full);

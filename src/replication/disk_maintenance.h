@@ -67,7 +67,8 @@ class DiskMaintenance {
   // Blocks. Uses only the thread-safe members of parts_.
   [[nodiscard]] absl::StatusOr<PassResult> run_pass(
       SequenceNumber first_unflushed_sequence_number,
-      std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin) const;
+      std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin,
+      bool may_evict_saved_entries) const;
   void complete_pass(const PassResult& result);
 
   Dependencies parts_;
@@ -75,6 +76,8 @@ class DiskMaintenance {
   SequenceNumber yielding_pin_;
   bool is_running_ = false;
   bool is_disk_full_ = false;
+  // When is_disk_full_ last changed.
+  MonotonicTime disk_state_change_time_;
   MonotonicTime next_pass_time_;
   MonotonicTime next_flush_time_;
   // ReplicaCounters::applied_commit_count at the last requested flush.

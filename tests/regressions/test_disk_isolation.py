@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -181,3 +182,30 @@ def test_large_copies_of_truncated_entries_give_way_on_a_full_disk(start_cluster
     assert poll_until(lambda: paths[1].name in get_log_path(cluster, 0).read_text(), 30)
     assert poll_until(lambda: try_execute(connection, insert).sqlstate == SUCCESS, 30)
     assert [path.exists() for path in paths] == [True, False, True]
+
+
+def test_log_is_evicted_before_copies_of_truncated_entries(start_cluster):
+    """Another program takes the free space between two passes of the disk maintenance."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    cluster.limit_disk_size(640)
+    connection = cluster.execute_setup("CREATE TABLE t (body bytea)")
+    data_directory = get_data_directory(cluster, 0)
+    copy_path = data_directory / f"log/truncated-{1:020}-{1:020}"
+    copy_path.write_bytes(bytes(2 * MEBIBYTE))
+    for _ in range(15):
+        for _ in range(10):
+            connection.execute("INSERT INTO t VALUES (%b)", [os.urandom(MEBIBYTE)])
+        connection.execute("TRUNCATE t")
+    # A clean stop flushes the storage, so that the whole log can be evicted.
+    signal_until_exit(cluster, 0)
+    start_node(cluster, 0)
+    assert wait_until_synced(cluster, [0])
+
+    cluster.send_signal(0, signal.SIGSTOP)
+    with open(data_directory / "other-program", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(data_directory).free - 30 * MEBIBYTE)
+    cluster.send_signal(0, signal.SIGCONT)
+
+    assert poll_until(lambda: shutil.disk_usage(data_directory).free > 80 * MEBIBYTE, 30)
+    assert poll_until(lambda: cluster.try_execute(0, "TRUNCATE t").sqlstate == SUCCESS, 30)
+    assert copy_path.exists()

@@ -2,10 +2,12 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 from node_operations import (
     get_data_directory,
+    get_log_path,
     get_sequencer_and_followers,
     signal_until_exit,
     start_node,
@@ -69,3 +71,34 @@ def test_quorum_counts_node_without_storage_and_recorded_view(start_cluster, las
     assert not any(get_data_directory(cluster, node).glob("quarantine-*"))
     cluster.open_connection(node).execute("INSERT INTO t VALUES (2)")
     assert select_ids(cluster, node) == [1, 2]
+
+
+@pytest.mark.known_bug("the metadata gets version 3 before it gets a view", strict=False)
+@pytest.mark.parametrize("is_early", [True, False], ids=["version_change", "control"])
+def test_crash_after_version_change_keeps_incarnation(start_cluster, is_early):
+    """Node 1 is the last to be upgraded, so the cluster version rises when it joins."""
+    cluster = start_second_release(
+        start_cluster, node_count=2, memory_budget_mib=256, log_retention_size="1MiB"
+    )
+    upgrade_nodes(cluster, [0])
+    load_keyed_rows(cluster, 100)
+    assert poll_until(lambda: cluster.get_status(1)["first_retained_sequence_number"] > 1, 90)
+    expected_incarnation = cluster.get_status(1)["incarnation"]
+    for node in (1, 0):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+    shutil.rmtree(get_data_directory(cluster, 1) / "storage")
+    log_path = get_log_path(cluster, 1)
+    log_path.write_text("")
+    for node in (0, 1):
+        start_node(cluster, node)
+    if is_early:
+        assert poll_until(lambda: "sequencer" in log_path.read_text(), 30)
+        time.sleep(0.05)
+    else:
+        assert wait_until_synced(cluster, [0, 1]), cluster.get_states()
+
+    signal_until_exit(cluster, 1, signal.SIGKILL)
+    start_node(cluster, 1)
+
+    assert wait_until_synced(cluster, [0, 1], 20 if is_early else 60), cluster.get_states()
+    assert cluster.get_status(1)["incarnation"] == expected_incarnation

@@ -7,7 +7,14 @@ import time
 from datetime import UTC, datetime
 
 import pytest
-from node_operations import restart_node, restore_backup, run_command, stop_node, wait_for_state
+from node_operations import (
+    get_sequencer_and_followers,
+    restart_node,
+    restore_backup,
+    run_command,
+    stop_node,
+    wait_for_state,
+)
 from outcomes import SUCCESS, poll_until, try_execute
 from preload_libraries import compile_library
 from sql_workloads import execute_all, read_linearizable, run_client, select_ids
@@ -230,16 +237,42 @@ def test_fast_clock_of_the_only_peer_lengthens_no_row(start_cluster, offset_s):
     assert poll_until(lambda: select_ids(cluster, 0) == [], 12)
 
 
-def test_restore_to_time_omits_later_commit_after_links_slow_down(start_cluster):
+def slow_down_links(cluster):
+    for site in ("east", "central", "west"):
+        cluster.set_network("--site", site, "--round-trip-ms", "200")
+    # Every node receives delayed heartbeats meanwhile.
+    time.sleep(2)
+
+
+def restart_behind_asymmetric_links(cluster):
+    """Packets to the sequencer take 60 ms, and its own 5. No new process has seen other delays."""
+    sequencer, *followers = get_sequencer_and_followers(cluster)
+    site = cluster.nodes[sequencer]["site"]
+    cluster.set_network("--round-trip-ms", "100")
+    for node in followers:
+        peer_site = cluster.nodes[node]["site"]
+        for sites, round_trip_ms in (((peer_site, site), "120"), ((site, peer_site), "10")):
+            cluster.set_network("--between", *sites, "--one-way", "--round-trip-ms", round_trip_ms)
+    for _ in range(5):
+        for node in range(3):
+            stop_node(cluster, node, "KILL")
+        cluster.run_dev("up")
+        if get_sequencer_and_followers(cluster)[0] == sequencer:
+            break
+    time.sleep(3)
+
+
+@pytest.mark.known_bug(
+    "one-way delays cannot be measured", cases=["restart_behind_asymmetric_links"], strict=False
+)
+@pytest.mark.parametrize("change_links", [slow_down_links, restart_behind_asymmetric_links])
+def test_restore_to_time_omits_later_commit_after_links_slow_down(start_cluster, change_links):
     """All clocks agree. The DELETE reaches the sequencer within a one-way delay of the target."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
     backup_directory = cluster.directory / "backup"
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     run_command(cluster, "backup", "--directory", backup_directory)
-    for site in ("east", "central", "west"):
-        cluster.set_network("--site", site, "--round-trip-ms", "200")
-    # Every node receives delayed heartbeats meanwhile.
-    time.sleep(2)
+    change_links(cluster)
     sequencer = next(node for node in range(3) if cluster.get_status(node)["is_sequencer"])
     connection = cluster.open_connection(sequencer)
     target_time = datetime.now(UTC).isoformat()
