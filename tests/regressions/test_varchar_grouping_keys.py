@@ -42,8 +42,9 @@ def test_operand_of_omitted_varchar_key_keeps_its_value(start_cluster):
     [
         ("date_part('day', d)", "d, ROLLUP (d::timestamp)", {8.0, None}),
         ("n::oid::regclass", "n, ROLLUP (n::oid)", {"pg_class"}),
+        ("CASE n WHEN 1259.0 THEN 1 END", "n, ROLLUP (n::numeric)", {1}),
     ],
-    ids=["date_part", "regclass"],
+    ids=["date_part", "regclass", "simple_case"],
 )
 def test_simplified_cast_matches_key_as_in_postgres(start_cluster, column, keys, expected_values):
     connection = start_cluster(node_count=1).execute_setup(
