@@ -9,6 +9,7 @@ Shown by an expected failure:
 Tried without a result:
 
 - Both nodes of a site returned after 55 s, at 2,000 writes a second over links of 30 Mbit/s. They were synced after 11 to 18 s in all six runs. The worst second's p99 was 0.7 to 7 s, and in one run 718 writes timed out, mostly of that site's clients, whose connections share the links with the catch-up. The machine was overloaded threefold, and the p99 reached 2.8 s before the return, so the runs show no cause. A catch-up of under a million entries does not yield to other traffic.
+- The same at 60,000 writes a second on an idle machine, with the data on tmpfs, once each over links of 1,000 and 520 Mbit/s: synced after 14 and 30 s, with a worst second's p99 of 39 and 232 ms. One node fetched from central, and the other from it. The 7 s of the run on separate machines did not show, and nothing was changed.
 
 Checked only by reading:
 
