@@ -1,6 +1,7 @@
 """A ttl that the first release lengthened applies to existing rows after the upgrade."""
 
 import shutil
+import signal
 import time
 
 import pytest
@@ -13,7 +14,7 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import fetch_value, poll_until
-from release_upgrades import start_old_cluster, upgrade_nodes
+from release_upgrades import get_old_binary_directory, start_old_cluster, upgrade_nodes
 from second_release import start_second_release, upgrade_to_version_3
 from sql_workloads import load_keyed_rows, read_linearizable
 
@@ -113,6 +114,46 @@ def test_node_without_commits_leaves_ttl_repair_to_its_peers(start_cluster):
     cluster.execute_setup("ALTER TABLE sessions SET (ttl = '2 hours')")
 
     assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(row_count,)]
+
+
+def test_rescan_after_schema_change_keeps_corrected_deadlines(start_cluster):
+    """Only node 2 has the commit of row 0, and it is down while its peers correct the others."""
+    cluster = start_old_cluster(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")
+    evict_first_segment(cluster)
+    cluster.execute_setup(
+        "CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '1 hour')",
+        "INSERT INTO sessions VALUES (0)",
+    )
+    for node in (0, 1):
+        signal_until_exit(cluster, node)
+        shutil.rmtree(get_data_directory(cluster, node))
+        start_node(cluster, node, get_old_binary_directory())
+        assert wait_until_synced(cluster, range(3), 120), cluster.get_states()
+    cluster.execute_setup("INSERT INTO sessions SELECT generate_series(1, 100)")
+    write_time = time.monotonic()
+    cluster.execute_setup("ALTER TABLE sessions SET (ttl = '2 hours')")
+    upgrade_nodes(cluster, [2])
+    upgrade_nodes(cluster, [1])
+    # A row that counts from the repair is then at least 25 s too young.
+    time.sleep(max(0, write_time + 25 - time.monotonic()))
+    signal_until_exit(cluster, 0)
+    start_node(cluster, 0)
+    assert poll_until(lambda: cluster.get_status(1).get("cluster_version") == 3, 60)
+    signal_until_exit(cluster, 2, signal.SIGKILL)
+    log_paths = [get_log_path(cluster, node) for node in (0, 1)]
+    assert poll_until(
+        lambda: all("no table is left" in path.read_text() for path in log_paths), 120
+    )
+    cluster.open_connection(1).execute("ALTER TABLE sessions ADD COLUMN note text")
+    start_node(cluster, 2)
+    assert wait_until_synced(cluster, range(3), 120), cluster.get_states()
+    wait_until_repaired(cluster)
+
+    # Every row is older than this ttl by more than the rounding of its deadline.
+    ttl_s = int(time.monotonic() - write_time) - 18
+    cluster.open_connection(1).execute(f"ALTER TABLE sessions SET (ttl = '{ttl_s} s')")
+
+    assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(0,)]
 
 
 def test_ttl_repair_ends_and_names_table_whose_commits_no_node_has(start_cluster):

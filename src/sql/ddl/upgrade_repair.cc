@@ -66,13 +66,14 @@ bool depends_on_settings(const Relation& table, const Index& index, StatementCon
 class TableRepair {
  public:
   TableRepair(StatementContext& context, const Relation& table, CommitTimeCache& commit_times,
-              SequenceNumber& missing_commit)
+              std::optional<SequenceNumber> last_unchecked_commit, SequenceNumber& missing_commit)
       : context_(context),
         transaction_(*context.transaction),
         table_(table),
         commit_times_(commit_times),
         missing_commit_(missing_commit),
         descriptor_version_(transaction_.read_committed_version(make_descriptor_key(table.oid))),
+        last_unchecked_commit_(last_unchecked_commit.value_or(descriptor_version_)),
         decoder_(table, list_all_columns(table)),
         row_(table.columns.size()) {
     for (const Index& index : std::span(table.indexes).subspan(1)) {
@@ -200,7 +201,7 @@ class TableRepair {
                                          : deadline;
     }
     const SequenceNumber commit = cursor.get_sequence_number();
-    if (!table_.expiry || commit > descriptor_version_) {
+    if (!table_.expiry || commit > last_unchecked_commit_) {
       return deadline;
     }
     // The commit's time replaces the statement's, which is not stored.
@@ -234,6 +235,8 @@ class TableRepair {
   SequenceNumber& missing_commit_;
   // Later rows were written under the current ttl.
   const SequenceNumber descriptor_version_;
+  // Not after descriptor_version_. Later rows need no new deadline.
+  const SequenceNumber last_unchecked_commit_;
   const RowDecoder decoder_;
   const MonotonicTime end_time_ = SystemClock().get_monotonic_time() + max_step_duration;
   std::vector<IndexEntryEncoder> encoders_;
@@ -244,9 +247,10 @@ class TableRepair {
 };
 
 // Returns false once the table is complete. Raises `missing_commit` to the latest commit that the
-// step needed and this node's log lacks.
+// step needed and this node's log lacks. A rescan passes `last_unchecked_commit`.
 bool repair_table(StatementContext& context, const Relation& table, CommitTimeCache& commit_times,
-                  RepairPosition& position, SequenceNumber& missing_commit) try {
+                  RepairPosition& position, SequenceNumber& missing_commit,
+                  std::optional<SequenceNumber> last_unchecked_commit = std::nullopt) try {
   context.transaction->certify_key(make_descriptor_key(table.oid));
   context.role_oid = table.access.owner;
   if (!table.list_pending_oids().empty()) {
@@ -264,7 +268,8 @@ bool repair_table(StatementContext& context, const Relation& table, CommitTimeCa
       pin_constant_zones(context, table, index, index.storage_id);
     }
   }
-  return TableRepair(context, table, commit_times, missing_commit).advance_position(position);
+  return TableRepair(context, table, commit_times, last_unchecked_commit, missing_commit)
+      .advance_position(position);
 } catch (const SqlError& error) {
   spdlog::warn("the upgrade cannot repair table={:?} error={:?}", table.name, error.message);
   context.transaction->roll_back_to({});
@@ -314,9 +319,14 @@ void commit_rescan_step(StatementContext& context, const Relation* table,
                         CommitTimeCache& commit_times, RescanRequest request) {
   Transaction& transaction = *context.transaction;
   const std::string key = make_rescan_key(request.position.table_oid);
+  if (table != nullptr &&
+      table->get_clustered_index().storage_id != request.position.table_storage_id) {
+    // A rewrite has given the unchecked rows later commits.
+    request.required_commit = transaction.read_committed_version(make_descriptor_key(table->oid));
+  }
   const bool is_complete =
-      table == nullptr ||
-      !repair_table(context, *table, commit_times, request.position, request.missing_commit);
+      table == nullptr || !repair_table(context, *table, commit_times, request.position,
+                                        request.missing_commit, request.required_commit);
   const bool has_unchecked_rows = request.missing_commit != SequenceNumber{};
   transaction.certify_key(key);
   if (is_complete) {
