@@ -2,20 +2,21 @@
 
 **Found by.** A review of the fix for self-repair (a model).
 
-**Symptom.** While another node ran an earlier release, an upgraded node without its `storage/` took a new incarnation. After the first fix, it still did if the storage was lost before its first start on the new release. A cluster that needed its vote then stopped for good.
+**Symptom.** While another node ran an earlier release, an upgraded node without its `storage/` took a new incarnation.
 
-**Cause.** The log's metadata held the stable view only from cluster version 3 on, and earlier releases never wrote it. Recovery kept no log without a view.
+**Cause.** The log's metadata held the stable view only from cluster version 3 on, so that earlier releases could read it. They refuse an upgraded data directory anyway.
 
-**Fix.**
+**Fix.** The metadata always holds the view, from the node's first start on the new release.
 
-- The metadata always holds the view, from the node's first start on the new release.
-- Without a recorded view, recovery keeps an intact log if the configuration file lists other nodes. The log's base is stable, and any later view entries are read. A voter needs no view, because candidates and sequencers count its promises and acknowledgements by their own.
-- A candidate needs one. If a node knows neither a view nor a sequencer, it takes a snapshot from any reachable peer, and uses that snapshot's view.
-
-**Wrong guess.** The first fix assumed that a node cannot vote without knowing the configuration. A first version of the second also applied at cluster version 3, where the simulator, altered to erase the recorded view, showed a false divergence. With that check excluded, 6,000 seeds of `storage-loss` passed.
-
-**Left.** Independent testing of this fix (a model) killed such a node within 200 ms of the rise to cluster version 3. Its metadata then has that version but no view yet, so it gives up its vote as before. No fix was attempted; `test_crash_after_version_change_keeps_incarnation` is an expected failure.
-
-**Cost.** That one start reads the whole retained log. Until the node has a view, it knows no `cluster_id`, and would join another cluster at its peers' addresses, as it did before.
+**Cost.** None. A storage that is lost before that start still costs the vote, because nothing else records the configuration.
 
 **Test.** `tests/regressions/test_storage_loss_during_upgrade.py`.
+
+## An attempt at the remainder, undone
+
+Commit 97f134b kept an intact log without a recorded view: a voter needs none, and a candidate took one from a snapshot. It passed the simulator and 20 randomized runs by independent testing (a model), but had two faults.
+
+- A node without a view knows no `cluster_id`. Release 0.2.0 continues a backup's epochs, so a restored cluster can reach the epoch of a log from before the restore. The node then took that log for a prefix of the new one. In runs with equal epochs it stayed `catching_up`, and by reading it would later have applied the other cluster's entries. That is worse than a lost vote. `tests/regressions/test_foreign_log.py` fails on that commit when the epochs coincide.
+- A crash within 200 ms of the rise to cluster version 3 still cost the vote, because the metadata got the version before the view.
+
+Not yet tried: accepting a `cluster_id` only from a peer whose incarnation the log's metadata records.

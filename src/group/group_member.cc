@@ -99,10 +99,6 @@ void GroupMember::handle_fetched_batch(Epoch epoch, const Batch& batch) {
 }
 
 void GroupMember::handle_installed_snapshot(LogPosition position, View view) {
-  // The view was lost with the storage, and no stable entry of the log has replaced it.
-  if (get_log().get_stable_view().nodes.empty() && get_log().contains(position)) {
-    context_.disk.set_stable_view(view);
-  }
   if (position.sequence_number <= get_stable_sequence_number()) {
     return;
   }

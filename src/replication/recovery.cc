@@ -48,8 +48,7 @@ bool contains_position(const LogState& state, LogPosition position) {
 }
 
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
-                                           Incarnation new_incarnation,
-                                           std::size_t file_node_count) {
+                                           Incarnation new_incarnation) {
   const LogRecovery& recovery = log.get_recovery();
   absl::StatusOr<DurableState> state = decode_durable_state(recovery.metadata);
   if (!state.ok()) {
@@ -60,17 +59,9 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   // The log is read from a stable entry whose view is known. That is the storage's position,
   // unless the storage is lost and another node can replace it.
   const LogPosition recorded_position = std::max(state->stable_position, log_state.base_position);
-  // Earlier releases recorded no view. Until it learns one, the node is no candidate, but others
-  // count its promises and acknowledgements by their own views. From cluster version 3 on, they
-  // would take its missing epoch history for a divergence.
-  const bool can_omit_view = state->format_version < ClusterVersion::v3 && state->incarnation &&
-                             recovery.condition == LogCondition::intact;
-  const bool can_replace_storage = state->stable_view.nodes.empty()
-                                       ? can_omit_view && file_node_count > 1
-                                       : state->stable_view.nodes.size() > 1;
   const bool is_storage_lost =
       applied.position.sequence_number < log_state.base_position.sequence_number &&
-      recovery.condition != LogCondition::damaged && can_replace_storage &&
+      recovery.condition != LogCondition::damaged && state->stable_view.nodes.size() > 1 &&
       contains_position(log_state, recorded_position);
   const LogPosition start_position = is_storage_lost ? recorded_position : applied.position;
   LogIndex index(log_state.base_position, log_state.epoch_starts, log_state.last_position,

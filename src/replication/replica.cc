@@ -301,8 +301,7 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& opt
                                                        ReplicaHooks hooks) {
   std::mt19937_64 random(options.random_seed);
   absl::StatusOr<RecoveredNode> recovered =
-      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random),
-                   options.nodes.size());
+      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random));
   if (!recovered.ok()) {
     return recovered.status();
   }
