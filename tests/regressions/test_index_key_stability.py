@@ -30,6 +30,20 @@ def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, d
     assert connection.execute(duplicates).rowcount == 0
 
 
+@pytest.mark.known_bug("the entry stays until the repair pass has reached it", strict=False)
+def test_stale_entry_refuses_no_row_directly_after_upgrade(start_cluster):
+    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
+        "CREATE UNIQUE INDEX ON parcels ((weight::text))",
+        "SET extra_float_digits = 0",
+        "INSERT INTO parcels VALUES (1, 0.30000000000000004)",
+    )
+    upgrade_nodes(cluster, [0])
+    connection = cluster.execute_setup("DELETE FROM parcels")
+    assert try_execute(connection, "INSERT INTO parcels VALUES (2, 0.3)").sqlstate == SUCCESS
+
+
 @pytest.fixture(params=["America/Regina", "America/Edmonton"], ids=["different_tzdata", "control"])
 def zone_name(request):
     return request.param
