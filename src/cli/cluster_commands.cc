@@ -20,7 +20,6 @@ using namespace std::chrono_literals;
 using Table = std::vector<std::vector<std::string>>;
 
 constexpr std::chrono::seconds initialization_timeout = 30s;
-constexpr std::chrono::seconds password_reset_timeout = 30s;
 
 void print_table(const Table& rows) {
   std::vector<std::size_t> widths(rows.front().size());
@@ -232,13 +231,8 @@ void initialize_cluster(const Configuration& configuration, const std::string& a
 void reset_admin_password(const Configuration& configuration, const std::string& admin_password) {
   ClusterClient client(configuration);
   const std::string node_name = client.find_synced_node()["name"];
-  absl::StatusOr<SequenceNumber> result;
-  // The reset conflicts with any concurrent schema change.
-  wait_until(password_reset_timeout, [&] {
-    result = client.call_node(node_name, ResetPasswordRequest{admin_password});
-    return !absl::IsAborted(result.status());
-  });
-  const SequenceNumber sequence_number = require_value(std::move(result));
+  const SequenceNumber sequence_number =
+      require_value(client.call_node(node_name, ResetPasswordRequest{admin_password}));
   for (const NodeStatus& status : client.fetch_all_statuses()) {
     if (status["state"] == "synced") {
       wait_for_password(client, status["name"], sequence_number);

@@ -6,12 +6,15 @@
 #include "sql/catalog/bootstrap.h"
 #include "storage/expiry_history.h"
 #include "transaction/errors.h"
+#include "transaction/locks/session_locks.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate {
 namespace {
 
 constexpr Duration cleanup_interval = std::chrono::seconds(10);
+// Less than the command waits for a response.
+constexpr Duration password_reset_timeout = std::chrono::seconds(25);
 
 template <typename T>
 void send_response(AdminResponder& responder, const absl::StatusOr<T>& result) {
@@ -40,18 +43,27 @@ absl::StatusOr<SequenceNumber> create_catalog(TransactionManager& transaction_ma
   return transaction.commit();
 }
 
+// Conflicts with every concurrent schema change. As for an autocommit statement, reruns that keep
+// losing take an implicit lock, which makes those changes wait.
 absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_manager,
                                               const std::string& admin_password) {
-  Transaction transaction = transaction_manager.begin({.is_linearizable = true});
-  if (!sql::reset_administrator_login(transaction, admin_password)) {
-    return absl::FailedPreconditionError("the cluster has no catalog; run `quorate init`");
-  }
-  try {
-    const SequenceNumber sequence_number = transaction.commit();
-    spdlog::info("reset the administrator's password: sequence_number={}", sequence_number);
-    return sequence_number;
-  } catch (const ConflictError& error) {
-    return absl::AbortedError(error.what());
+  const MonotonicTime deadline = SystemClock().get_monotonic_time() + password_reset_timeout;
+  SessionLocks session_locks;
+  for (AttemptKind kind = AttemptKind::first;; kind = AttemptKind::server_rerun) {
+    try {
+      Transaction transaction = transaction_manager.begin(
+          {.is_linearizable = true, .session_locks = &session_locks, .attempt_kind = kind});
+      if (!sql::reset_administrator_login(transaction, admin_password)) {
+        return absl::FailedPreconditionError("the cluster has no catalog; run `quorate init`");
+      }
+      const SequenceNumber sequence_number = transaction.commit();
+      spdlog::info("reset the administrator's password: sequence_number={}", sequence_number);
+      return sequence_number;
+    } catch (const ConflictError& error) {
+      if (SystemClock().get_monotonic_time() > deadline) {
+        return absl::AbortedError(error.what());
+      }
+    }
   }
 }
 

@@ -21,8 +21,15 @@ from outcomes import poll_until, try_execute
 from sql_workloads import load_keyed_rows
 
 
-def test_password_reset_succeeds_beside_schema_changes(start_cluster):
+# With many tables, reading the catalog takes longer than a competing schema change.
+@pytest.mark.parametrize("table_count", [0, 2000])
+def test_password_reset_succeeds_beside_schema_changes(start_cluster, table_count):
     cluster = start_cluster(memory_budget_mib=256)
+    with cluster.open_connection(0) as connection:
+        for index in range(0, table_count, 100):
+            connection.execute(
+                ";".join(f"CREATE TABLE t_{index + offset} (id int)" for offset in range(100))
+            )
 
     def change_schema(connection):
         try_execute(connection, "CREATE TABLE t (id int)")
