@@ -120,8 +120,9 @@ void start_cursor_query(SessionState& session, Portal& cursor) {
 void read_cursor_rows(SessionState& session, const Portal& cursor,
                       absl::FunctionRef<void()> read_rows) {
   const StatementContext& context = session.environment.get_context();
-  // An index scan or a join looks up rows in every FETCH.
-  if ((cursor.is_unread_cursor() || context.is_read_only) && cursor.started_past_grants) {
+  // An index scan or a join looks up rows in every FETCH. Stored rows need no transaction.
+  if (cursor.execution && (cursor.is_unread_cursor() || context.is_read_only) &&
+      cursor.started_past_grants) {
     context.transaction->get_locks().read_before_grants(context.is_read_only, read_rows);
   } else {
     read_rows();
