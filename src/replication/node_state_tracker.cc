@@ -94,6 +94,13 @@ void NodeStateTracker::update_state() {
   }
 }
 
+// While this node has a quorum, the peer's configuration may be the outdated one.
+void NodeStateTracker::handle_removal_notice() {
+  if (state_ == NodeState::non_primary && has_served_prefix_.exchange(false)) {
+    spdlog::warn("refusing stale reads: a peer has removed this node from its configuration");
+  }
+}
+
 void NodeStateTracker::stop_serving() {
   set_state(NodeState::non_primary);
   has_served_prefix_ = false;

@@ -40,6 +40,8 @@ class NodeStateTracker {
   // Asks the group to end this node's membership, and its role if it is the sequencer.
   void start_leaving() { is_leaving_ = true; }
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }
+  // A peer no longer has this node in its configuration. It repeats that for as long as it holds.
+  void handle_removal_notice();
   // The log or the storage has failed. No update follows.
   void stop_serving();
 
@@ -63,7 +65,7 @@ class NodeStateTracker {
   std::atomic<NodeState> state_{NodeState::uninitialized};
   // When the storage's data will be max_lag old, unless the node makes progress.
   std::atomic<MonotonicTime> synced_deadline_;
-  // The node is synced, or was until it became non_primary, and has not applied its own removal.
+  // The node is synced, or was until it became non_primary, and has not learned of its removal.
   std::atomic<bool> has_served_prefix_{false};
   MonotonicTime state_change_time_;
   bool has_abandoned_waits_ = false;

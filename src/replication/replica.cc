@@ -76,6 +76,9 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
 void Replica::Implementation::handle_tick() {
   group_.set_sequencer_silent(environment_.network.is_peer_silent(group_.get_sequencer()));
   group_.set_ordering_blocked(sequencer_ && sequencer_->is_blocked_by_peers());
+  if (environment_.network.take_removal_notice()) {
+    node_state_.handle_removal_notice();
+  }
   log_writer_.report_write_progress();
   group_.handle_tick();
   std::optional<SequenceNumber> pin = donor_.update_pins();

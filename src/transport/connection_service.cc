@@ -161,6 +161,9 @@ class AsioConnectionService final : public ConnectionService {
       const Hello hello = co_await connection->connect(peer.name, peer.address, hello_, &resolver_);
       listener_.handle_dial_success(peer, export_agreement(*connection, hello));
     } catch (const ConnectionError& error) {
+      if (connection->has_received_hello_reply() && absl::IsPermissionDenied(error.get_status())) {
+        listener_.handle_not_configured_reply(peer);
+      }
       listener_.handle_dial_failure(peer, error.what());
     }
   }

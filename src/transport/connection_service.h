@@ -47,6 +47,8 @@ class ConnectionService {
     virtual PeerAdmission accept_key(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) = 0;
     virtual void handle_dial_failure(const PeerAddress& peer, std::string reason) = 0;
+    // Precedes handle_dial_failure() if the peer has answered with PeerAdmission::not_configured.
+    virtual void handle_not_configured_reply(const PeerAddress& peer) = 0;
     virtual void handle_admin_request(std::string request, AdminConnectionToken connection,
                                       AdminResponder responder) = 0;
   };

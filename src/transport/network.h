@@ -73,6 +73,9 @@ class Network {
   // set_peers() that have a certificate of this cluster are collected.
   virtual void set_discovery_enabled(bool /*is_enabled*/) {}
   virtual std::vector<PeerAddress> take_discovered_peers() { return {}; }
+  // True if, since the previous call, a peer that had accepted this process has refused it as a
+  // node outside its configuration.
+  virtual bool take_removal_notice() { return false; }
   // Later handshakes with a release that does not support `version` fail, and tell it why.
   virtual void set_cluster_version(ClusterVersion /*version*/) {}
   virtual void set_receiver(Receiver receiver) = 0;

@@ -125,6 +125,8 @@ class UdpPeerNetwork final : public PeerNetwork,
     return std::exchange(discovered_peers_, {});
   }
 
+  bool take_removal_notice() override { return has_removal_notice_.exchange(false); }
+
   void set_cluster_version(ClusterVersion version) override { cluster_version_ = version; }
 
   void set_receiver(Receiver receiver) override { deliveries_->set_receiver(std::move(receiver)); }
@@ -177,6 +179,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     // Of the latest dial that succeeded.
     std::string announced_address;
     MonotonicTime dial_success_time;
+    bool has_accepted_dial = false;
     LinkKeys keys;
     int unconfirmed_key_count = 0;
     std::string last_error;
@@ -232,6 +235,15 @@ class UdpPeerNetwork final : public PeerNetwork,
                    [reason = std::move(reason)](Link& link) { record_error(link, reason); });
   }
 
+  // A peer that has never accepted this node may only have missed its addition.
+  void handle_not_configured_reply(const PeerAddress& peer) override {
+    post_link_task(peer.id, [this](const Link& link) {
+      if (link.has_accepted_dial) {
+        has_removal_notice_ = true;
+      }
+    });
+  }
+
   void handle_dial_success(const PeerAddress& peer, const KeyAgreement& agreement) override {
     if (agreement.remote_cluster_version < cluster_version_) {
       handle_dial_failure(peer, describe_outdated_release(peer.name));
@@ -245,6 +257,7 @@ class UdpPeerNetwork final : public PeerNetwork,
       }
       link.announced_address = agreement.announced_address;
       link.dial_success_time = get_current_time();
+      link.has_accepted_dial = true;
       link.keys.set_send_key(agreement, get_current_time());
       if (++link.unconfirmed_key_count > max_unconfirmed_key_count) {
         record_error(link, "TCP connects, but the peer confirms no datagram; is UDP blocked?");
@@ -503,6 +516,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::atomic<EpollLoop*> serving_loop_ = &loop_;
   std::atomic<ClusterVersion> cluster_version_ = ClusterVersion::v1;
   std::atomic<bool> is_discovery_enabled_ = false;
+  std::atomic<bool> has_removal_notice_ = false;
 
   // Guarded by mutex_.
   mutable std::mutex mutex_;

@@ -75,6 +75,7 @@ asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string
   const std::string hello = encode_hello(std::move(local_hello));
   co_await write_frame(hello);
   const std::string reply = co_await read_frame(max_hello_byte_count);
+  has_received_hello_reply_ = true;
   co_return get_value_or_throw(decode_hello(get_value_or_throw(decode_result(reply))));
 }
 

@@ -57,6 +57,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // `resolver` must outlive the call.
   Awaitable<Hello> connect(std::string node_name, std::string address, Hello local_hello,
                            HostResolver* resolver);
+  // True if the result of connect(), or its error, is the authenticated node's own answer.
+  [[nodiscard]] bool has_received_hello_reply() const { return has_received_hello_reply_; }
   // Omits the fields that the other end cannot decode.
   [[nodiscard]] std::string encode_hello(Hello hello);
   // Completes the server's side of the TLS handshake and returns the client's identity.
@@ -92,6 +94,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   boost::asio::ip::tcp::endpoint remote_endpoint_;
   int address_family_ = AF_UNSPEC;
   absl::Status failure_;
+  bool has_received_hello_reply_ = false;
   std::string claimed_name_;
 };
 

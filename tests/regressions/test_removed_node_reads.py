@@ -37,7 +37,6 @@ def test_node_refuses_stale_reads_after_applying_its_removal(create_cluster, rol
     pytest.fail(f"{node.name} applied none of {MAX_REMOVAL_COUNT} removals")
 
 
-@pytest.mark.known_bug("a node that has missed its removal acts as one without a quorum")
 def test_node_refuses_stale_reads_after_missing_its_removal(create_cluster):
     cluster = create_cluster().initialize_cluster()
     sequencer, node = cluster.find_sequencer(), cluster.find_follower()

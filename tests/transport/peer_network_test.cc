@@ -102,6 +102,11 @@ class TestNode {
     run_task([&] { version = network_->get_message_version(peer.id); });
     return version;
   }
+  bool take_removal_notice() {
+    bool has_notice = false;
+    run_task([&] { has_notice = network_->take_removal_notice(); });
+    return has_notice;
+  }
   bool wait_for_error(const PeerAddress& peer, const std::string& expected_error) {
     return wait_until([&] { return get_link(peer).last_error == expected_error; });
   }
@@ -230,6 +235,17 @@ TEST_F(PeerNetworkTest, RefusesANodeUntilItIsInTheConfiguration) {
   EXPECT_TRUE(a->wait_until_connected(b_));
   b->set_peers({});
   EXPECT_TRUE(wait_until([&] { return !a->get_link(b_).is_connected; }));
+}
+
+TEST_F(PeerNetworkTest, RefusalIsARemovalNoticeOnlyAfterAnAcceptance) {
+  const auto a = start_node(a_, {b_});
+  const auto b = start_node(b_, {c_});
+  EXPECT_TRUE(a->wait_for_error(b_, R"(node "a" is not in the configuration of node "b")"));
+  EXPECT_FALSE(a->take_removal_notice());
+  b->set_peers({a_});
+  EXPECT_TRUE(a->wait_until_connected(b_));
+  b->set_peers({});
+  EXPECT_TRUE(wait_until([&] { return a->take_removal_notice(); }));
 }
 
 TEST_F(PeerNetworkTest, NodeWithoutAPeerListSaysThatItIsStarting) {
