@@ -215,6 +215,29 @@ std::vector<bool> Binder::list_updatable_columns(const Relation& view) {
   return flags;
 }
 
+bool Binder::has_multirow_calls(const PgQuery__SelectStmt& select, const RangeEntry& row) const {
+  // A write does not evaluate ORDER BY, so its subqueries and privileges must stay out of body_.
+  PlanBody body;
+  body.slot_names.resize(body_.slot_names.size());
+  Binder binder(context_, {.allows_parameters = false, .literal_context = literal_context_}, body);
+  binder.open_views_ = open_views_;
+  binder.view_owner_oid_ = view_owner_oid_;
+  binder.row_columns_ = row_columns_;
+  const NestedScope nested_scope(binder, nullptr);
+  Scope& scope = *binder.scope_;
+  scope.entries = {row};
+  scope.input_slots = row.table->get_slots();
+  scope.window_definitions = QUORATE_NODES(select, window_clause);
+  TargetList targets{
+      binder.bind_targets(QUORATE_NODES(select, target_list), {"SELECT", true, true, true})};
+  targets.visible_count = targets.columns.size();
+  for (const Node* node : QUORATE_NODES(select, sort_clause)) {
+    binder.find_target(targets, *node->sort_by->node, {"ORDER BY", true, true, true});
+  }
+  binder.check_window_definitions();
+  return !scope.aggregates.empty() || !scope.windows.empty() || !scope.set_functions.empty();
+}
+
 Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_view alias,
                                               CommandKind command) {
   if (command == CommandKind::merge) {
@@ -241,17 +264,19 @@ Binder::ModifyTarget Binder::bind_target_view(const Relation& view, std::string_
   ModifyTarget target = bind_target_table(range, command);
   target.relations.emplace_back(&view, writer_oid);
 
+  for (RangeEntry* row : {&target.new_row, &target.old_row}) {
+    hide_later_columns(*row);
+    if (range.alias != nullptr) {
+      apply_column_aliases(row->columns, QUORATE_NODES(*range.alias, colnames), "table");
+    }
+  }
+  require_updatable(!has_multirow_calls(select, target.old_row));
+
   // Replaces `row` by the view's columns over it, and returns the table's column for each.
   const auto project_row = [&](RangeEntry& row) {
-    hide_later_columns(row);
-    if (range.alias != nullptr) {
-      apply_column_aliases(row.columns, QUORATE_NODES(*range.alias, colnames), "table");
-    }
     scope_->entries = {row};
     std::vector<ScopeColumn> columns =
         bind_targets(QUORATE_NODES(select, target_list), {"SELECT", true, true, true});
-    require_updatable(scope_->aggregates.empty() && scope_->windows.empty() &&
-                      scope_->set_functions.empty());
     std::vector<std::optional<ColumnIndex>> table_columns;
     for (const ScopeColumn& column : columns) {
       const auto source =

@@ -328,6 +328,10 @@ class Binder {
   BoundQuery bind_delete(const PgQuery__DeleteStmt& statement);
   BoundQuery bind_merge(const PgQuery__MergeStmt& merge);
   ModifyTarget bind_target_table(const PgQuery__RangeVar& range, CommandKind command);
+  // Whether `select`, whose only FROM item is `row`, has an aggregate, a window function or a
+  // set-returning function in its select list, ORDER BY or WINDOW clause.
+  [[nodiscard]] bool has_multirow_calls(const PgQuery__SelectStmt& select,
+                                        const RangeEntry& row) const;
   ModifyTarget bind_target_view(const Relation& view, std::string_view alias, CommandKind command);
   void require_target_privilege(const ModifyTarget& target, Privilege privilege);
   PlanNodePtr bind_target_rows(const ModifyTarget& target, NodeList from_items,
