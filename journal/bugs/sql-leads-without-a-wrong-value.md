@@ -14,6 +14,6 @@ Independent testing of SQL, schema changes, clients and guards (a model) left th
 | A custom setting after the rollback of its first `SET` | Undefined, where PostgreSQL has an empty string |
 | `statement_timestamp()` in the message that begins a block | Differs from `transaction_timestamp()`, which PostgreSQL's equals |
 | An ungrouped column where PostgreSQL gives 42803 | 8 of 50 forms are accepted, and none returns a value from an arbitrary row: the column is unused (under `EXISTS`, `OR true`, an unused window or field), constant (`tableoid`), or determined by a key that is its lossless cast or collation. Views of earlier releases may have these forms, so they stay |
-| `ADD x CHECK (x < y), ADD y`; `DROP INDEX i, i`; `f::numeric(8, 2)` under `GROUP BY f::numeric` | Errors, where PostgreSQL succeeds |
+| `ADD x CHECK (x < y), ADD y`; `f::numeric(8, 2)` under `GROUP BY f::numeric` | Errors, where PostgreSQL succeeds |
 
 Not run: the privilege checks that are stricter than PostgreSQL's, and two slow plans (`> ALL`, `LATERAL ... DISTINCT ON`).

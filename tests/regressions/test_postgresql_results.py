@@ -151,6 +151,26 @@ POSTGRESQL_RESULTS = {
            INSERT INTO v VALUES (DEFAULT); UPDATE v SET a = DEFAULT""",
         "428C9",
     ),
+    "drop_index_named_twice": (
+        """CREATE TABLE t (a int); CREATE INDEX i ON t (a); CREATE INDEX j ON t (a);
+           DROP INDEX i, public.i, j; SELECT indexname FROM pg_indexes WHERE tablename = 't'""",
+        [],
+    ),
+    "drop_type_named_twice": (
+        ENUM_TYPE + "DROP TYPE state, state; SELECT to_regtype('state')",
+        [(None,)],
+    ),
+    "drop_shadowing_type_named_twice": (
+        """CREATE TYPE e AS ENUM ('a'); CREATE TABLE t AS SELECT 'a'::e AS label;
+           CREATE SCHEMA s; CREATE TYPE s.e AS ENUM (); SET search_path = s, public;
+           DROP TYPE e, e CASCADE; SELECT label::text FROM t""",
+        [("a",)],
+    ),
+    "drop_schema_named_twice": (
+        """CREATE SCHEMA s; CREATE TABLE s.t (); DROP SCHEMA s, s CASCADE;
+           SELECT nspname FROM pg_namespace WHERE nspname = 's'""",
+        [],
+    ),
     "rename_table_as_view": ("CREATE TABLE t (); ALTER VIEW t RENAME TO u", "42809"),
     "rename_index_as_sequence": (
         "CREATE TABLE t (id int PRIMARY KEY); ALTER SEQUENCE t_pkey RENAME TO u",
@@ -181,8 +201,53 @@ POSTGRESQL_RESULTS = {
         [(1,)],
     ),
 }
+# Open differences, described in sql-leads-without-a-wrong-value.md and sequelize-catalog-queries.md
+# in journal/bugs.
+KNOWN_DIFFERENCES = {
+    "check_of_later_column": (
+        "CREATE TABLE t (); ALTER TABLE t ADD x int CHECK (x < y), ADD y int; TABLE t",
+        [],
+    ),
+    "type_modifier_over_grouping_key": (
+        "SELECT f::numeric(8, 2)::text FROM (VALUES (1.5::float8)) t(f) GROUP BY f::numeric",
+        [("1.50",)],
+    ),
+    "ungrouped_unused_column": (
+        "CREATE TABLE t (a int, b int); SELECT a FROM t GROUP BY a HAVING b = 1 OR true",
+        "42803",
+    ),
+    "insert_into_view_without_table_column": (
+        "CREATE TABLE t (); CREATE VIEW v AS SELECT 1 FROM t; INSERT INTO v DEFAULT VALUES",
+        "55000",
+    ),
+    "like_index_name_after_column_rename": (
+        """CREATE TABLE t (a int); CREATE INDEX ON t (a); ALTER TABLE t RENAME a TO b;
+           CREATE TABLE u (LIKE t INCLUDING ALL);
+           SELECT indexname FROM pg_indexes WHERE tablename = 'u'""",
+        [("u_a_idx",)],
+    ),
+    "custom_setting_after_rollback": (
+        "BEGIN; SET app.depot = 'north'; ROLLBACK; SELECT current_setting('app.depot', true)",
+        [("",)],
+    ),
+    "statement_timestamp_in_one_message": (
+        "SELECT pg_sleep(0.001); SELECT statement_timestamp() = transaction_timestamp()",
+        [(True,)],
+    ),
+    "character_octet_length": (
+        "SELECT character_octet_length FROM information_schema.columns WHERE false",
+        [],
+    ),
+    "element_types": ("SELECT 1 FROM information_schema.element_types WHERE false", []),
+    "constraint_table_usage": (
+        "SELECT 1 FROM information_schema.constraint_table_usage WHERE false",
+        [],
+    ),
+}
+POSTGRESQL_RESULTS |= KNOWN_DIFFERENCES
 
 
+@pytest.mark.known_bug("a rare form differs from PostgreSQL", cases=list(KNOWN_DIFFERENCES))
 @pytest.mark.known_bug(
     "stored definitions depend on the type that NULLIF has had",
     cases=["nullif_result_type", "nullif_of_timestamp_and_timestamptz"],

@@ -387,6 +387,8 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
   ObjectDropper dropper(ddl, statement.behavior);
   const bool if_exists = statement.missing_ok != 0;
   std::set<Oid> relation_oids;
+  // All names are resolved before any object is dropped, because an object can be named twice.
+  std::vector<Oid> other_oids;
   for (const Node* object : QUORATE_NODES(statement, objects)) {
     switch (statement.remove_type) {
       case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
@@ -396,7 +398,7 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
         break;
       case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
         if (const Oid index_oid = resolve_dropped_class(ddl, statement, *object)) {
-          drop_named_index(ddl, dropper, index_oid);
+          other_oids.push_back(index_oid);
         }
         break;
       case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE: {
@@ -405,7 +407,7 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
         if (if_exists && ddl.catalog.find_enum(name, ddl.context.search_path) == nullptr) {
           ddl.send_notice(fmt::format("type \"{}\" does not exist, skipping", name.to_string()));
         } else {
-          dropper.drop_enum(ddl.resolve_owned_enum(name_parts));
+          other_oids.push_back(ddl.resolve_owned_enum(name_parts).oid);
         }
         break;
       }
@@ -414,11 +416,24 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
           ddl.send_notice(
               fmt::format("schema \"{}\" does not exist, skipping", get_string(*object)));
         } else {
-          dropper.drop_schema(ddl.resolve_owned_schema(get_string(*object)));
+          other_oids.push_back(ddl.resolve_owned_schema(get_string(*object)).oid);
         }
         break;
       default:
         throw_unsupported("DROP " + get_object_type_name(statement.remove_type));
+    }
+  }
+  for (const Oid oid : other_oids) {
+    if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
+      if (ddl.catalog.find_table_of_index(oid) != nullptr) {
+        drop_named_index(ddl, dropper, oid);
+      }
+    } else if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
+      if (const EnumDescriptor* enumeration = ddl.catalog.find_enum(oid)) {
+        dropper.drop_enum(*enumeration);
+      }
+    } else if (const Schema* schema = ddl.catalog.find_schema(oid)) {
+      dropper.drop_schema(*schema);
     }
   }
   dropper.drop_relations(relation_oids);
