@@ -30,7 +30,6 @@ def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, d
     assert connection.execute(duplicates).rowcount == 0
 
 
-@pytest.mark.known_bug("the entry stays until the repair pass has reached it", strict=False)
 def test_stale_entry_refuses_no_row_directly_after_upgrade(start_cluster):
     cluster = start_old_cluster(start_cluster, node_count=1)
     cluster.execute_setup(
@@ -42,6 +41,64 @@ def test_stale_entry_refuses_no_row_directly_after_upgrade(start_cluster):
     upgrade_nodes(cluster, [0])
     connection = cluster.execute_setup("DELETE FROM parcels")
     assert try_execute(connection, "INSERT INTO parcels VALUES (2, 0.3)").sqlstate == SUCCESS
+
+
+def start_cluster_with_stale_entries(start_cluster):
+    """Returns a cluster in which only node 0 is upgraded, so the upgrade's pass does not start."""
+    cluster = start_old_cluster(start_cluster)
+    cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
+        "CREATE UNIQUE INDEX ON parcels ((weight::text))",
+        "SET extra_float_digits = 0",
+        "INSERT INTO parcels SELECT g, g * 10 + 1e-14::float8 FROM generate_series(1, 6) g",
+    )
+    upgrade_nodes(cluster, [0])
+    return cluster
+
+
+def test_entry_of_deleted_row_refuses_no_row_during_upgrade(start_cluster):
+    connection = start_cluster_with_stale_entries(start_cluster).open_connection()
+    connection.execute("DELETE FROM parcels WHERE id < 6")
+    for statement in [
+        "INSERT INTO parcels VALUES (11, 10)",
+        "INSERT INTO parcels VALUES (2, 20)",
+        "INSERT INTO parcels VALUES (13, 30) ON CONFLICT DO NOTHING",
+        "INSERT INTO parcels VALUES (14, 40) ON CONFLICT ((weight::text)) DO UPDATE SET id = 0",
+        "UPDATE parcels SET weight = 60 WHERE id = 6",
+    ]:
+        assert connection.execute(statement).rowcount == 1, statement
+
+    rows = connection.execute("SELECT id, weight FROM parcels ORDER BY weight").fetchall()
+    assert rows == [(11, 10), (2, 20), (13, 30), (14, 40), (6, 60)]
+    for _, weight in rows:
+        outcome = try_execute(connection, f"INSERT INTO parcels VALUES (0, {weight})")
+        assert outcome.sqlstate == "23505", outcome
+    duplicates = "INSERT INTO parcels SELECT -id, weight FROM parcels ON CONFLICT DO NOTHING"
+    assert connection.execute(duplicates).rowcount == 0
+
+
+def test_one_of_two_transactions_replaces_entry_of_deleted_row(start_cluster):
+    cluster = start_cluster_with_stale_entries(start_cluster)
+    first_connection = cluster.execute_setup(
+        "DELETE FROM parcels",
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "INSERT INTO parcels VALUES (11, 10)",
+    )
+    second_connection = cluster.execute_setup("INSERT INTO parcels VALUES (1, 10)")
+    assert try_execute(first_connection, "COMMIT").sqlstate == "40001"
+    assert second_connection.execute("SELECT id FROM parcels").fetchall() == [(1,)]
+
+
+@pytest.mark.known_bug("a live row keeps its entry until the repair pass has reached it")
+@pytest.mark.parametrize(
+    ("weight", "expected_sqlstate"),
+    [("10", SUCCESS), ("10 + 1e-14::float8", "23505")],
+    ids=["stored_key", "correct_key"],
+)
+def test_live_row_has_correct_entry_during_upgrade(start_cluster, weight, expected_sqlstate):
+    connection = start_cluster_with_stale_entries(start_cluster).open_connection()
+    outcome = try_execute(connection, f"INSERT INTO parcels VALUES (0, {weight})")
+    assert outcome.sqlstate == expected_sqlstate, outcome
 
 
 @pytest.fixture(params=["America/Regina", "America/Edmonton"], ids=["different_tzdata", "control"])

@@ -53,16 +53,6 @@ std::string make_rescan_key(Oid table_oid) {
   return std::string(rescan_key_prefix) + encode(table_oid);
 }
 
-bool depends_on_settings(const Relation& table, const Index& index, StatementContext& context) {
-  const auto is_dependent = [&](const std::string& text) {
-    return !text.empty() &&
-           bind_standalone_expression(text, context, {.table = &table}).volatility !=
-               Volatility::immutable;
-  };
-  return is_dependent(index.predicate) ||
-         std::ranges::any_of(index.keys, is_dependent, &IndexKey::expression);
-}
-
 class TableRepair {
  public:
   TableRepair(StatementContext& context, const Relation& table, CommitTimeCache& commit_times,
@@ -77,8 +67,7 @@ class TableRepair {
         decoder_(table, list_all_columns(table)),
         row_(table.columns.size()) {
     for (const Index& index : std::span(table.indexes).subspan(1)) {
-      encoders_.emplace_back(table, index, context);
-      if (depends_on_settings(table, index, context)) {
+      if (encoders_.emplace_back(table, index, context).depends_on_settings()) {
         dependent_oids_.insert(index.oid);
       }
     }

@@ -27,6 +27,7 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
   const absl::Cleanup allow_folding = [&] { context.evaluation->pin_zone_rules = nullptr; };
   const auto bind_expression = [&](const std::string& text, std::optional<Type> target_type) {
     StandaloneExpression expression = bind_table_expression(text, context, table, target_type);
+    depends_on_settings_ |= expression.volatility != Volatility::immutable;
     columns_.insert(columns_.end(), expression.column_positions.begin(),
                     expression.column_positions.end());
     return expression;

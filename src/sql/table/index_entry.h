@@ -44,6 +44,8 @@ class IndexEntryEncoder {
                                          EvaluationContext& context) const;
 
   [[nodiscard]] const Index& get_index() const { return *index_; }
+  // Whether a key or the predicate reads a setting, for which release 0.1 took the writer's value.
+  [[nodiscard]] bool depends_on_settings() const { return depends_on_settings_; }
   // The columns that the keys and the predicate read, ascending.
   [[nodiscard]] const std::vector<ColumnIndex>& get_columns() const { return columns_; }
 
@@ -54,6 +56,7 @@ class IndexEntryEncoder {
   const Relation* table_;
   const Index* index_;
   bool has_expressions_;
+  bool depends_on_settings_ = false;
   // Per key; unbound for a column.
   std::vector<StandaloneExpression> key_expressions_;
   std::optional<StandaloneExpression> predicate_;

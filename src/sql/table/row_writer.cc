@@ -155,7 +155,8 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
     std::string clustered_key;
     if (is_arbiter(index.get_index()) &&
         index.encode_key(entry_key_, row, {}, *context_->evaluation) == EntryKind::unique &&
-        transaction.get(entry_key_, clustered_key, constraint_read_mode)) {
+        transaction.get(entry_key_, clustered_key, constraint_read_mode) &&
+        !is_orphaned_entry(index, {})) {
       if (!index.get_index().is_ready) {
         pending_oid = index.get_index().oid;
         continue;
@@ -390,6 +391,22 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
   context_->transaction->remove(entry_key_);
 }
 
+// Until the upgrade's pass has corrected an entry that release 0.1 computed under other settings,
+// the deletion of its row misses it.
+bool RowWriter::is_orphaned_entry(const IndexEntryEncoder& index,
+                                  std::string_view new_clustered_key) {
+  Transaction& transaction = *context_->transaction;
+  std::string owner_key;
+  if (!index.depends_on_settings() || !index.get_index().is_ready ||
+      !transaction.get(entry_key_, owner_key, constraint_read_mode)) {
+    return false;
+  }
+  const StorageId storage_id = plan_->table->get_clustered_index().storage_id;
+  return owner_key == new_clustered_key ||
+         !transaction.contains(make_storage_prefix(storage_id) + owner_key,
+                               {ReadIntent::uncertified, Visibility::latest});
+}
+
 void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row,
                                 WallTime expiry, bool is_known_unique) {
   const std::string_view clustered_key = strip_storage_prefix(row_key_);
@@ -398,7 +415,8 @@ void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const 
     return;
   }
   if (kind == EntryKind::unique && !is_known_unique &&
-      context_->transaction->contains(entry_key_, constraint_read_mode)) {
+      context_->transaction->contains(entry_key_, constraint_read_mode) &&
+      !is_orphaned_entry(index, clustered_key)) {
     throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
   }
   context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);

@@ -77,6 +77,9 @@ class RowWriter {
   void put_row(std::span<const Value> row, WallTime expiry);
   void put_mirrored_row(std::span<const Value> row, WallTime expiry);
   void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
+  // Whether the unique entry at entry_key_ names an absent row, or the row that is being written.
+  [[nodiscard]] bool is_orphaned_entry(const IndexEntryEncoder& index,
+                                       std::string_view new_clustered_key);
   void put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row, WallTime expiry,
                        bool is_known_unique);
 
