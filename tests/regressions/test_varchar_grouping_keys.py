@@ -54,6 +54,26 @@ def test_simplified_cast_matches_key_as_in_postgres(start_cluster, column, keys,
     assert {value for (value,) in rows} == expected_values
 
 
+@pytest.mark.known_bug("the binder drops COLLATE, and keeps a cast that NULLIF reverts")
+@pytest.mark.parametrize(
+    ("column", "key", "expected_values"),
+    [
+        ('code COLLATE "C"', 'code COLLATE "C"', ["a", None]),
+        ("lower(code)", 'lower(code) COLLATE "C"', ["a", "a"]),
+        ('lower(code COLLATE "C")', "lower(code)", ["a", "a"]),
+        ("nullif(code::varchar, 'b'::text)", "nullif(code, 'b'::text)", ["a", None]),
+        ("nullif(code, 'b'::text)", "nullif(code, 'b'::text)", ["a", None]),
+    ],
+    ids=["collated_column", "collated_key", "collated_argument", "nullif", "control"],
+)
+def test_text_key_has_subtotal_rows_of_postgres(start_cluster, column, key, expected_values):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE labels AS SELECT 'a'::text AS code"
+    )
+    query = f"SELECT {column} FROM labels GROUP BY code, ROLLUP ({key}) ORDER BY 1"
+    assert [value for (value,) in connection.execute(query)] == expected_values
+
+
 @pytest.mark.parametrize(
     ("operand", "key", "expected_values"),
     [
