@@ -19,4 +19,6 @@ Commit 97f134b kept an intact log without a recorded view: a voter needs none, a
 - A node without a view knows no `cluster_id`. Release 0.2.0 continues a backup's epochs, so a restored cluster can reach the epoch of a log from before the restore. The node then took that log for a prefix of the new one. In runs with equal epochs it stayed `catching_up`, and by reading it would later have applied the other cluster's entries. That is worse than a lost vote. `tests/regressions/test_foreign_log.py` fails on that commit when the epochs coincide.
 - A crash within 200 ms of the rise to cluster version 3 still cost the vote, because the metadata got the version before the view.
 
-Not yet tried: accepting a `cluster_id` only from a peer whose incarnation the log's metadata records.
+## A second attempt, undone
+
+Commit d6cd0e0 kept that log only once a peer had confirmed its cluster: each of the two nodes had to have recorded the other's incarnation with entries. Otherwise the node quarantined the log. It passed the test suites. But in a simulator that was patched to drop the recorded view, 10 of 396 seeds of `storage-loss` stopped committing. No safety property failed, and the cause was not established. A mistake in that code could fork a cluster, so it was undone.

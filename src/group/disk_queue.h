@@ -44,7 +44,6 @@ class DiskQueue {
   void reset_log(LogPosition position, View view);
   void advance_base(LogPosition base_position) { log_.advance_base(base_position); }
   void mark_stable(SequenceNumber sequence_number);
-  void set_stable_view(View view) { log_.set_stable_view(std::move(view)); }
 
   // Returns the accumulated changes, unless there are none or a write is outstanding.
   // `is_verified` says whether the log is a prefix of the promised epoch's log.

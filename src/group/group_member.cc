@@ -7,7 +7,8 @@
 namespace quorate {
 namespace {
 
-// A node of an outdated release is reported once per this many of its heartbeats.
+// A node of another cluster or of an outdated release is reported once per this many of its
+// heartbeats.
 constexpr std::uint64_t heartbeats_per_cluster_mismatch_notice = 1024;
 
 }  // namespace
@@ -98,10 +99,6 @@ void GroupMember::handle_fetched_batch(Epoch epoch, const Batch& batch) {
 }
 
 void GroupMember::handle_installed_snapshot(LogPosition position, View view) {
-  // The view was lost with the storage, and no stable entry of the log has replaced it.
-  if (get_log().get_stable_view().nodes.empty() && get_log().contains(position)) {
-    context_.disk.set_stable_view(view);
-  }
   if (position.sequence_number <= get_stable_sequence_number()) {
     return;
   }
@@ -252,10 +249,15 @@ bool GroupMember::is_primary() const {
 }
 
 void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Heartbeat& heartbeat) {
-  if (!cluster_id_filter_.accept_heartbeat(sender, heartbeat)) {
+  const ClusterId own_cluster_id = context_.get_latest_view().cluster_id;
+  const MemberStatus& status = heartbeat.status;
+  if (own_cluster_id && status.cluster_id && status.cluster_id != own_cluster_id) {
+    if (heartbeat.counter % heartbeats_per_cluster_mismatch_notice == 1) {
+      context_.add_notice("ignoring node {}: its cluster_id={} differs from cluster_id={}",
+                          get_node_name(sender), status.cluster_id, own_cluster_id);
+    }
     return;
   }
-  const MemberStatus& status = heartbeat.status;
   // An unstable view may still be truncated, by a sequencer of the earlier release too.
   if (const ClusterVersion version = get_log().get_stable_view().cluster_version;
       status.supported_cluster_version < version) {
@@ -365,7 +367,7 @@ void GroupMember::update_own_status() {
   MemberStatus& own_status = context_.nodes.get_own_status();
   const MemberStatus previous = own_status;
   own_status = {
-      .cluster_id = cluster_id_filter_.get_cluster_id(),
+      .cluster_id = log.get_latest_view().cluster_id,
       .incarnation = state.incarnation,
       .is_restored = state.is_restored,
       .role = role_,

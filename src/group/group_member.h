@@ -8,7 +8,6 @@
 
 #include <absl/status/status.h>
 
-#include "group/cluster_id_filter.h"
 #include "group/election.h"
 #include "group/failure_detector.h"
 #include "group/group_context.h"
@@ -36,11 +35,6 @@ class GroupMember {
   void set_file_nodes(const std::vector<NodeDescriptor>& nodes) {
     election_.set_file_nodes(nodes);
     membership_.set_file_nodes(nodes);
-  }
-  // See ClusterIdFilter for both. Call the first before any message is handled.
-  void require_cluster_confirmation() { cluster_id_filter_.require_confirmation(); }
-  [[nodiscard]] bool has_cluster_confirmation_failed() const {
-    return cluster_id_filter_.has_confirmation_failed();
   }
   // Precondition: current_time never decreases. Every other call happens at this time.
   void advance_clock(MonotonicTime current_time, WallTime wall_time);
@@ -175,7 +169,6 @@ class GroupMember {
   void append_and_broadcast(const Batch& batch);
 
   GroupContext context_;
-  ClusterIdFilter cluster_id_filter_{context_};
   FailureDetector failure_detector_{context_};
   ReplicatedLog log_;
   Election election_{context_};

@@ -27,7 +27,6 @@ class LogIndex {
   void advance_base(LogPosition base_position);
   // Forgets the views that can no longer come back.
   void mark_stable(SequenceNumber sequence_number);
-  void set_stable_view(View view) { views_.front() = std::move(view); }
 
   [[nodiscard]] LogPosition get_base_position() const { return base_position_; }
   [[nodiscard]] LogPosition get_last_position() const { return last_position_; }

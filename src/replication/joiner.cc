@@ -285,14 +285,10 @@ std::optional<NodeId> Joiner::select_donor(
     absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible) {
   const GroupMember& group = parts_.group;
   std::optional<std::tuple<MonotonicTime, bool, bool, bool, std::int64_t, bool, NodeId>> best_rank;
-  // Only this node may be able to win the election, and it needs a snapshot's view for that.
-  const bool is_view_needed =
-      group.get_log().get_latest_view().nodes.empty() && !group.has_live_sequencer();
   for (const auto& [node, peer] : group.get_peers()) {
     const MemberStatus& status = peer.get_status();
-    const bool is_verified =
-        status.is_verified && status.promised_epoch == group.get_promised_epoch();
-    if (peer.is_reachable() && (is_verified || is_view_needed) && is_eligible(node, status)) {
+    if (peer.is_reachable() && status.is_verified &&
+        status.promised_epoch == group.get_promised_epoch() && is_eligible(node, status)) {
       // Failures do not expire during a catch-up, so that every donor gets its turn.
       const std::tuple rank(histories_[node].failure_time, status.service.is_storage_damaged,
                             !status.service.is_synced, status.is_disk_stalled,

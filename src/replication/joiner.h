@@ -70,7 +70,6 @@ class Joiner {
   void send_fetch(NodeId donor, SequenceNumber first_sequence_number);
   void reset_fetch_deadline();
   // The best reachable peer that is verified in the promised epoch and satisfies `is_eligible`.
-  // For a node that knows neither a view nor a sequencer, the peer need not be verified.
   [[nodiscard]] std::optional<NodeId> select_donor(
       absl::FunctionRef<bool(NodeId, const MemberStatus&)> is_eligible);
   [[nodiscard]] bool has_range(NodeId node, const MemberStatus& status);

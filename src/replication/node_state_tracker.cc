@@ -44,7 +44,7 @@ NodeState NodeStateTracker::compute_state() {
     has_served_prefix_ = false;
   }
   if (!group.is_primary() || is_removed) {
-    return !group.get_log().get_last_position().sequence_number && !group.has_live_sequencer()
+    return group.get_log().get_latest_view().nodes.empty() && !group.has_live_sequencer()
                ? NodeState::uninitialized
                : NodeState::non_primary;
   }

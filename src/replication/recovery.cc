@@ -48,8 +48,7 @@ bool contains_position(const LogState& state, LogPosition position) {
 }
 
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
-                                           Incarnation new_incarnation,
-                                           std::size_t file_node_count) {
+                                           Incarnation new_incarnation) {
   const LogRecovery& recovery = log.get_recovery();
   absl::StatusOr<DurableState> state = decode_durable_state(recovery.metadata);
   if (!state.ok()) {
@@ -60,20 +59,9 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   // The log is read from a stable entry whose view is known. That is the storage's position,
   // unless the storage is lost and another node can replace it.
   const LogPosition recorded_position = std::max(state->stable_position, log_state.base_position);
-  // Earlier releases recorded no view. Until it learns one, the node is no candidate, but others
-  // count its promises and acknowledgements by their own views. They would take its missing epoch
-  // history for a divergence if recorded_position followed the entry that raised the cluster
-  // version to 3. A stable_position that was stored without a view precedes that entry.
-  const bool precedes_epoch_history =
-      state->format_version < ClusterVersion::v3 || state->stable_position.sequence_number;
-  const bool can_omit_view =
-      precedes_epoch_history && state->incarnation && recovery.condition == LogCondition::intact;
-  const bool can_replace_storage = state->stable_view.nodes.empty()
-                                       ? can_omit_view && file_node_count > 1
-                                       : state->stable_view.nodes.size() > 1;
   const bool is_storage_lost =
       applied.position.sequence_number < log_state.base_position.sequence_number &&
-      recovery.condition != LogCondition::damaged && can_replace_storage &&
+      recovery.condition != LogCondition::damaged && state->stable_view.nodes.size() > 1 &&
       contains_position(log_state, recorded_position);
   const LogPosition start_position = is_storage_lost ? recorded_position : applied.position;
   LogIndex index(log_state.base_position, log_state.epoch_starts, log_state.last_position,
@@ -154,8 +142,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   }
   spdlog::info("recovered: applied_position={} last_position={} promised_epoch={}",
                applied.position, index.get_last_position(), state->promised_epoch);
-  return RecoveredNode{*std::move(state), std::move(index), stable_sequence_number,
-                       is_storage_lost && is_log_usable && stored_state.stable_view.nodes.empty()};
+  return RecoveredNode{*std::move(state), std::move(index), stable_sequence_number};
 }
 
 }  // namespace quorate

@@ -15,8 +15,6 @@ struct RecoveredNode {
   DurableState state;
   LogIndex log;
   SequenceNumber stable_sequence_number;
-  // The log was kept without the storage and without a recorded view.
-  bool is_cluster_confirmation_required = false;
 };
 
 // True if `position` is the log's base or one of its entries. Comparing it with the last position
@@ -27,9 +25,7 @@ struct RecoveredNode {
 // Makes the log continue the storage's applied position, and reads the part that the storage lacks.
 // An intact log that starts after that position is kept, and the storage then awaits a checkpoint.
 // If the disk may have forgotten a promise or an acknowledgement, first stores `new_incarnation`.
-// `file_node_count`, of the configuration file, is used only if the log's metadata has no view.
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
-                                           Incarnation new_incarnation,
-                                           std::size_t file_node_count);
+                                           Incarnation new_incarnation);
 
 }  // namespace quorate

@@ -12,7 +12,7 @@ namespace quorate {
 namespace {
 
 GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& environment,
-                       RecoveredNode& recovered, std::mt19937_64& random) {
+                       RecoveredNode recovered, std::mt19937_64& random) {
   return {{.node = make_node_id(options.node_name),
            .boot = generate_identifier<BootId>(random),
            .random_seed = random()},
@@ -44,11 +44,7 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
                         [this, task = std::move(task)]() mutable { run_event([&] { task(); }); });
                   },
               .stop_replica = [this](absl::Status status) { stop_replica(std::move(status)); }},
-      group_(make_group(options, environment, recovered, random_)) {
-  if (recovered.is_cluster_confirmation_required) {
-    group_.require_cluster_confirmation();
-  }
-}
+      group_(make_group(options, environment, std::move(recovered), random_)) {}
 
 void Replica::Implementation::start() {
   group_.set_file_nodes(options_.nodes);
@@ -85,9 +81,6 @@ void Replica::Implementation::handle_tick() {
   }
   log_writer_.report_write_progress();
   group_.handle_tick();
-  if (group_.has_cluster_confirmation_failed() && hooks_.request_log_discard) {
-    hooks_.request_log_discard();
-  }
   std::optional<SequenceNumber> pin = donor_.update_pins();
   if (archive_pin_) {
     pin = std::min(pin.value_or(archive_pin_), archive_pin_);
@@ -311,8 +304,7 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& opt
                                                        ReplicaHooks hooks) {
   std::mt19937_64 random(options.random_seed);
   absl::StatusOr<RecoveredNode> recovered =
-      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random),
-                   options.nodes.size());
+      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random));
   if (!recovered.ok()) {
     return recovered.status();
   }

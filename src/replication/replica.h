@@ -57,10 +57,6 @@ struct ReplicaHooks {
   // synced quorum. Stop the replica, call Storage::discard_all() and open a new replica, which
   // keeps its log and resumes the transfer. Invoked on the protocol thread, repeatedly.
   absl::AnyInvocable<void()> request_data_discard;
-  // The storage is lost, the log may be that of another cluster, and the peers have a quorum. Stop
-  // the replica, erase the log's metadata and open a new replica, which gives up the log and the
-  // vote. Invoked on the protocol thread, repeatedly.
-  absl::AnyInvocable<void()> request_log_discard;
   // Invoked on the protocol thread: every few ticks while the node is synced, and once afterwards.
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load;
 };

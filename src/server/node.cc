@@ -48,11 +48,6 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
 Node::~Node() {
   data_directory_.get_storage().stop_waiting_for_disk_space();
   stop_threads();
-  if (must_discard_log_) {
-    if (const absl::Status status = data_directory_.get_log().write_metadata({}); !status.ok()) {
-      spdlog::error("cannot erase the log's metadata: error={:?}", get_message(status));
-    }
-  }
   if (must_discard_data_) {
     if (const absl::Status status = data_directory_.get_storage().discard_all(); !status.ok()) {
       spdlog::error("cannot discard the data: error={:?}", get_message(status));
@@ -160,12 +155,6 @@ void Node::open_replica() {
   hooks.request_data_discard = [this] {
     if (!must_discard_data_.exchange(true)) {
       spdlog::warn("discarding the outdated data to make room for a snapshot");
-      request_restart_();
-    }
-  };
-  hooks.request_log_discard = [this] {
-    if (!must_discard_log_.exchange(true)) {
-      spdlog::warn("restarting to quarantine the log: no peer confirms that it is this cluster's");
       request_restart_();
     }
   };

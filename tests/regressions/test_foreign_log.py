@@ -64,8 +64,6 @@ def test_log_of_earlier_cluster_is_not_applied_after_restore(start_cluster, tmp_
     start_node(cluster, 2)
 
     assert wait_until_synced(cluster, range(3), 90), cluster.get_states()
-    assert cluster.get_status(2)["incarnation"] != old_status["incarnation"]
-    assert any(get_data_directory(cluster, 2).glob("quarantine-*-log"))
     insert_rows(range(row_count, row_count + 200))
     rows = read_linearizable(cluster, 2, "SELECT count(*), max(id) FROM t")
     assert rows == [(row_count + 200, row_count + 199)]
