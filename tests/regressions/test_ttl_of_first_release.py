@@ -226,6 +226,33 @@ def test_lengthened_ttl_keeps_row_whose_commit_has_left_the_log(start_cluster):
     assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(1,)]
 
 
+@pytest.mark.parametrize(
+    "initial_ttl",
+    [
+        pytest.param("365 days", id="control"),
+        pytest.param(
+            "30 days", marks=pytest.mark.known_bug("a shorter ttl moves an uncorrected deadline")
+        ),
+    ],
+)
+def test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log(start_cluster, initial_ttl):
+    cluster = start_old_cluster(
+        start_cluster, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
+    )
+    cluster.execute_setup(
+        f"CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '{initial_ttl}')",
+        "INSERT INTO sessions VALUES (1)",
+        "ALTER TABLE sessions SET (ttl = '365 days')",
+    )
+    evict_first_segment(cluster)
+    upgrade_nodes(cluster, [0])
+    wait_until_repaired(cluster)
+
+    cluster.execute_setup("ALTER TABLE sessions SET (ttl = '90 days')")
+
+    assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(1,)]
+
+
 @pytest.mark.known_bug("a row expires until the repair pass has reached it", strict=False)
 def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
     cluster = start_old_cluster(start_cluster)
