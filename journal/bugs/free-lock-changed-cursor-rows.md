@@ -13,16 +13,19 @@
   counts as open too. As for one in the middle of a scan, a later lock does not make its own rows certified.
   That alone starved a retry which had locked and advanced at its first `FETCH` (`test_cursor_retries.py`), so a
   retry on the same connection now locks at `DECLARE`.
-- **Third fix:** [Bound portals and queries between two scans](bound-portal-showed-later-commits.md) count as open too.
+- **Left:** A query that has returned a row and is between two scans, as in `UNION ALL`, follows any advance
+  (`test_free_lock_keeps_rows_of_cursor_between_scans`, an expected failure). Counting it would also count sorted
+  cursors and finished look-ups, whose blocks would get 40001 for nothing. So does a portal that is only bound,
+  unless a write or `LOCK TABLE` has started it.
 - **Cost:** Beside a cursor whose tables have changed or exceed 1 MiB, a read under a free lock can
-  be stale, and the commit then gets 40001, as in release 0.2.0. At `SERIALIZABLE`, so does a block that [writes](read-only-cursor-block-starved.md), if its
+  be stale, and the commit then gets 40001, as in release 0.2.0. At `SERIALIZABLE`, so does a block that is [not `READ ONLY`](read-only-cursor-block-starved.md), if its
   cursor's rows changed between `DECLARE` and the lock.
 - **Tests:** `CursorTest.FreeLockDoesNotChangeTheRemainingRows`, `SnapshotAdvancesAfterTheCursorIsClosed`
   and `tests/regressions/test_cursor_snapshots.py`.
 
 ## Failed attempt: pinned snapshots
 
-Before the second fix, each read-only query kept its own snapshot through an advance, and the commit
+To fix what is left, each read-only query kept its own snapshot through an advance, and the commit
 required one snapshot that agreed with all reads. Independent testing (a model) found five regressions:
 
 | Symptom | Cause | Test |

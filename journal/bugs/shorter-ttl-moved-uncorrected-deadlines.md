@@ -8,4 +8,6 @@
 - **Not attempted:** Refusing a shorter `ttl` while the table is unchecked, until `RESET (ttl)`. The catalog does not record whether release 0.1
   ever ran, so that would also refuse correct changes in every cluster of release 0.2 with a trimmed log. Counting from the `ALTER TABLE`
   instead would keep those clusters' rows for too long.
+- **Unconfirmed:** One of three random runs that lost such rows logged no warning about unchecked deadlines. Its `ttl` was
+  probably shortened before the pass reached the table, which a plain upgrade permits too.
 - **Test:** `test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log`, an expected failure.

@@ -201,7 +201,7 @@ bool Transaction::State::has_open_cursor() const {
                              [](const Cursor::State* cursor) {
                                return !cursor->is_started || cursor->current_row != nullptr;
                              }) ||
-         (client != nullptr && client->has_pending_cursor_reads());
+         (client != nullptr && client->has_unread_cursor());
 }
 
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,

@@ -26,8 +26,8 @@ class TransactionClient {
   [[nodiscard]] virtual std::int32_t get_process_id() const { return 0; }
   // Another session may now be granted the lock. Called on any thread; must not block.
   virtual void handle_advisory_lock_loss() {}
-  // Whether a suspended query has yet to read rows that its result depends on.
-  [[nodiscard]] virtual bool has_pending_cursor_reads() const { return false; }
+  // Whether a suspended query has yet to read its first row.
+  [[nodiscard]] virtual bool has_unread_cursor() const { return false; }
   // The key prefixes of the tables that suspended queries may still read.
   [[nodiscard]] virtual std::vector<std::string> list_cursor_table_prefixes() const { return {}; }
 };

@@ -86,10 +86,6 @@ std::uint64_t Execution::get_row_count() const {
   return instance_->get_row_count();
 }
 
-bool Execution::has_pending_reads() const {
-  return instance_->has_pending_reads();
-}
-
 void append_command_tag(std::string& output, CommandKind command, std::uint64_t row_count) {
   output.append(get_command_name(command));
   if (command != CommandKind::explain) {

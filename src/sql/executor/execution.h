@@ -37,9 +37,6 @@ class Execution {
   [[nodiscard]] std::span<const Value> get_row() const;
   // Rows modified by a top-level INSERT, UPDATE or DELETE; otherwise rows returned so far.
   [[nodiscard]] std::uint64_t get_row_count() const;
-  // Whether a later call of next() may return a row that depends on reads still to be made. False
-  // for a writing plan, which is certified and runs on the transaction's current snapshot.
-  [[nodiscard]] bool has_pending_reads() const;
 
  private:
   std::shared_ptr<const Plan> plan_;

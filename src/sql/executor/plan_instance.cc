@@ -66,22 +66,6 @@ OperatorPtr make_operator(const PlanNode& node, PlanInstance& instance) {
   return factory(node, instance);
 }
 
-// Disregards subqueries. A full sort and a hash aggregate consume their input before their first
-// row.
-bool may_read_after_first_row(const PlanNode& root) {
-  for (const PlanNode* node = &root;; node = node->children.front().get()) {
-    const auto* sort = node->find_details<SortNode>();
-    const auto* aggregate = node->find_details<AggregateNode>();
-    if (node->is_single_row || (sort != nullptr && sort->presorted_key_count == 0) ||
-        (aggregate != nullptr && !aggregate->is_input_grouped)) {
-      return false;
-    }
-    if (node->children.size() != 1 || node->find_details<ScanNode>() != nullptr) {
-      return true;
-    }
-  }
-}
-
 }  // namespace
 
 PlanInstance::PlanInstance(const Plan& plan)
@@ -179,18 +163,6 @@ bool PlanInstance::next() {
 std::uint64_t PlanInstance::get_row_count() const {
   return body_.command == CommandKind::select || body_.explain ? returned_row_count_
                                                                : modified_row_count;
-}
-
-bool PlanInstance::has_pending_reads() const {
-  if (is_writing_ || state_ != State::streaming) {
-    return !is_writing_ && state_ == State::not_started;
-  }
-  if (returned_row_count_ == 0 || body_.root->is_single_row) {
-    return returned_row_count_ == 0;
-  }
-  return may_read_after_first_row(*body_.root) ||
-         std::ranges::any_of(body_.subqueries,
-                             [](const auto& subquery) { return subquery->root != nullptr; });
 }
 
 void PlanInstance::run_to_completion() {

@@ -51,7 +51,6 @@ class PlanInstance {
   [[nodiscard]] bool next();
   [[nodiscard]] std::span<const Value> get_row() const { return row_; }
   [[nodiscard]] std::uint64_t get_row_count() const;
-  [[nodiscard]] bool has_pending_reads() const;
   // Releases everything that the execution holds. Uses neither its context nor its transaction.
   void reset();
 

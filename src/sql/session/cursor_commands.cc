@@ -6,7 +6,6 @@
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
 #include "sql/session/statement_runner.h"
-#include "sql/session/statement_types.h"
 #include "sql/session/transaction_commands.h"
 
 namespace quorate::sql {
@@ -23,10 +22,6 @@ constexpr std::int64_t max_distance = INT64_MAX / 4;
 
 using RowVisitor = absl::FunctionRef<void(std::span<const Value>)>;
 
-bool has_data_modifying_with(const Plan& plan) {
-  return std::ranges::any_of(plan.body->common_tables, &CommonTable::is_writing);
-}
-
 Portal& resolve_cursor(SessionState& session, std::string_view name) {
   Portal* cursor = session.portals.find_portal(name);
   if (cursor == nullptr) {
@@ -39,7 +34,6 @@ void open_execution(SessionState& session, Portal& cursor) {
   cursor.has_failed = true;
   session.transaction.open_attempt({.is_for_write = cursor.statement->is_writing});
   session.transaction.mark_snapshot_used();
-  start_bound_queries(session);
   session.environment.revalidate_statement(cursor.statement);
   if (!cursor.statement->is_writing) {
     ImplicitLocks& locks = session.transaction.find_attempt()->get_locks().get_implicit_locks();
@@ -123,45 +117,20 @@ void start_cursor_query(SessionState& session, Portal& cursor) {
   cursor.started_past_grants = context.transaction->get_locks().is_snapshot_past_grants();
 }
 
-void start_bound_queries(SessionState& session) {
-  session.portals.visit_portals([&session](Portal& portal) {
-    if (portal.is_started || portal.has_failed || portal.execution ||
-        !is_select_query(*portal.statement)) {
-      return;
-    }
-    try {
-      revalidate_portal(session, portal);
-      start_cursor_query(session, portal);
-      portal.was_suspended = true;
-      session.transaction.mark_snapshot_used();
-    } catch (const SqlError& error) {
-      // Any other error recurs at the portal's own Execute.
-      if (error.sqlstate == SqlState::query_canceled) {
-        throw;
-      }
-    }
-  });
-}
-
 void read_cursor_rows(SessionState& session, const Portal& cursor,
                       absl::FunctionRef<void()> read_rows) {
-  // Stored rows need no transaction.
-  if (!cursor.execution) {
-    read_rows();
-    return;
-  }
-  start_bound_queries(session);
-  // An index scan or a join looks up rows in every FETCH.
-  if (cursor.started_past_grants && !cursor.statement->plan->is_writing) {
-    session.environment.get_context().transaction->get_locks().read_before_grants(read_rows);
+  const StatementContext& context = session.environment.get_context();
+  // An index scan or a join looks up rows in every FETCH. Stored rows need no transaction.
+  if (cursor.execution && (cursor.is_unread_cursor() || context.is_read_only) &&
+      cursor.started_past_grants) {
+    context.transaction->get_locks().read_before_grants(context.is_read_only, read_rows);
   } else {
     read_rows();
   }
 }
 
-bool is_select_query(const CompiledStatement& statement) {
-  return statement.kind == StatementKind::query && statement.plan->command == CommandKind::select &&
-         !has_data_modifying_with(*statement.plan);
+bool has_data_modifying_with(const Plan& plan) {
+  return std::ranges::any_of(plan.body->common_tables, &CommonTable::is_writing);
 }
 
 std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal) {

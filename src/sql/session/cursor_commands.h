@@ -9,8 +9,7 @@ struct PgQuery__ClosePortalStmt;
 
 namespace quorate::sql {
 
-// Whether it is a SELECT without a data-modifying WITH. It may lock rows.
-[[nodiscard]] bool is_select_query(const CompiledStatement& statement);
+[[nodiscard]] bool has_data_modifying_with(const Plan& plan);
 
 // Null unless FETCH can read from `portal`.
 [[nodiscard]] std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal);
@@ -27,10 +26,7 @@ void run_declare_command(SessionState& session, Portal& portal);
 // Creates the execution of a query whose rows a later command may read. Needs an attached
 // transaction.
 void start_cursor_query(SessionState& session, Portal& cursor);
-// A query sees the snapshot and the writes as of its Bind. So call this, with an attached
-// transaction, before another statement can write or lock.
-void start_bound_queries(SessionState& session);
-// Calls `read_rows`, which reads the next rows of `cursor`.
+// Calls `read_rows`, which reads from such a query.
 void read_cursor_rows(SessionState& session, const Portal& cursor,
                       absl::FunctionRef<void()> read_rows);
 

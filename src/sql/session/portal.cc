@@ -134,18 +134,21 @@ void PortalSet::visit_portals(absl::FunctionRef<void(Portal&)> visit) {
   });
 }
 
-bool PortalSet::has_pending_cursor_reads() const {
-  return unnamed_portal_.has_pending_reads() ||
+bool PortalSet::has_unread_cursor() const {
+  return unnamed_portal_.is_unread_cursor() ||
          std::ranges::any_of(named_portals_,
-                             [](const auto& entry) { return entry.second.has_pending_reads(); });
+                             [](const auto& entry) { return entry.second.is_unread_cursor(); });
 }
 
 std::vector<std::string> PortalSet::list_cursor_table_prefixes() {
   std::set<std::string> prefixes;
   visit_portals([&prefixes](const Portal& portal) {
-    if (portal.has_pending_reads()) {
-      prefixes.merge(portal.list_table_prefixes());
+    // A writing plan reads all its rows at once.
+    if (!portal.execution || !portal.was_suspended || portal.is_past_end ||
+        portal.statement->plan->is_writing) {
+      return;
     }
+    prefixes.merge(portal.list_table_prefixes());
   });
   return {prefixes.begin(), prefixes.end()};
 }

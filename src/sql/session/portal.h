@@ -54,10 +54,9 @@ struct Portal {
   }
   // Equal for the same text and parameters, whether or not a literal template runs the text.
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
-  // It is a query that an earlier command has started, and a later snapshot could change its
-  // remaining rows.
-  [[nodiscard]] bool has_pending_reads() const {
-    return execution && was_suspended && execution->has_pending_reads();
+  // It is a read-only query that an earlier command has started, and has yet to read a row.
+  [[nodiscard]] bool is_unread_cursor() const {
+    return execution && was_suspended && position == 0 && !statement->plan->is_writing;
   }
   // The key prefixes of the tables that its plan uses.
   [[nodiscard]] std::set<std::string> list_table_prefixes() const;
@@ -110,7 +109,7 @@ class PortalSet {
   void finish_transaction(bool is_committed);
 
   // See TransactionClient.
-  [[nodiscard]] bool has_pending_cursor_reads() const;
+  [[nodiscard]] bool has_unread_cursor() const;
   [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes();
   [[nodiscard]] std::uint64_t get_created_count() const { return created_count_; }
   [[nodiscard]] const auto& get_named_portals() const { return named_portals_; }

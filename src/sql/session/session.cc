@@ -6,7 +6,6 @@
 #include "common/prefetch.h"
 #include "runtime/fiber.h"
 #include "sql/planner/plan_body.h"
-#include "sql/session/cursor_commands.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
@@ -278,7 +277,6 @@ void Session::bind_portal(const BindRequest& request) {
       portal.has_outdated_description =
           request.statement_name.empty() &&
           has_outdated_result_description(session, request, *portal.statement);
-      session.transaction.has_bound_query |= is_select_query(*portal.statement);
     }
     portal.has_failed = false;
   }

@@ -139,13 +139,13 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   bool needs_attempt = !attempt_;
   if (attempt_ && !has_run_query) {
     attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
-    if (has_used_snapshot &&
-        (!has_bound_query || (request.is_linearizable && !is_snapshot_linearizable_))) {
-      if (!request.is_linearizable) {
-        // Throws if the node's state refuses a new snapshot, which the advance does not check.
-        std::ignore = take_snapshot(request);
-      }
-      needs_attempt = !attempt_->get_locks().advance_to_first_query(request.is_linearizable);
+    if (has_used_snapshot && !request.is_linearizable) {
+      // Throws if the node's state refuses a new snapshot, which the advance does not check.
+      std::ignore = take_snapshot(request);
+    }
+    needs_attempt =
+        has_used_snapshot && !attempt_->get_locks().advance_to_first_query(request.is_linearizable);
+    if (has_used_snapshot) {
       is_snapshot_linearizable_ = request.is_linearizable;
     }
   }
@@ -224,7 +224,7 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   }
   environment_.detach_transaction();
   attempt_.reset();
-  has_used_snapshot = has_run_query = has_bound_query = false;
+  has_used_snapshot = has_run_query = false;
   return std::move(result.replay_result);
 }
 
@@ -234,7 +234,7 @@ void SessionTransaction::discard_attempt() {
     environment_.detach_transaction();
     attempt_.reset();
   }
-  has_used_snapshot = has_run_query = has_bound_query = false;
+  has_used_snapshot = has_run_query = false;
 }
 
 void SessionTransaction::confirm_releases() {

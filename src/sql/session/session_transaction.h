@@ -146,9 +146,6 @@ class SessionTransaction {
 
   bool has_used_snapshot = false;
   bool has_run_query = false;
-  // A SELECT has been bound on the attempt's snapshot, which then does not advance to the first
-  // query.
-  bool has_bound_query = false;
 
  private:
   struct Savepoint {

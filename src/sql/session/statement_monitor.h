@@ -57,9 +57,7 @@ class StatementMonitor final : public TransactionClient {
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
   void handle_advisory_lock_loss() override;
-  [[nodiscard]] bool has_pending_cursor_reads() const override {
-    return portals_.has_pending_cursor_reads();
-  }
+  [[nodiscard]] bool has_unread_cursor() const override { return portals_.has_unread_cursor(); }
   [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes() const override {
     return portals_.list_cursor_table_prefixes();
   }

@@ -152,12 +152,27 @@ bool reads_rows(const CompiledStatement& statement) {
           statement.parsed.node->node_case != PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT);
 }
 
-// Whether this first Execute is the first fetch of a portal that can outlast other statements. A
-// replay could not attribute the reads that commit() certifies for a cursor to their statement.
-bool is_driver_cursor(SessionState& session, const Portal& portal, std::uint32_t max_row_count) {
-  return max_row_count != 0 && session.portals.find_portal("") != &portal &&
-         session.transaction.is_in_block() &&
-         !session.environment.get_settings().replays_transactions;
+// A query sees the transaction's writes as of its Bind, so it starts before the next write.
+void start_bound_queries(SessionState& session) {
+  session.portals.visit_portals([&session](Portal& portal) {
+    if (portal.is_started || portal.has_failed || portal.execution ||
+        portal.statement->kind != StatementKind::query ||
+        portal.statement->plan->command != CommandKind::select ||
+        has_data_modifying_with(*portal.statement->plan)) {
+      return;
+    }
+    try {
+      revalidate_portal(session, portal);
+      start_cursor_query(session, portal);
+      portal.was_suspended = true;
+      session.transaction.mark_snapshot_used();
+    } catch (const SqlError& error) {
+      // Any other error recurs at the portal's own Execute.
+      if (error.sqlstate == SqlState::query_canceled) {
+        throw;
+      }
+    }
+  });
 }
 
 void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
@@ -170,7 +185,9 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     read_cursor_rows(session, portal, [&] { send_rows(session, portal, max_row_count); });
     return;
   }
-  start_bound_queries(session);
+  if (portal.statement->is_writing || portal.statement->kind == StatementKind::utility) {
+    start_bound_queries(session);
+  }
   if (portal.statement->kind == StatementKind::utility) {
     if (portal.statement->plan) {
       revalidate_portal(session, portal);
@@ -193,15 +210,8 @@ void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_
     session.transaction.record_search(portal.compute_fingerprint());
   }
   session.replay_log.record_query(portal, max_row_count, [&] {
-    start_cursor_query(session, portal);
-    ResultSummary result;
-    const auto read_rows = [&] { result = send_rows(session, portal, max_row_count); };
-    if (is_driver_cursor(session, portal, max_row_count)) {
-      read_cursor_rows(session, portal, read_rows);
-    } else {
-      read_rows();
-    }
-    return result;
+    portal.execution.emplace(portal.statement->plan, portal.parameters, environment.get_context());
+    return send_rows(session, portal, max_row_count);
   });
 }
 
@@ -221,7 +231,7 @@ void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_ro
   if (portal.execution) {
     session.transaction.open_attempt({});
   }
-  read_cursor_rows(session, portal, [&] { send_rows(session, portal, max_row_count); });
+  send_rows(session, portal, max_row_count);
 }
 
 // Runs a statement that returns no rows and changes only the session. Returns the command tag.

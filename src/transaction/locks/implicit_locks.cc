@@ -352,16 +352,11 @@ KeyIntervalSet ImplicitLocks::compute_write_cover() const {
 
 std::vector<KeyInterval> ImplicitLocks::cover_keys() const {
   std::vector<KeyInterval> intervals = compute_write_cover().get_intervals();
-  const auto add_read = [&intervals](const CertifiedRead& read) {
+  transaction_.reads.visit_recorded_reads([&](const CertifiedRead& read) {
     if (read.kind != ReadKind::existence) {
       intervals.push_back(KeyInterval::from_read(read));
     }
-  };
-  transaction_.reads.visit_recorded_reads(add_read);
-  // A conflict before the commit precedes the certification of its cursors' reads.
-  if (transaction_.isolation_level == IsolationLevel::serializable) {
-    transaction_.query_reads.visit_recorded_reads(add_read);
-  }
+  });
   return cover_rows(std::move(intervals));
 }
 

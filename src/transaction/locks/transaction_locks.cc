@@ -346,14 +346,14 @@ bool TransactionLocks::advance_to_first_query(bool is_linearizable) {
   return true;
 }
 
-void TransactionLocks::read_before_grants(absl::FunctionRef<void()> read_rows) {
+void TransactionLocks::read_before_grants(bool is_read_only, absl::FunctionRef<void()> read_rows) {
   const absl::Cleanup restore = [this, level = transaction_.isolation_level,
                                  previous = std::exchange(transaction_.certifies_queries, false)] {
     transaction_.isolation_level = level;
     transaction_.certifies_queries |= previous;
   };
   // One snapshot is serializable without writes. commit() certifies these reads if a write follows.
-  if (transaction_.writes.is_empty()) {
+  if (is_read_only) {
     transaction_.isolation_level = IsolationLevel::snapshot;
   }
   read_rows();

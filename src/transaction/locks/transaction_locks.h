@@ -80,7 +80,7 @@ class TransactionLocks {
   [[nodiscard]] bool is_snapshot_past_grants() const { return !transaction_.certifies_queries; }
   // Calls `read_rows` for a query that began while that was true. The locks since then do not
   // cover its reads, so they do not make them certified.
-  void read_before_grants(absl::FunctionRef<void()> read_rows);
+  void read_before_grants(bool is_read_only, absl::FunctionRef<void()> read_rows);
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
